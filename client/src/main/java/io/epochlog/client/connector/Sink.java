@@ -1,0 +1,20 @@
+package io.epochlog.client.connector;
+
+/** An output that commits rows and their progress in one transaction. Thread-safe. */
+public interface Sink {
+  /** Returns the number of independent stores, each of which owns an equal range of vnodes. */
+  default int getShardCount() {
+    return 1;
+  }
+
+  /** Returns the most connections that the whole cluster may hold to one shard. */
+  int getMaxConnections();
+
+  /** Returns whether the result is right only if all rows of a key are in one vnode. */
+  default boolean requiresKeyOrder() {
+    return false;
+  }
+
+  /** Creates an unopened connection, without I/O. {@link SinkConnection#claimVnodes} opens it. */
+  SinkConnection createConnection(SinkClaim claim);
+}

@@ -1,0 +1,42 @@
+package io.epochlog.client.connector;
+
+import io.epochlog.core.row.RowBatch;
+import java.util.List;
+
+/**
+ * One reader's connection to a sink. Calls may block and never overlap, except {@link #abort}.
+ * After any exception the reader closes the connection and claims again through a new one.
+ */
+public interface SinkConnection extends AutoCloseable {
+  /**
+   * Opens the connection and stores the claim's generation for each of its vnodes, with a write
+   * that is ordered after every commit still in flight.
+   *
+   * @param initial for each vnode in order, the progress to store if the sink has none
+   * @return the sink's progress for each vnode in order
+   * @throws SinkException of kind {@code FENCED} if a vnode has a higher generation
+   */
+  List<VnodeProgress> claimVnodes(List<VnodeProgress> initial) throws SinkException;
+
+  /**
+   * Adds rows of one epoch to the open transaction, and opens one if there is none. The rows of a
+   * vnode arrive in log order. {@code rows} is reused after the call.
+   */
+  void writeRows(RowBatch rows) throws SinkException;
+
+  /**
+   * Commits the written rows durably, together with {@code updates}, or neither.
+   *
+   * @param updates one for each vnode that got rows, in ascending vnode order
+   * @throws SinkException of kind {@code FENCED} if a vnode's generation is not the claim's or its
+   *     sequence is not the expected one; after kind {@code RETRYABLE} the outcome is unknown
+   */
+  void commitRows(List<ProgressUpdate> updates) throws SinkException;
+
+  /** Makes a blocked call fail soon. Any thread may call it, and it does not block. */
+  void abort();
+
+  /** Rolls back an open transaction and frees the connection. */
+  @Override
+  void close();
+}

@@ -1,0 +1,28 @@
+package io.epochlog.client.connector;
+
+import java.io.IOException;
+import java.util.List;
+
+/** A replayable input, divided into splits. Thread-safe. */
+public interface Source {
+  /** Lists the splits. The first list is bound to vnode ranges in its order. */
+  List<String> discoverSplits() throws IOException;
+
+  /** Returns whether {@link #discoverSplits} is to be called again while the job runs. */
+  default boolean canAddSplits() {
+    return false;
+  }
+
+  /** Returns whether each key is known to stay in one split. */
+  default boolean isPartitionedByKey() {
+    return false;
+  }
+
+  /** Returns whether the source itself enforces the option {@code rows_per_second}. */
+  default boolean isSelfPaced() {
+    return false;
+  }
+
+  /** Creates the reader of one actor. It must not block: input is opened by the first poll. */
+  SourceReader createReader(List<Split> splits);
+}

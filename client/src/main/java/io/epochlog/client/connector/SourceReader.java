@@ -1,0 +1,37 @@
+package io.epochlog.client.connector;
+
+import com.google.protobuf.ByteString;
+import io.epochlog.core.row.RowBatch;
+import java.util.List;
+import java.util.Map;
+
+/** Reads the splits of one actor. Calls never overlap, but may come from different threads. */
+public interface SourceReader extends AutoCloseable {
+  /**
+   * Appends the rows that are available now, each with a vnode in its split's range. It does not
+   * wait for input, because the actor handles barriers between polls. Appending nothing means that
+   * the source is idle.
+   *
+   * <p>A split that cannot be read appends its rows up to the fault, appears in {@link #getErrors},
+   * and is retried from there now and then. A thrown exception instead discards the rows of this
+   * poll, and the reader is created again from the offsets of the previous one.
+   *
+   * @param maxRowCount the most rows to append
+   * @param maxBytes the poll stops at about this many appended bytes, after at least one row
+   */
+  void pollRows(RowBatch output, int maxRowCount, long maxBytes);
+
+  /** Returns, by split id, the offset that follows the rows appended so far. */
+  Map<String, ByteString> getOffsets();
+
+  /** Returns the number of splits that have not reached their end. */
+  int getUnfinishedSplitCount();
+
+  /** Returns why splits are stopped. */
+  default List<SplitError> getErrors() {
+    return List.of();
+  }
+
+  @Override
+  void close();
+}

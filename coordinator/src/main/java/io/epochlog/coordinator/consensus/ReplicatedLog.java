@@ -1,0 +1,27 @@
+package io.epochlog.coordinator.consensus;
+
+import io.epochlog.core.id.NodeId;
+import io.epochlog.rpc.proto.NodeStatus;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** A consensus log. Called on the coordinator's loop, where its futures also complete. */
+public interface ReplicatedLog {
+  /**
+   * Appends a command on this node, if it leads; it is never forwarded to another node.
+   *
+   * @return the result of {@link ReplicatedStateMachine#applyCommand}, after it has run on this
+   *     node. A failure leaves the outcome unknown.
+   */
+  CompletableFuture<byte[]> appendCommand(byte[] command);
+
+  /** Completes once this node has confirmed that it leads and has applied every commit. */
+  CompletableFuture<Void> confirmLeadership();
+
+  /** Returns the leader, as far as this node knows. */
+  Optional<NodeId> findLeader();
+
+  /** Describes each member of the group, as the leader sees it. */
+  List<NodeStatus> getMemberStatuses();
+}

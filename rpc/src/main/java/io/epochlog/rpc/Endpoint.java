@@ -1,0 +1,50 @@
+package io.epochlog.rpc;
+
+import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.rpc.proto.Request;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * An event loop with its connections, one for each peer address. Handlers run and futures complete
+ * on the loop, never inside the call that started them. Calls to one address are delivered in order
+ * while its connection lasts, but callers must stay correct when a call is lost, delayed or
+ * repeated.
+ */
+public interface Endpoint extends AutoCloseable {
+  /** Returns the loop that owns this endpoint. */
+  EventLoop getLoop();
+
+  /** Returns the allocator for payloads. */
+  ByteBufAllocator getAllocator();
+
+  /**
+   * Sends a request. Must be called on the loop.
+   *
+   * @param address the peer, as {@code host:port}
+   * @param payload bytes that follow the request without a copy; this call takes one reference
+   * @return the reply, whose payload the caller releases. Fails with {@link RpcException} on a
+   *     timeout, a connection failure or an error response.
+   */
+  CompletableFuture<Reply> call(String address, Request request, ByteBuf payload, Duration timeout);
+
+  /** Sends a request without a payload. */
+  default CompletableFuture<Reply> call(String address, Request request, Duration timeout) {
+    return call(address, request, Unpooled.EMPTY_BUFFER, timeout);
+  }
+
+  /** Opens the connection to {@code address} ahead of its first call. Must be called on the loop. */
+  void connect(String address);
+
+  /**
+   * Serves requests on {@code address}. Returns once it is bound; must not be called on the loop.
+   */
+  void listen(String address, RequestHandler handler);
+
+  /** Closes the connections and stops the loop. */
+  @Override
+  void close();
+}

@@ -1,0 +1,27 @@
+package io.epochlog.rpc;
+
+import io.epochlog.core.runtime.TaskExecutor;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.random.RandomGenerator;
+
+/** The threads, network and randomness of one process. Thread-safe. */
+public interface NodeRuntime extends AutoCloseable {
+  /** Creates an endpoint that shares no thread, connection or memory pool with any other. */
+  Endpoint createEndpoint(String name);
+
+  /** Creates an executor with at most {@code threadCount} threads. */
+  TaskExecutor createExecutor(String name, int threadCount);
+
+  /** Creates an independent generator for use by one thread. */
+  RandomGenerator createRandom();
+
+  /** Creates a pool of buffers that no endpoint uses. */
+  ByteBufAllocator createAllocator();
+
+  /** Returns the number of processors that this process may use. */
+  int getProcessorCount();
+
+  /** Closes every endpoint and executor. */
+  @Override
+  void close();
+}
