@@ -1,0 +1,7 @@
+package io.epochlog.core.block;
+
+import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.LogId;
+
+/** The cut that a block belongs to. A reader compares it with the cut that it expects. */
+public record BlockTag(LogId logId, Generation generation, long cutNumber) {}

@@ -1,0 +1,237 @@
+package io.epochlog.core.row;
+
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.schema.ColumnType;
+import io.epochlog.core.schema.ColumnType.Kind;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.UUID;
+
+/**
+ * Writes the row that {@link RowBatch#beginRow} started. Columns may be set in any order, and one
+ * that is not set is null.
+ *
+ * <p>The row joins the batch only in {@code endRow}, so rolling back a half-written row takes no
+ * call. A value that does not fit its column throws {@link InvalidValueException}.
+ */
+public final class RowBuilder {
+  private static final int NO_ROW = -1;
+  private static final long MICROS_PER_SECOND = 1_000_000;
+  private static final int NANOS_PER_MICRO = 1_000;
+
+  private final RowBatch batch;
+  private final KeyHasher keyHasher;
+  private final int[] keyIndexes;
+  private final ColumnType[] types;
+  private final boolean[] assigned;
+  private int row = NO_ROW;
+  private long variableWidthBytes;
+
+  RowBuilder(RowBatch batch) {
+    this.batch = batch;
+    keyHasher = new KeyHasher(batch.getSchema());
+    keyIndexes = batch.getSchema().getKeyIndexes();
+    types = batch.getSchema().columns().stream().map(c -> c.type()).toArray(ColumnType[]::new);
+    assigned = new boolean[types.length];
+  }
+
+  void beginRow(int reservedRow) {
+    row = reservedRow;
+    variableWidthBytes = 0;
+    Arrays.fill(assigned, false);
+  }
+
+  /** Sets a column to null. */
+  public RowBuilder setNull(int column) {
+    checkRowIsOpen();
+    if (assigned[column] && types[column].isVariableWidth()) {
+      variableWidthBytes -= batch.getColumn(column).getLength(row);
+    }
+    assigned[column] = false;
+    return this;
+  }
+
+  /** Sets a boolean column. */
+  public RowBuilder setBoolean(int column, boolean value) {
+    checkKind(column, Kind.BOOLEAN);
+    return setLane(column, 0, value ? 1 : 0);
+  }
+
+  /** Sets an integer column, a date in days or a timestamp in microseconds since 1970 UTC. */
+  public RowBuilder setLong(int column, long value) {
+    boolean fits =
+        switch (types[column].kind()) {
+          case INT8 -> value == (byte) value;
+          case INT16 -> value == (short) value;
+          case INT32, DATE -> value == (int) value;
+          case INT64, TIMESTAMP -> true;
+          default -> throw createError(column, "cannot hold an integer value");
+        };
+    if (!fits) {
+      throw createError(column, "value " + value + " is out of range");
+    }
+    return setLane(column, 0, value);
+  }
+
+  /** Sets a float32 column. */
+  public RowBuilder setFloat(int column, float value) {
+    checkKind(column, Kind.FLOAT32);
+    return setLane(column, 0, Integer.toUnsignedLong(Float.floatToRawIntBits(value)));
+  }
+
+  /** Sets a float64 column. */
+  public RowBuilder setDouble(int column, double value) {
+    checkKind(column, Kind.FLOAT64);
+    return setLane(column, 0, Double.doubleToRawLongBits(value));
+  }
+
+  /** Sets a decimal column. A value that would need rounding is rejected. */
+  public RowBuilder setDecimal(int column, BigDecimal value) {
+    checkKind(column, Kind.DECIMAL);
+    ColumnType type = types[column];
+    // Both checks precede setScale, whose cost grows with the exponent of a value like 1e999999999.
+    if (value.signum() != 0
+        && (long) value.precision() - value.scale() > type.precision() - type.scale()) {
+      throw createError(column, "value " + value + " is out of range");
+    }
+    if (value.scale() > type.scale() && value.stripTrailingZeros().scale() > type.scale()) {
+      throw createError(
+          column, "value " + value + " has more than " + type.scale() + " fractional digits");
+    }
+    BigInteger unscaled = value.setScale(type.scale()).unscaledValue();
+    if (type.getLaneCount() == 2) {
+      setLane(column, 0, unscaled.shiftRight(Long.SIZE).longValue());
+    }
+    return setLane(column, type.getLaneCount() - 1, unscaled.longValue());
+  }
+
+  /** Sets a uuid column. */
+  public RowBuilder setUuid(int column, UUID value) {
+    checkKind(column, Kind.UUID);
+    setLane(column, 0, value.getMostSignificantBits());
+    return setLane(column, 1, value.getLeastSignificantBits());
+  }
+
+  /** Sets a date column. */
+  public RowBuilder setDate(int column, LocalDate value) {
+    checkKind(column, Kind.DATE);
+    return setLong(column, value.toEpochDay());
+  }
+
+  /** Sets a timestamp column. A value with a fraction of a microsecond is rejected. */
+  public RowBuilder setTimestamp(int column, Instant value) {
+    checkKind(column, Kind.TIMESTAMP);
+    if (value.getNano() % NANOS_PER_MICRO != 0) {
+      throw createError(column, "value " + value + " is more precise than a microsecond");
+    }
+    if (Math.abs(value.getEpochSecond()) >= Long.MAX_VALUE / MICROS_PER_SECOND) {
+      throw createError(column, "value " + value + " is out of range");
+    }
+    long micros = value.getEpochSecond() * MICROS_PER_SECOND + value.getNano() / NANOS_PER_MICRO;
+    return setLane(column, 0, micros);
+  }
+
+  /** Sets a string or json column. The caller validates JSON syntax. */
+  public RowBuilder setString(int column, String value) {
+    if (types[column].kind() != Kind.JSON) {
+      checkKind(column, Kind.STRING);
+    }
+    // String.getBytes would replace an unpaired surrogate with a question mark.
+    for (int index = 0; index < value.length(); index++) {
+      if (Character.isSurrogate(value.charAt(index))) {
+        if (!Character.isSupplementaryCodePoint(value.codePointAt(index))) {
+          throw createError(column, "unpaired surrogate at index " + index + " is not Unicode");
+        }
+        index++;
+      }
+    }
+    return setBytes(column, value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Sets a bytes column, or a string or json column from valid UTF-8. */
+  public RowBuilder setBytes(int column, byte[] value) {
+    return setBytes(column, value, 0, value.length);
+  }
+
+  /** Sets a bytes column, or a string or json column from valid UTF-8. */
+  public RowBuilder setBytes(int column, byte[] source, int offset, int length) {
+    if (!types[column].isVariableWidth()) {
+      checkKind(column, Kind.BYTES);
+    }
+    setNull(column);
+    if (variableWidthBytes + length > RowBatch.MAX_ROW_BYTES) {
+      throw createError(
+          column,
+          "a value of %d bytes takes the row past the limit of %d bytes"
+              .formatted(length, RowBatch.MAX_ROW_BYTES));
+    }
+    ColumnVector vector = batch.getColumn(column);
+    int[] offsets = vector.getOffsets();
+    System.arraycopy(source, offset, vector.reserveData(row, length), offsets[row], length);
+    offsets[row + 1] = offsets[row] + length;
+    variableWidthBytes += length;
+    assigned[column] = true;
+    return this;
+  }
+
+  /** Adds the row to the batch, in the vnode of {@code vnodes} that its key hashes to. */
+  public void endRow(Operation operation, VnodeRange vnodes) {
+    completeColumns();
+    commitRow(operation, keyHasher.computeVnode(batch, row, vnodes));
+  }
+
+  /** Adds the row to the batch, in a vnode that the caller has chosen. */
+  public void endRow(Operation operation, int vnode) {
+    completeColumns();
+    commitRow(operation, vnode);
+  }
+
+  private void completeColumns() {
+    checkRowIsOpen();
+    for (int column : keyIndexes) {
+      if (!assigned[column]) {
+        throw createError(column, "a key column must not be null or missing");
+      }
+    }
+    for (int column = 0; column < assigned.length; column++) {
+      if (!assigned[column]) {
+        batch.getColumn(column).setNull(row);
+      }
+    }
+  }
+
+  private void commitRow(Operation operation, int vnode) {
+    batch.getOperationCodes()[row] = operation.getCode();
+    batch.getVnodes()[row] = vnode;
+    batch.getSequences()[row] = 0;
+    batch.commitRows(1);
+    row = NO_ROW;
+  }
+
+  private RowBuilder setLane(int column, int laneIndex, long value) {
+    checkRowIsOpen();
+    batch.getColumn(column).getLane(laneIndex)[row] = value;
+    assigned[column] = true;
+    return this;
+  }
+
+  private void checkRowIsOpen() {
+    if (row != batch.getRowCount()) {
+      throw new IllegalStateException("no row is open: call RowBatch.beginRow first");
+    }
+  }
+
+  private void checkKind(int column, Kind kind) {
+    if (types[column].kind() != kind) {
+      throw createError(column, "cannot hold a " + kind + " value");
+    }
+  }
+
+  private InvalidValueException createError(int column, String reason) {
+    return new InvalidValueException(batch.getSchema().getColumn(column), reason);
+  }
+}
