@@ -1,0 +1,172 @@
+package io.epochlog.client.blob;
+
+import io.epochlog.core.frame.CorruptDataException;
+import io.epochlog.core.frame.FrameHeader;
+import io.epochlog.core.frame.Frames;
+import io.epochlog.core.id.BlobId;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.ReadPriority;
+import io.epochlog.rpc.proto.Replica;
+import io.epochlog.rpc.proto.Request;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** One read, which tries each replica once until one returns intact frames. */
+final class ReplicaRead {
+  /** The first of these that any replica caused is the code of a failed read. */
+  private static final List<ErrorCode> CODE_PRECEDENCE =
+      List.of(
+          ErrorCode.OVERLOADED,
+          ErrorCode.UNAVAILABLE,
+          ErrorCode.TIMEOUT,
+          ErrorCode.PERMISSION_DENIED,
+          ErrorCode.INVALID_ARGUMENT,
+          ErrorCode.DATA_CORRUPT,
+          ErrorCode.FAILED_PRECONDITION,
+          ErrorCode.INTERNAL,
+          ErrorCode.NOT_FOUND);
+
+  private final BlobClient client;
+  private final BlobId blobId;
+  private final List<FrameRange> ranges;
+  private final Request request;
+  private final List<Replica> untriedReplicas;
+  private final List<String> causes = new ArrayList<>();
+  private final Set<ErrorCode> codes = EnumSet.noneOf(ErrorCode.class);
+  private final CompletableFuture<ByteBuf> result = new CompletableFuture<>();
+  private int pendingAttemptCount;
+  private int stalledAttemptCount;
+
+  ReplicaRead(
+      BlobClient client,
+      BlobId blobId,
+      List<Replica> replicas,
+      List<FrameRange> ranges,
+      ReadPriority priority) {
+    this.client = client;
+    this.blobId = blobId;
+    this.ranges = ranges;
+    this.request = BlobClient.createReadRequest(blobId, ranges, priority);
+    this.untriedReplicas = new ArrayList<>(replicas);
+  }
+
+  /** Starts the read. {@code rotation} decides between replicas of equal cost. */
+  CompletableFuture<ByteBuf> start(int rotation) {
+    Collections.rotate(untriedReplicas, rotation);
+    untriedReplicas.forEach(replica -> client.getMonitor(replica).probeIfUnresponsive());
+    tryNextReplica();
+    return result;
+  }
+
+  boolean hasFoundCorruption() {
+    return codes.contains(ErrorCode.DATA_CORRUPT);
+  }
+
+  private void tryNextReplica() {
+    if (result.isDone() || pendingAttemptCount > stalledAttemptCount) {
+      return;
+    }
+    if (!untriedReplicas.isEmpty()) {
+      Replica replica =
+          Collections.min(
+              untriedReplicas,
+              Comparator.comparingLong(candidate -> client.getMonitor(candidate).estimateCost()));
+      untriedReplicas.remove(replica);
+      new Attempt(replica).send();
+    } else if (pendingAttemptCount == 0) {
+      ErrorCode code =
+          CODE_PRECEDENCE.stream().filter(codes::contains).findFirst().orElse(ErrorCode.NOT_FOUND);
+      String details = causes.isEmpty() ? "it has no replicas" : String.join("; ", causes);
+      result.completeExceptionally(
+          new RpcException(code, "cannot read blob " + blobId + ": " + details));
+    }
+  }
+
+  private void verifyPayload(ByteBuf payload) {
+    long expectedBytes = ranges.stream().mapToLong(FrameRange::length).sum();
+    if (payload.readableBytes() != expectedBytes) {
+      throw new CorruptDataException(
+          "received " + payload.readableBytes() + " bytes; expected " + expectedBytes);
+    }
+    int index = payload.readerIndex();
+    for (FrameRange range : ranges) {
+      try {
+        verifyChecksum(range, Frames.verifyFrames(payload.nioBuffer(index, range.length())));
+      } catch (CorruptDataException failure) {
+        throw new CorruptDataException(
+            "range at offset " + range.offset() + ": " + failure.getMessage(), failure);
+      }
+      index += range.length();
+    }
+  }
+
+  private static void verifyChecksum(FrameRange range, List<FrameHeader> headers) {
+    if (range.expectedChecksum().isPresent()) {
+      int checksum = range.expectedChecksum().getAsInt();
+      if (headers.size() != 1 || headers.get(0).checksum() != checksum) {
+        throw new CorruptDataException(
+            "checksum mismatch: expected one frame with checksum 0x%08x".formatted(checksum));
+      }
+    }
+  }
+
+  /** A stalled attempt stays pending, and wins if its reply arrives first. */
+  private final class Attempt {
+    private final Replica replica;
+    private boolean stalled;
+
+    Attempt(Replica replica) {
+      this.replica = replica;
+    }
+
+    void send() {
+      pendingAttemptCount++;
+      client
+          .getMonitor(replica)
+          .sendRead(request, this::handleStall)
+          .whenComplete(
+              (reply, failure) -> {
+                pendingAttemptCount--;
+                stalledAttemptCount -= stalled ? 1 : 0;
+                if (failure == null) {
+                  handlePayload(reply.payload());
+                } else {
+                  RpcException error = RpcException.convertFailure(failure);
+                  recordCause(error.getCode(), error.getError().getMessage());
+                }
+                tryNextReplica();
+              });
+    }
+
+    private void handleStall() {
+      stalled = true;
+      stalledAttemptCount++;
+      tryNextReplica();
+    }
+
+    private void handlePayload(ByteBuf payload) {
+      try {
+        verifyPayload(payload);
+        if (result.complete(payload)) {
+          return;
+        }
+      } catch (CorruptDataException failure) {
+        recordCause(ErrorCode.DATA_CORRUPT, String.valueOf(failure.getMessage()));
+        client.requestVerification(replica, blobId);
+      }
+      payload.release();
+    }
+
+    private void recordCause(ErrorCode code, String message) {
+      codes.add(code);
+      causes.add(replica.getNodeId() + ": " + code + " (" + message + ")");
+    }
+  }
+}
