@@ -1,0 +1,229 @@
+package io.epochlog.client.connector;
+
+import io.epochlog.core.text.Quantities;
+import io.epochlog.core.text.Suggestions;
+import io.epochlog.rpc.proto.ConnectorOption;
+import io.epochlog.rpc.proto.ConnectorSpec;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/**
+ * The options of a source or sink. Getters throw {@link InvalidOptionException} for a wrong value,
+ * or for a missing one if they take no default. They also record the key, for {@link
+ * #rejectUnknownKeys}. Thread-safe.
+ */
+public final class ConnectorOptions {
+  private final ConnectorSpec spec;
+  private final Map<String, List<String>> valuesByKey = new LinkedHashMap<>();
+  private final Set<String> requestedKeys;
+
+  /** Wraps the options of {@code spec}. */
+  public ConnectorOptions(ConnectorSpec spec) {
+    this(spec, ConcurrentHashMap.newKeySet());
+  }
+
+  private ConnectorOptions(ConnectorSpec spec, Set<String> requestedKeys) {
+    this.spec = spec;
+    this.requestedKeys = requestedKeys;
+    for (ConnectorOption option : spec.getOptionsList()) {
+      valuesByKey.put(option.getKey(), List.copyOf(option.getValuesList()));
+    }
+  }
+
+  /** Returns empty options for a connector of {@code type}. */
+  public static ConnectorOptions create(String type, Path baseDirectory) {
+    return new ConnectorOptions(
+        ConnectorSpec.newBuilder()
+            .setType(type)
+            .setBaseDirectory(baseDirectory.toAbsolutePath().toString())
+            .build());
+  }
+
+  /** Returns the wire form. */
+  public ConnectorSpec toSpec() {
+    return spec;
+  }
+
+  /** Returns a copy in which {@code key} has {@code values}. Both share their requested keys. */
+  public ConnectorOptions withOption(String key, String... values) {
+    ConnectorSpec.Builder copy = spec.toBuilder().clearOptions();
+    spec.getOptionsList().stream()
+        .filter(option -> !option.getKey().equals(key))
+        .forEach(copy::addOptions);
+    copy.addOptionsBuilder().setKey(key).addAllValues(List.of(values));
+    return new ConnectorOptions(copy.build(), requestedKeys);
+  }
+
+  /** Returns the connector's type. */
+  public String getType() {
+    return spec.getType();
+  }
+
+  /** Returns the directory against which relative paths resolve. */
+  public Path getBaseDirectory() {
+    return Path.of(spec.getBaseDirectory());
+  }
+
+  /** Returns the values of a list, the one value of a scalar, or nothing if the key is absent. */
+  public List<String> getList(String key) {
+    requestedKeys.add(key);
+    return valuesByKey.getOrDefault(key, List.of());
+  }
+
+  /** Returns the value of {@code key}, if it has one. */
+  public Optional<String> findString(String key) {
+    List<String> values = getList(key);
+    if (values.size() > 1) {
+      throw new InvalidOptionException(
+          key, "%s: expected one value, but got a list of %d".formatted(key, values.size()));
+    }
+    return values.stream().findFirst();
+  }
+
+  /**
+   * Returns the parsed value of {@code key}, if it has one.
+   *
+   * @param parser throws {@link IllegalArgumentException} for a wrong value
+   */
+  public <T> Optional<T> findValue(String key, Function<String, T> parser) {
+    try {
+      return findString(key).map(parser);
+    } catch (IllegalArgumentException e) {
+      throw new InvalidOptionException(key, key + ": " + e.getMessage());
+    }
+  }
+
+  /** Returns the value of a required key. */
+  public String getString(String key) {
+    return findString(key)
+        .filter(value -> !value.isBlank())
+        .orElseThrow(() -> createMissingKeyError(key));
+  }
+
+  /** Returns a string. */
+  public String getString(String key, String defaultValue) {
+    return findString(key).orElse(defaultValue);
+  }
+
+  /** Returns an integer. */
+  public long getLong(String key, long defaultValue) {
+    return getLong(key, defaultValue, Long.MIN_VALUE, Long.MAX_VALUE);
+  }
+
+  /** Returns an integer from {@code minimum} to {@code maximum}, inclusive. */
+  public long getLong(String key, long defaultValue, long minimum, long maximum) {
+    long value = findValue(key, Quantities::parseLong).orElse(defaultValue);
+    if (value < minimum || value > maximum) {
+      throw new InvalidOptionException(
+          key, "%s: expected %d to %d, but got %d".formatted(key, minimum, maximum, value));
+    }
+    return value;
+  }
+
+  /** Returns a boolean, spelled true/false, yes/no or on/off in any case. */
+  public boolean getBoolean(String key, boolean defaultValue) {
+    return findValue(key, ConnectorOptions::parseBoolean).orElse(defaultValue);
+  }
+
+  /** Returns the constant of {@code defaultValue}'s enum that the value names, in any case. */
+  public <E extends Enum<E>> E getEnum(String key, E defaultValue) {
+    return findEnum(key, defaultValue.getDeclaringClass()).orElse(defaultValue);
+  }
+
+  /** Returns the constant of {@code type} that the value names in any case, if there is a value. */
+  public <E extends Enum<E>> Optional<E> findEnum(String key, Class<E> type) {
+    return findValue(key, text -> parseEnum(text, type));
+  }
+
+  /** Returns a duration such as {@code 500ms}. */
+  public Duration getDuration(String key, Duration defaultValue) {
+    return findValue(key, Quantities::parseDuration).orElse(defaultValue);
+  }
+
+  /** Returns the number of bytes in a size such as {@code 64MiB}. */
+  public long getByteSize(String key, long defaultBytes) {
+    return findValue(key, Quantities::parseByteSize).orElse(defaultBytes);
+  }
+
+  /** Returns a required path, resolved against the base directory. */
+  public Path getPath(String key) {
+    return findValue(key, text -> getBaseDirectory().resolve(text).normalize())
+        .orElseThrow(() -> createMissingKeyError(key));
+  }
+
+  /** Returns the entries of the nested map {@code key}, without the prefix {@code key + "."}. */
+  public Map<String, String> getMap(String key) {
+    if (!getList(key).isEmpty()) {
+      throw new InvalidOptionException(key, key + ": expected a map of names to values");
+    }
+    String prefix = key + ".";
+    Map<String, String> entries = new LinkedHashMap<>();
+    for (String nestedKey : valuesByKey.keySet()) {
+      if (nestedKey.startsWith(prefix)) {
+        entries.put(nestedKey.substring(prefix.length()), String.join(",", getList(nestedKey)));
+      }
+    }
+    return entries;
+  }
+
+  /**
+   * Throws for the first key that no getter has asked for, and suggests the nearest known key.
+   *
+   * @param otherKnownKeys keys that the caller handles at the same level, such as {@code type}
+   */
+  public void rejectUnknownKeys(Collection<String> otherKnownKeys) {
+    Set<String> knownKeys = new HashSet<>(requestedKeys);
+    knownKeys.addAll(otherKnownKeys);
+    for (String key : valuesByKey.keySet()) {
+      if (!knownKeys.contains(key)) {
+        throw new InvalidOptionException(key, Suggestions.describeUnknown("key", key, knownKeys));
+      }
+    }
+  }
+
+  /** Returns the error for a required key that is absent. It points at a likely misspelling. */
+  public InvalidOptionException createMissingKeyError(String key) {
+    String message = "type " + getType() + " requires a value for the key \"" + key + "\"";
+    List<String> unreadKeys =
+        valuesByKey.keySet().stream().filter(other -> !requestedKeys.contains(other)).toList();
+    return Suggestions.findNearest(key, unreadKeys)
+        .map(
+            nearest ->
+                new InvalidOptionException(
+                    nearest, message + "; is \"" + nearest + "\" a misspelling of it?"))
+        .orElseGet(() -> new InvalidOptionException(key, message));
+  }
+
+  private static boolean parseBoolean(String text) {
+    return switch (text.strip().toLowerCase(Locale.ROOT)) {
+      case "true", "yes", "on" -> true;
+      case "false", "no", "off" -> false;
+      default ->
+          throw new IllegalArgumentException("expected true or false, but got \"" + text + "\"");
+    };
+  }
+
+  private static <E extends Enum<E>> E parseEnum(String text, Class<E> type) {
+    Map<String, E> constantsByName = new TreeMap<>();
+    for (E constant : type.getEnumConstants()) {
+      constantsByName.put(constant.name().toLowerCase(Locale.ROOT), constant);
+    }
+    E constant = constantsByName.get(text.strip().toLowerCase(Locale.ROOT).replace('-', '_'));
+    if (constant == null) {
+      throw new IllegalArgumentException(
+          Suggestions.describeUnknown("value", text, constantsByName.keySet()));
+    }
+    return constant;
+  }
+}

@@ -1,0 +1,100 @@
+package io.epochlog.client.connector;
+
+import io.epochlog.core.text.Suggestions;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.ServiceLoader;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** The available types of sources and sinks. Immutable. */
+public final class ConnectorRegistry {
+  private final Map<String, SourceFactory> sourceFactories;
+  private final Map<String, SinkFactory> sinkFactories;
+
+  /** Creates a registry of exactly these factories. */
+  public ConnectorRegistry(
+      Iterable<? extends SourceFactory> sources, Iterable<? extends SinkFactory> sinks) {
+    sourceFactories = indexByType(sources, SourceFactory::getType);
+    sinkFactories = indexByType(sinks, SinkFactory::getType);
+  }
+
+  /** Loads the connectors on the class path. */
+  public static ConnectorRegistry load() {
+    return load(ConnectorRegistry.class.getClassLoader());
+  }
+
+  /** Loads the connectors on the class path and in the JAR files of {@code pluginDirectory}. */
+  public static ConnectorRegistry load(Path pluginDirectory) throws IOException {
+    if (!Files.isDirectory(pluginDirectory)) {
+      throw new IOException("plug-in directory " + pluginDirectory + " does not exist");
+    }
+    List<URL> jarUrls = new ArrayList<>();
+    try (DirectoryStream<Path> jars = Files.newDirectoryStream(pluginDirectory, "*.jar")) {
+      for (Path jar : jars) {
+        jarUrls.add(jar.toUri().toURL());
+      }
+    }
+    jarUrls.sort(Comparator.comparing(URL::toString));
+    // The loader stays open for as long as the process may load a connector's classes.
+    return load(
+        new URLClassLoader(jarUrls.toArray(URL[]::new), ConnectorRegistry.class.getClassLoader()));
+  }
+
+  private static ConnectorRegistry load(ClassLoader loader) {
+    return new ConnectorRegistry(
+        ServiceLoader.load(SourceFactory.class, loader),
+        ServiceLoader.load(SinkFactory.class, loader));
+  }
+
+  /**
+   * Returns the factory of the source {@code type}, in any case.
+   *
+   * @throws InvalidOptionException for the key {@code type} if there is none
+   */
+  public SourceFactory getSourceFactory(String type) {
+    return getFactory(sourceFactories, "source type", type);
+  }
+
+  /**
+   * Returns the factory of the sink {@code type}, in any case.
+   *
+   * @throws InvalidOptionException for the key {@code type} if there is none
+   */
+  public SinkFactory getSinkFactory(String type) {
+    return getFactory(sinkFactories, "sink type", type);
+  }
+
+  private static <T> T getFactory(Map<String, T> factories, String noun, String type) {
+    T factory = factories.get(type.toLowerCase(Locale.ROOT));
+    if (factory == null) {
+      throw new InvalidOptionException(
+          "type", Suggestions.describeUnknown(noun, type, factories.keySet()));
+    }
+    return factory;
+  }
+
+  private static <T> Map<String, T> indexByType(
+      Iterable<? extends T> factories, Function<T, String> typeGetter) {
+    Map<String, T> factoriesByType = new TreeMap<>();
+    for (T factory : factories) {
+      String type = typeGetter.apply(factory).toLowerCase(Locale.ROOT);
+      T previous = factoriesByType.put(type, factory);
+      if (previous != null) {
+        throw new IllegalStateException(
+            "%s and %s both provide the connector type \"%s\"; remove one"
+                .formatted(previous.getClass().getName(), factory.getClass().getName(), type));
+      }
+    }
+    return factoriesByType;
+  }
+}
