@@ -59,6 +59,8 @@
     <dependency>
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcpkix-jdk18on</artifactId>
+      <!-- Only CertificateAuthority needs it, so clients do without. -->
+      <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>tools.jackson.dataformat</groupId>

@@ -36,7 +36,9 @@ public interface Endpoint extends AutoCloseable {
     return call(address, request, Unpooled.EMPTY_BUFFER, timeout);
   }
 
-  /** Opens the connection to {@code address} ahead of its first call. Must be called on the loop. */
+  /**
+   * Opens the connection to {@code address} ahead of its first call. Must be called on the loop.
+   */
   void connect(String address);
 
   /**

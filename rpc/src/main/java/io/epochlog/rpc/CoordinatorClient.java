@@ -1,0 +1,327 @@
+package io.epochlog.rpc;
+
+import com.google.common.base.Preconditions;
+import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.core.runtime.ScheduledTask;
+import io.epochlog.rpc.config.ClusterConfig;
+import io.epochlog.rpc.config.CoordinatorAddress;
+import io.epochlog.rpc.proto.Empty;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends requests to the coordinator leader, wherever it is. Confined to its endpoint's loop, except
+ * for the constructor.
+ *
+ * <p>A frozen or partitioned leader looks like a long poll, so timeouts cannot detect it quickly.
+ * Instead, while calls are open and no leader has answered for {@link Options#probeDelay}, the
+ * client probes the coordinators in turn. Once another one answers as leader, every open call is
+ * resent to it.
+ */
+public final class CoordinatorClient implements AutoCloseable {
+  /**
+   * Timing of retries and probes.
+   *
+   * @param attemptTimeout the timeout of a call's first attempt; it doubles after each timeout
+   * @param probeDelay how long the leader may be silent before probing starts
+   */
+  public record Options(
+      Duration attemptTimeout,
+      Duration probeDelay,
+      Duration probeInterval,
+      Duration initialRetryDelay,
+      Duration maxRetryDelay) {
+    /** The production values. */
+    public static final Options DEFAULT =
+        new Options(
+            Duration.ofSeconds(1),
+            Duration.ofMillis(300),
+            Duration.ofMillis(75),
+            Duration.ofMillis(4),
+            Duration.ofMillis(100));
+  }
+
+  private static final Request PROBE =
+      Request.newBuilder().setProbeLeader(Empty.getDefaultInstance()).build();
+  private static final int NONE = -1;
+
+  private final Endpoint endpoint;
+  private final EventLoop loop;
+  private final List<CoordinatorAddress> coordinators;
+  private final RandomGenerator random;
+  private final Options options;
+  private final Set<Call> openCalls = new LinkedHashSet<>();
+
+  /** Where the next attempt goes. */
+  private int targetIndex;
+
+  /** The coordinator that last answered as leader. */
+  private int leaderIndex = NONE;
+
+  private int probeIndex;
+  private boolean awaitingLeader;
+  private long awaitingSinceNanos;
+  private boolean probeScheduled;
+  private boolean closed;
+
+  /** Creates a client with the default options. */
+  public CoordinatorClient(Endpoint endpoint, ClusterConfig cluster, RandomGenerator random) {
+    this(endpoint, cluster, random, Options.DEFAULT);
+  }
+
+  /** Creates a client that uses {@code random} on the endpoint's loop. */
+  public CoordinatorClient(
+      Endpoint endpoint, ClusterConfig cluster, RandomGenerator random, Options options) {
+    Preconditions.checkArgument(
+        !cluster.coordinators().isEmpty(), "cluster.coordinators must not be empty");
+    this.endpoint = endpoint;
+    this.loop = endpoint.getLoop();
+    this.coordinators = cluster.coordinators();
+    this.random = random;
+    this.options = options;
+  }
+
+  /**
+   * Sends an idempotent request until the leader answers it or {@code timeout} ends. The leader may
+   * receive it more than once.
+   *
+   * @return the response, completed on the loop and never inside this call. Fails with an {@link
+   *     RpcException} that is either the leader's error or, at the timeout, {@link
+   *     ErrorCode#TIMEOUT} with the last cause in its message. {@code NOT_LEADER}, {@code
+   *     UNAVAILABLE} and {@code OVERLOADED} are retried.
+   */
+  public CompletableFuture<Response> call(Request request, Duration timeout) {
+    Call call = new Call(request, timeout);
+    if (closed) {
+      loop.execute(call::failAsClosed);
+      return call.result;
+    }
+    openCalls.add(call);
+    if (!awaitingLeader) {
+      awaitingLeader = true;
+      awaitingSinceNanos = loop.getNanoTime();
+    }
+    scheduleProbe(options.probeDelay());
+    call.sendAttempt();
+    return call.result;
+  }
+
+  /** Fails open and later calls with {@link ErrorCode#UNAVAILABLE}. The endpoint stays open. */
+  @Override
+  public void close() {
+    closed = true;
+    for (Call call : List.copyOf(openCalls)) {
+      call.finish();
+      loop.execute(call::failAsClosed);
+    }
+  }
+
+  private void confirmLeader(int index) {
+    boolean changed = index != leaderIndex;
+    leaderIndex = index;
+    targetIndex = index;
+    awaitingLeader = !openCalls.isEmpty();
+    awaitingSinceNanos = loop.getNanoTime();
+    if (changed) {
+      // A failover should not also wait for TLS handshakes.
+      coordinators.forEach(coordinator -> endpoint.connect(coordinator.rpcAddress()));
+    }
+    for (Call call : openCalls) {
+      if (call.attemptIndex == NONE ? changed : call.attemptIndex != index) {
+        call.sendAttempt();
+      }
+    }
+  }
+
+  private void scheduleProbe(Duration delay) {
+    if (!probeScheduled && coordinators.size() > 1) {
+      probeScheduled = true;
+      loop.schedule(delay, this::probeIfLeaderIsSilent);
+    }
+  }
+
+  private void probeIfLeaderIsSilent() {
+    probeScheduled = false;
+    if (openCalls.isEmpty()) {
+      return;
+    }
+    long remainingNanos = awaitingSinceNanos + options.probeDelay().toNanos() - loop.getNanoTime();
+    if (remainingNanos > 0) {
+      scheduleProbe(Duration.ofNanos(remainingNanos));
+      return;
+    }
+    probeIndex = (probeIndex + 1) % coordinators.size();
+    sendProbe(probeIndex, true);
+    scheduleProbe(options.probeInterval());
+  }
+
+  private void sendProbe(int index, boolean followHint) {
+    long silenceStartNanos = awaitingSinceNanos;
+    endpoint
+        .call(coordinators.get(index).rpcAddress(), PROBE, options.attemptTimeout())
+        .whenComplete(
+            (reply, failure) -> {
+              // A reply that arrives after some leader has answered is stale.
+              boolean current = !closed && silenceStartNanos == awaitingSinceNanos;
+              if (failure == null) {
+                reply.payload().release();
+                if (current) {
+                  confirmLeader(index);
+                }
+              } else if (current && followHint) {
+                int hintIndex = findHint(RpcException.convertFailure(failure));
+                if (hintIndex != NONE && hintIndex != leaderIndex) {
+                  sendProbe(hintIndex, false);
+                }
+              }
+            });
+  }
+
+  private int findHint(RpcException failure) {
+    for (int index = 0; index < coordinators.size(); index++) {
+      if (coordinators.get(index).id().value().equals(failure.getError().getLeaderId())) {
+        return index;
+      }
+    }
+    return NONE;
+  }
+
+  private void changeTarget(int failedIndex, RpcException failure) {
+    if (failedIndex == leaderIndex) {
+      leaderIndex = NONE;
+    }
+    if (failedIndex == targetIndex) {
+      int hintIndex = findHint(failure);
+      targetIndex = hintIndex != NONE ? hintIndex : (failedIndex + 1) % coordinators.size();
+    }
+  }
+
+  /** One request, from its first attempt to its result. */
+  private final class Call {
+    private final CompletableFuture<Response> result = new CompletableFuture<>();
+    private final Backoff backoff =
+        new Backoff(options.initialRetryDelay(), options.maxRetryDelay(), random);
+    private final Request request;
+    private final Duration timeout;
+    private final long deadlineNanos;
+    private long attemptTimeoutNanos = options.attemptTimeout().toNanos();
+
+    /** Identifies the only attempt whose outcome counts. */
+    private int attemptNumber;
+
+    /** The coordinator of the attempt in flight, or {@code NONE} between attempts. */
+    private int attemptIndex = NONE;
+
+    private @Nullable ScheduledTask retry;
+
+    Call(Request request, Duration timeout) {
+      this.request = request;
+      this.timeout = timeout;
+      this.deadlineNanos = loop.getNanoTime() + timeout.toNanos();
+    }
+
+    void sendAttempt() {
+      abandonAttempt();
+      int number = attemptNumber;
+      attemptIndex = targetIndex;
+      long timeoutNanos = Math.min(attemptTimeoutNanos, deadlineNanos - loop.getNanoTime());
+      endpoint
+          .call(
+              coordinators.get(attemptIndex).rpcAddress(),
+              request,
+              Duration.ofNanos(Math.max(1, timeoutNanos)))
+          .whenComplete(
+              (reply, failure) -> {
+                if (failure == null) {
+                  reply.payload().release();
+                  if (number == attemptNumber) {
+                    confirmLeader(finish());
+                    result.complete(reply.response());
+                  }
+                } else if (number == attemptNumber) {
+                  handleFailure(RpcException.convertFailure(failure));
+                }
+              });
+    }
+
+    private void handleFailure(RpcException failure) {
+      switch (failure.getCode()) {
+        case NOT_LEADER, UNAVAILABLE -> {
+          changeTarget(attemptIndex, failure);
+          retryAfterDelay(failure);
+        }
+        case TIMEOUT -> {
+          // Probes decide whether the leader has changed.
+          attemptTimeoutNanos = Math.min(attemptTimeoutNanos * 2, timeout.toNanos());
+          retryAfterDelay(failure);
+        }
+        case OVERLOADED -> retryAfterDelay(failure);
+        case PERMISSION_DENIED -> {
+          // This comes from the transport, so it does not show who leads.
+          changeTarget(finish(), failure);
+          result.completeExceptionally(failure);
+        }
+        default -> {
+          confirmLeader(finish());
+          result.completeExceptionally(failure);
+        }
+      }
+    }
+
+    private void retryAfterDelay(RpcException failure) {
+      NodeFailure last = new NodeFailure(coordinators.get(attemptIndex), failure);
+      abandonAttempt();
+      Duration delay = backoff.drawDelay();
+      long remainingNanos = Math.max(0, deadlineNanos - loop.getNanoTime());
+      retry =
+          delay.toNanos() < remainingNanos
+              ? loop.schedule(delay, this::sendAttempt)
+              : loop.schedule(Duration.ofNanos(remainingNanos), () -> failAtDeadline(last));
+    }
+
+    private void failAtDeadline(NodeFailure last) {
+      finish();
+      result.completeExceptionally(
+          new RpcException(
+              ErrorCode.TIMEOUT,
+              "no coordinator leader answered within %d ms at %s; last error, from %s: %s"
+                  .formatted(
+                      timeout.toMillis(),
+                      coordinators.stream().map(CoordinatorAddress::rpcAddress).toList(),
+                      last.coordinator().id(),
+                      last.failure().getMessage())));
+    }
+
+    void failAsClosed() {
+      result.completeExceptionally(
+          new RpcException(ErrorCode.UNAVAILABLE, "the coordinator client is closed"));
+    }
+
+    /** Ends the call, and returns the coordinator index of its last attempt. */
+    int finish() {
+      int index = attemptIndex;
+      abandonAttempt();
+      openCalls.remove(this);
+      return index;
+    }
+
+    private void abandonAttempt() {
+      attemptNumber++;
+      attemptIndex = NONE;
+      if (retry != null) {
+        retry.cancel();
+        retry = null;
+      }
+    }
+  }
+
+  private record NodeFailure(CoordinatorAddress coordinator, RpcException failure) {}
+}

@@ -1,0 +1,50 @@
+package io.epochlog.rpc.tls;
+
+import io.epochlog.rpc.proto.Request;
+import java.util.Locale;
+
+/** What the holder of a certificate may do. */
+public enum Role {
+  /** Takes part in Raft and serves coordinator requests. */
+  COORDINATOR,
+  /** Serves blobs, and reads them for repair. */
+  BLOB,
+  /** Writes and reads rows. */
+  WORKER,
+  /** An outside engine: writes rows, but cannot read them or administer the cluster. */
+  WRITER,
+  /** Manages jobs and nodes. */
+  ADMINISTRATOR;
+
+  /** Returns the name in certificates and messages, such as {@code worker}. */
+  public String getName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns whether this role may send {@code request}. */
+  public boolean maySend(Request.BodyCase request) {
+    // No default branch: a new request type does not compile until it is given its roles.
+    return switch (request) {
+      case PROBE_LEADER -> true;
+      case APPEND_BLOB, POLL_WRITER, ALLOCATE_BLOBS, REPORT_PHASE, ADD_SPLITS ->
+          this == WORKER || this == WRITER;
+      case READ_BLOB, VERIFY_BLOB -> this == WORKER || this == BLOB;
+      case GET_BLOB_COUNTERS -> this == COORDINATOR || this == ADMINISTRATOR;
+      case BLOB_HEARTBEAT -> this == BLOB;
+      case POLL_ASSIGNMENTS, POLL_LOG, ACQUIRE_READ_BUDGET, REPORT_LANE -> this == WORKER;
+      case SUBMIT_JOB, UPDATE_JOB, UPDATE_SINK, ADD_SINK, REMOVE_SINK, DROP_JOB ->
+          this == ADMINISTRATOR;
+      case DRAIN_NODE, REMOVE_NODE, GET_HISTORY -> this == ADMINISTRATOR;
+      case GET_STATUS -> this == ADMINISTRATOR || this == COORDINATOR;
+      case BODY_NOT_SET -> false;
+    };
+  }
+
+  /** Returns whether a server with this role may receive {@code request}. */
+  public boolean mayServe(Request.BodyCase request) {
+    return switch (request) {
+      case APPEND_BLOB, READ_BLOB, VERIFY_BLOB, GET_BLOB_COUNTERS -> this == BLOB;
+      default -> this == COORDINATOR;
+    };
+  }
+}
