@@ -30,6 +30,7 @@ public enum Role {
           this == WORKER || this == WRITER;
       case READ_BLOB, VERIFY_BLOB -> this == WORKER || this == BLOB;
       case GET_BLOB_COUNTERS -> this == COORDINATOR || this == ADMINISTRATOR;
+      case RAFT -> this == COORDINATOR;
       case BLOB_HEARTBEAT -> this == BLOB;
       case POLL_ASSIGNMENTS, POLL_LOG, ACQUIRE_READ_BUDGET, REPORT_LANE -> this == WORKER;
       case SUBMIT_JOB, UPDATE_JOB, UPDATE_SINK, ADD_SINK, REMOVE_SINK, DROP_JOB ->
