@@ -175,6 +175,28 @@ public final class ColumnVector {
 
   /** Makes a reserved row null. Variable-width rows must be written in ascending order. */
   public void setNull(int row) {
+    enableNullFlags();
+    nullFlags[row] = true;
+    for (long[] lane : lanes) {
+      lane[row] = 0;
+    }
+    if (variableWidth) {
+      offsets[row + 1] = offsets[row];
+    }
+  }
+
+  /**
+   * Flags each reserved row whose element of {@code presentFlags} is even as null. The caller
+   * stores zero lanes or zero bytes in those rows.
+   */
+  public void setNullFlags(int firstRow, long[] presentFlags, int rowCount) {
+    enableNullFlags();
+    for (int index = 0; index < rowCount; index++) {
+      nullFlags[firstRow + index] = (presentFlags[index] & 1) == 0;
+    }
+  }
+
+  private void enableNullFlags() {
     if (!mayHaveNulls) {
       if (nullFlags.length < rowCapacity) {
         nullFlags = new boolean[rowCapacity];
@@ -182,13 +204,6 @@ public final class ColumnVector {
         Arrays.fill(nullFlags, false);
       }
       mayHaveNulls = true;
-    }
-    nullFlags[row] = true;
-    for (long[] lane : lanes) {
-      lane[row] = 0;
-    }
-    if (variableWidth) {
-      offsets[row + 1] = offsets[row];
     }
   }
 

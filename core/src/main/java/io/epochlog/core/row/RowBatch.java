@@ -214,7 +214,8 @@ public final class RowBatch {
     return allocatedBytes;
   }
 
-  private long getVariableWidthBytes(int fromRow, int toRow) {
+  /** Returns the total size of the variable-width values of rows {@code [fromRow, toRow)}. */
+  public long getVariableWidthBytes(int fromRow, int toRow) {
     long byteCount = 0;
     for (ColumnVector column : variableWidthColumns) {
       byteCount += column.getOffsets()[toRow] - column.getOffsets()[fromRow];

@@ -1,0 +1,121 @@
+package io.epochlog.core.block;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import io.epochlog.core.frame.CorruptDataException;
+import io.epochlog.core.row.ColumnVector;
+
+/** Reverses {@link BytesEncoder}. */
+final class BytesDecoder {
+  private final ByteReader input;
+  private final LanePool pool;
+  private final LaneDecoder laneDecoder;
+  private final ByteWriter entryData = new ByteWriter();
+  private int availableBytes;
+
+  BytesDecoder(ByteReader input, LanePool pool, LaneDecoder laneDecoder) {
+    this.input = input;
+    this.pool = pool;
+    this.laneDecoder = laneDecoder;
+  }
+
+  /** Resets the limit on decoded bytes, which all columns of a block share. */
+  void beginBlock() {
+    availableBytes = BlockLimits.MAX_VARIABLE_WIDTH_BYTES;
+    entryData.clear();
+  }
+
+  /** Stores the bytes of {@code count} values from {@code firstRow} on, and fills their lengths. */
+  void decodeValues(
+      ColumnVector column, int firstRow, long[] lengths, int count, int[] runLengths) {
+    Encoding encoding = Encoding.readTag(input);
+    switch (encoding) {
+      case PLAIN -> {
+        laneDecoder.decodeLane(lengths, 0, count, runLengths);
+        int totalBytes = sumLengths(lengths, count);
+        byte[] target = reserveData(column, firstRow, totalBytes);
+        decodeData(lengths, count, runLengths, totalBytes, target, column.getOffsets()[firstRow]);
+      }
+      case DICTIONARY -> decodeDictionary(column, firstRow, lengths, count);
+      default -> throw encoding.createMisplacedError("variable-width values");
+    }
+  }
+
+  private void decodeDictionary(ColumnVector column, int firstRow, long[] lengths, int count) {
+    long[] codes = pool.acquireLane(count);
+    int entryCount = DictionaryBuilder.readCodes(input, codes, count);
+    Encoding entryEncoding = Encoding.readTag(input);
+    if (entryEncoding != Encoding.PLAIN) {
+      throw entryEncoding.createMisplacedError("dictionary entries");
+    }
+    int[] singleRun = {entryCount};
+    long[] entryLengths = pool.acquireLane(entryCount);
+    laneDecoder.decodeLane(entryLengths, 0, entryCount, singleRun);
+    int entryBytes = sumLengths(entryLengths, entryCount);
+    byte[] entries = entryData.reserveBytes(entryBytes);
+    decodeData(entryLengths, entryCount, singleRun, entryBytes, entries, 0);
+    long[] entryOffsets = pool.acquireLane(entryCount);
+    entryOffsets[0] = 0;
+    for (int entry = 0; entry < entryCount; entry++) {
+      entryOffsets[entry + 1] = entryOffsets[entry] + entryLengths[entry];
+    }
+    LaneDecoder.lookUpCodes(codes, entryLengths, lengths, 0, count);
+    byte[] target = reserveData(column, firstRow, sumLengths(lengths, count));
+    int position = column.getOffsets()[firstRow];
+    for (int index = 0; index < count; index++) {
+      int entryOffset = (int) entryOffsets[(int) codes[index]];
+      Words.copyWithOverrun(entries, entryOffset, target, position, (int) lengths[index]);
+      position += (int) lengths[index];
+    }
+  }
+
+  private byte[] reserveData(ColumnVector column, int firstRow, int totalBytes) {
+    availableBytes -= totalBytes;
+    return column.reserveData(firstRow, totalBytes + Long.BYTES);
+  }
+
+  private int sumLengths(long[] lengths, int count) {
+    long totalBytes = 0;
+    long bitUnion = 0;
+    for (int index = 0; index < count; index++) {
+      totalBytes += lengths[index];
+      bitUnion |= lengths[index];
+    }
+    if (bitUnion >>> 31 != 0) {
+      throw new CorruptDataException("a value length is negative or exceeds 31 bits");
+    }
+    return ByteReader.checkRange("total length of values", totalBytes, 0, availableBytes);
+  }
+
+  private void decodeData(
+      long[] lengths, int count, int[] runLengths, int totalBytes, byte[] target, int offset) {
+    Encoding encoding = Encoding.readTag(input);
+    switch (encoding) {
+      case PLAIN ->
+          System.arraycopy(
+              input.getData(), input.consumeBytes(totalBytes), target, offset, totalBytes);
+      case POSITIONAL -> {
+        int length = ByteReader.checkRange("length", lengths[0], 1, PositionalPacking.MAX_LENGTH);
+        ByteReader.checkRange("total length of values", totalBytes, length * count, length * count);
+        PositionalPacking.decodeValues(
+            input, laneDecoder, pool, length, count, runLengths, target, offset);
+      }
+      case ZSTD -> decompressData(totalBytes, target, offset);
+      default -> throw encoding.createMisplacedError("bytes");
+    }
+  }
+
+  private void decompressData(int totalBytes, byte[] target, int offset) {
+    int compressedBytes =
+        ByteReader.checkRange("compressed length", input.readWord(), 1, input.getRemainingBytes());
+    int sourceOffset = input.consumeBytes(compressedBytes);
+    try {
+      long decompressedBytes =
+          Zstd.decompressByteArray(
+              target, offset, totalBytes, input.getData(), sourceOffset, compressedBytes);
+      ByteReader.checkRange("decompressed length", decompressedBytes, totalBytes, totalBytes);
+    } catch (ZstdException e) {
+      throw new CorruptDataException("zstd: " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.epochlog.core.block;
+
+import io.epochlog.core.frame.CorruptDataException;
+import io.epochlog.core.row.ColumnVector;
+import io.epochlog.core.row.Operation;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.ColumnType.Kind;
+
+/** Reverses {@link ColumnEncoder}. */
+final class ColumnDecoder {
+  private final ByteReader input;
+  private final LanePool pool = new LanePool();
+  private final LaneDecoder laneDecoder;
+  private final BytesDecoder bytesDecoder;
+
+  ColumnDecoder(ByteReader input) {
+    this.input = input;
+    laneDecoder = new LaneDecoder(input, pool);
+    bytesDecoder = new BytesDecoder(input, pool, laneDecoder);
+  }
+
+  /** Fills the operations and columns of the rows that are reserved from {@code firstRow} on. */
+  void decodeColumns(BlockHeader header, RowBatch batch, int firstRow) {
+    pool.releaseLanes();
+    bytesDecoder.beginBlock();
+    decodeOperations(batch.getOperationCodes(), firstRow, header.rowCount());
+    for (int columnIndex = 0; columnIndex < header.schemaId(); columnIndex++) {
+      pool.releaseLanes();
+      ColumnVector column = batch.getColumn(columnIndex);
+      try {
+        decodeColumn(column, firstRow, header.rowCount(), header.vnodeRowCounts());
+      } catch (CorruptDataException e) {
+        throw new CorruptDataException(
+            "column " + column.getDefinition() + ": " + e.getMessage(), e);
+      }
+    }
+    for (int added = header.schemaId(); added < batch.getSchema().getColumnCount(); added++) {
+      for (int row = firstRow; row < firstRow + header.rowCount(); row++) {
+        batch.getColumn(added).setNull(row);
+      }
+    }
+  }
+
+  private void decodeOperations(byte[] operationCodes, int firstRow, int count) {
+    long[] values = pool.acquireLane(count);
+    BitPacking.readPacked(input, values, 0, count);
+    long bitUnion = 0;
+    for (int index = 0; index < count; index++) {
+      operationCodes[firstRow + index] = (byte) values[index];
+      bitUnion |= values[index];
+    }
+    ByteReader.checkRange("union of operation codes", bitUnion, 0, Operation.DELETE.getCode());
+  }
+
+  private void decodeColumn(ColumnVector column, int firstRow, int count, int[] vnodeRowCounts) {
+    int presentCount = count - input.readCount("null count", 0, count);
+    boolean hasNulls = presentCount < count;
+    long[] flags = pool.acquireLane(hasNulls ? count : 0);
+    if (hasNulls) {
+      int setCount = laneDecoder.readFlags(flags, count);
+      ByteReader.checkRange("non-null flag count", setCount, presentCount, presentCount);
+    }
+    int[] runLengths = hasNulls ? new int[] {presentCount} : vnodeRowCounts;
+    if (column.getLaneCount() == 0) {
+      long[] lengths = pool.acquireLane(count);
+      if (presentCount > 0) {
+        bytesDecoder.decodeValues(column, firstRow, lengths, presentCount, runLengths);
+      }
+      if (hasNulls) {
+        LaneDecoder.expandValues(lengths, 0, count, flags, presentCount, 0);
+      }
+      storeOffsets(lengths, count, column.getOffsets(), firstRow);
+    } else if (presentCount > 0) {
+      decodeLanes(column, firstRow, presentCount, runLengths);
+    }
+    if (hasNulls) {
+      for (int laneIndex = 0; laneIndex < column.getLaneCount(); laneIndex++) {
+        LaneDecoder.expandValues(
+            column.getLane(laneIndex), firstRow, count, flags, presentCount, 0);
+      }
+      column.setNullFlags(firstRow, flags, count);
+    }
+  }
+
+  private static void storeOffsets(long[] lengths, int count, int[] offsets, int firstRow) {
+    int offset = offsets[firstRow];
+    for (int index = 0; index < count; index++) {
+      offset += (int) lengths[index];
+      offsets[firstRow + index + 1] = offset;
+    }
+  }
+
+  private void decodeLanes(ColumnVector column, int firstRow, int count, int[] runLengths) {
+    Kind kind = column.getDefinition().type().kind();
+    if (kind == Kind.FLOAT32 || kind == Kind.FLOAT64) {
+      FloatTransform.decodeFloats(
+          input, laneDecoder, kind == Kind.FLOAT64, column.getLane(0), firstRow, count, runLengths);
+      return;
+    }
+    Encoding encoding = column.getLaneCount() == 1 ? Encoding.PLAIN : Encoding.readTag(input);
+    switch (encoding) {
+      case PLAIN -> {
+        for (int laneIndex = 0; laneIndex < column.getLaneCount(); laneIndex++) {
+          laneDecoder.decodeLane(column.getLane(laneIndex), firstRow, count, runLengths);
+        }
+      }
+      case DICTIONARY -> decodePairDictionary(column, firstRow, count);
+      default -> throw encoding.createMisplacedError("128-bit values");
+    }
+  }
+
+  private void decodePairDictionary(ColumnVector column, int firstRow, int count) {
+    long[] codes = pool.acquireLane(count);
+    int entryCount = DictionaryBuilder.readCodes(input, codes, count);
+    long[] entries = pool.acquireLane(entryCount);
+    for (int laneIndex = 0; laneIndex < column.getLaneCount(); laneIndex++) {
+      laneDecoder.decodeLane(entries, 0, entryCount, new int[] {entryCount});
+      LaneDecoder.lookUpCodes(codes, entries, column.getLane(laneIndex), firstRow, count);
+    }
+  }
+}
