@@ -1,15 +1,12 @@
 package io.epochlog.core.storage;
 
-import io.epochlog.core.frame.CorruptDataException;
 import io.epochlog.core.id.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -19,9 +16,7 @@ import java.util.stream.Stream;
 /** A node's directory, locked against other processes and stamped with its owner's identity. */
 public final class DataDirectory implements AutoCloseable {
   private static final String LOCK_FILE = "lock";
-
-  /** Two copies, so that one damaged sector does not make the whole disk unusable. */
-  private static final List<String> IDENTITY_FILES = List.of("identity", "identity.copy");
+  private static final String IDENTITY_FILE = "identity";
 
   /**
    * Closing any descriptor of a file releases the process's POSIX lock, so none is opened twice.
@@ -95,35 +90,23 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   private static String loadDiskId(Path path, String clusterId, NodeId nodeId) throws IOException {
-    List<String> identity = List.of();
-    List<Path> unreadableFiles = new ArrayList<>();
-    List<String> causes = new ArrayList<>();
-    for (String name : IDENTITY_FILES) {
-      try {
-        identity = DurableFiles.readValues(path.resolve(name));
-      } catch (NoSuchFileException | CorruptDataException failure) {
-        unreadableFiles.add(path.resolve(name));
-        causes.add(failure instanceof CorruptDataException ? failure.getMessage() : "no " + name);
-      }
-    }
-    if (identity.isEmpty()) {
-      checkEmpty(path, causes);
+    RedundantFile identityFile = new RedundantFile(path.resolve(IDENTITY_FILE));
+    List<String> identity = identityFile.readValues().orElse(null);
+    if (identity == null) {
+      checkEmpty(path);
       identity = List.of(clusterId, nodeId.value(), UUID.randomUUID().toString());
+      identityFile.writeValues(identity);
     }
     checkOwner(path, "cluster", identity.get(0), clusterId);
     checkOwner(path, "node", identity.get(1), nodeId.value());
-    for (Path file : unreadableFiles) {
-      DurableFiles.writeValues(file, identity);
-    }
     return identity.get(2);
   }
 
-  private static void checkEmpty(Path path, List<String> causes) throws IOException {
+  private static void checkEmpty(Path path) throws IOException {
     try (Stream<Path> entries = Files.list(path)) {
       if (entries.map(entry -> entry.getFileName().toString()).anyMatch(DataDirectory::isData)) {
         throw new IOException(
-            "data directory %s is not empty and has no valid identity (%s); use an empty directory"
-                .formatted(path, String.join("; ", causes)));
+            "data directory " + path + " is not empty and has no identity file; use an empty one");
       }
     }
   }

@@ -1,0 +1,173 @@
+package io.epochlog.blob;
+
+import io.epochlog.blob.disk.BlobDisk;
+import io.epochlog.blob.disk.BlobDisk.StoredBlob;
+import io.epochlog.client.blob.BlobClient;
+import io.epochlog.core.id.BlobId;
+import io.epochlog.core.runtime.TaskExecutor;
+import io.epochlog.rpc.CoordinatorClient;
+import io.epochlog.rpc.Endpoint;
+import io.epochlog.rpc.NodeRuntime;
+import io.epochlog.rpc.Reply;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.config.NodeConfig;
+import io.epochlog.rpc.proto.AppendBlobRequest;
+import io.epochlog.rpc.proto.BlobHeartbeatRequest;
+import io.epochlog.rpc.proto.BlobNodeCounters;
+import io.epochlog.rpc.proto.Empty;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.ReadBlobRequest;
+import io.epochlog.rpc.proto.Replica;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** The logic of a blob node. It runs until its {@link NodeRuntime} is closed. */
+public final class BlobServer {
+  private static final Response EMPTY_RESPONSE =
+      Response.newBuilder().setEmpty(Empty.getDefaultInstance()).build();
+
+  private final Endpoint endpoint;
+  private final BlobContext context;
+  private final BlobHeartbeatRequest identity;
+  private final DiskMonitor monitor;
+  private final AppendService appends;
+  private final ReadScheduler scheduler;
+  private final ReadService reads;
+  private final Verifier verifier;
+  private final HeartbeatSender heartbeats;
+  private boolean stopping;
+
+  private BlobServer(
+      NodeRuntime runtime, NodeConfig config, BlobDisk disk, BlobServerOptions options)
+      throws IOException {
+    endpoint = runtime.createEndpoint("blob");
+    context = new BlobContext(endpoint.getLoop(), disk, new Inventory(), options);
+    identity =
+        BlobHeartbeatRequest.newBuilder()
+            .setNode(
+                Replica.newBuilder()
+                    .setNodeId(config.nodeId().value())
+                    .setAddress(config.advertisedAddress()))
+            .setFailureDomain(config.failureDomain())
+            .setDiskId(disk.getDiskId())
+            .setIncarnation(runtime.createRandom().nextLong())
+            .build();
+    TaskExecutor statusExecutor = runtime.createExecutor("blob-status", 1);
+    monitor = new DiskMonitor(context, statusExecutor);
+    appends =
+        new AppendService(
+            context,
+            runtime.createExecutor("blob-append", options.appends().threadCount()),
+            monitor);
+    scheduler = new ReadScheduler(context.loop(), options.reads(), appends::hasPendingAppends);
+    int readThreadCount =
+        options.reads().tailConcurrency() + options.reads().backgroundConcurrency();
+    reads =
+        new ReadService(
+            context,
+            runtime.createExecutor("blob-read", readThreadCount),
+            runtime.createAllocator(),
+            scheduler);
+    verifier = new Verifier(context, reads);
+    heartbeats =
+        new HeartbeatSender(
+            context,
+            new CoordinatorClient(endpoint, config.cluster(), runtime.createRandom()),
+            statusExecutor,
+            new ReplicaMaintainer(
+                context, runtime, appends, reads, monitor, new BlobClient(endpoint)),
+            this::describeStatus);
+  }
+
+  /** Loads the disk's inventory, binds the listen address and starts the heartbeats. */
+  public static BlobServer start(
+      NodeRuntime runtime, NodeConfig config, BlobDisk disk, BlobServerOptions options)
+      throws IOException {
+    List<StoredBlob> blobs = disk.loadBlobs();
+    BlobServer server = new BlobServer(runtime, config, disk, options);
+    for (StoredBlob blob : blobs) {
+      server.context.inventory().putReplica(new LocalReplica(blob.id(), blob.sizeBytes(), false));
+    }
+    server.endpoint.listen(config.listenAddress(), server::handleRequest);
+    server.context.loop().execute(() -> server.startBackgroundWork(blobs));
+    return server;
+  }
+
+  /**
+   * Refuses further requests, finishes the accepted appends and closes their files. Thread-safe.
+   */
+  public CompletableFuture<Void> stop() {
+    return CompletableFuture.runAsync(() -> stopping = true, context.loop())
+        .thenComposeAsync(ignored -> appends.closeFiles(), context.loop());
+  }
+
+  private void startBackgroundWork(List<StoredBlob> blobs) {
+    blobs.stream()
+        .filter(StoredBlob::mayHavePadding)
+        .forEach(blob -> verifier.requestVerification(blob.id()));
+    verifier.scheduleScrub();
+    monitor.schedulePoll();
+    heartbeats.sendHeartbeat();
+  }
+
+  private CompletableFuture<Reply> handleRequest(Request request, ByteBuf payload) {
+    try {
+      if (stopping) {
+        throw new RpcException(ErrorCode.UNAVAILABLE, "the blob node is stopping");
+      }
+      return switch (request.getBodyCase()) {
+        case APPEND_BLOB -> handleAppend(request.getAppendBlob(), payload);
+        case READ_BLOB -> handleRead(request.getReadBlob());
+        case VERIFY_BLOB -> {
+          verifier.requestVerification(new BlobId(request.getVerifyBlob().getBlobId()));
+          yield CompletableFuture.completedFuture(new Reply(EMPTY_RESPONSE));
+        }
+        case GET_BLOB_COUNTERS ->
+            CompletableFuture.completedFuture(
+                new Reply(Response.newBuilder().setBlobCounters(getCounters()).build()));
+        default ->
+            throw new RpcException(
+                ErrorCode.INVALID_ARGUMENT, "a blob node does not serve " + request.getBodyCase());
+      };
+    } finally {
+      payload.release();
+    }
+  }
+
+  private CompletableFuture<Reply> handleAppend(AppendBlobRequest request, ByteBuf frames) {
+    return appends
+        .appendFrames(new BlobId(request.getBlobId()), request.getOffset(), frames)
+        .thenApply(ignored -> new Reply(EMPTY_RESPONSE));
+  }
+
+  private CompletableFuture<Reply> handleRead(ReadBlobRequest request) {
+    return reads
+        .serveRead(request)
+        .whenComplete(
+            (bytes, failure) -> {
+              ErrorCode code =
+                  failure == null ? null : RpcException.convertFailure(failure).getCode();
+              if (code == ErrorCode.DATA_CORRUPT || code == ErrorCode.NOT_FOUND) {
+                verifier.requestVerification(new BlobId(request.getBlobId()));
+              }
+            })
+        .thenApply(bytes -> new Reply(EMPTY_RESPONSE, bytes));
+  }
+
+  private BlobNodeCounters getCounters() {
+    return reads.getCounters().setAppendedBytes(appends.getAppendedBytes()).build();
+  }
+
+  private BlobHeartbeatRequest.Builder describeStatus() {
+    return identity.toBuilder()
+        .setFreeBytes(monitor.getFreeBytes())
+        .setDiskError(monitor.describeError())
+        .setCounters(getCounters())
+        .setMaxTailReadWaitMs(TimeUnit.NANOSECONDS.toMillis(scheduler.takeMaxTailWaitNanos()));
+  }
+}

@@ -1,0 +1,104 @@
+package io.epochlog.blob;
+
+import io.epochlog.blob.disk.DiskFullException;
+import io.epochlog.core.id.BlobId;
+import io.epochlog.core.runtime.TaskExecutor;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.ErrorCode;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Admits writes against the free space and the capacity, and remembers write failures. */
+final class DiskMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
+
+  private final BlobContext context;
+  private final TaskExecutor executor;
+
+  /** The file system's free space at the last poll, less what has been admitted since. */
+  private long fileSystemFreeBytes;
+
+  /** Admitted bytes that the inventory does not count yet. */
+  private long reservedBytes;
+
+  /** The size of the refused append while it still would not fit, and otherwise 0. */
+  private long refusedBytes;
+
+  private String writeError = "";
+  private long writeErrorAtNanos;
+
+  DiskMonitor(BlobContext context, TaskExecutor executor) throws IOException {
+    this.context = context;
+    this.executor = executor;
+    this.fileSystemFreeBytes = context.disk().getFreeBytes();
+  }
+
+  void schedulePoll() {
+    context.loop().schedule(context.options().maintenance().heartbeatInterval(), this::pollSpace);
+  }
+
+  /** Returns how many more bytes the node may store. */
+  long getFreeBytes() {
+    BlobServerOptions options = context.options();
+    long belowCapacity =
+        options.capacityBytes() - context.inventory().getUsedBytes() - reservedBytes;
+    return Math.max(0, Math.min(belowCapacity, fileSystemFreeBytes - options.reserveBytes()));
+  }
+
+  /** Admits a write, and returns false if it does not fit. */
+  boolean tryReserveBytes(long byteCount) {
+    if (byteCount > getFreeBytes()) {
+      return false;
+    }
+    reservedBytes += byteCount;
+    fileSystemFreeBytes -= byteCount;
+    return true;
+  }
+
+  /** Ends a reservation, whether or not its bytes were stored. */
+  void releaseBytes(long byteCount) {
+    reservedBytes -= byteCount;
+  }
+
+  /** Records an append that did not fit, and returns the error for its sender. */
+  RpcException recordRefusal(BlobId id, long byteCount) {
+    refusedBytes = byteCount;
+    return new RpcException(
+        ErrorCode.DISK_FULL,
+        "blob %s: disk full: %d bytes needed, %d free; add capacity or let sinks catch up"
+            .formatted(id, byteCount, getFreeBytes()));
+  }
+
+  /** Records a failed write or fsync, and returns the error for its sender. */
+  RpcException recordFailure(BlobId id, long byteCount, Throwable failure) {
+    LOG.error("blob {}: write failed: {}", id, failure.toString());
+    if (failure instanceof DiskFullException) {
+      fileSystemFreeBytes = 0;
+      return recordRefusal(id, byteCount);
+    }
+    writeError = "blob " + id + ": write or fsync failed: " + failure;
+    writeErrorAtNanos = context.loop().getNanoTime();
+    return new RpcException(ErrorCode.INTERNAL, writeError);
+  }
+
+  /** Returns why the disk should get no new blobs, or an empty string. */
+  String describeError() {
+    if (refusedBytes > getFreeBytes()) {
+      return "disk full: " + getFreeBytes() + " bytes free";
+    }
+    refusedBytes = 0;
+    long ageNanos = context.loop().getNanoTime() - writeErrorAtNanos;
+    return ageNanos < context.options().appends().errorDuration().toNanos() ? writeError : "";
+  }
+
+  private void pollSpace() {
+    executor
+        .submit(context.loop(), context.disk()::getFreeBytes)
+        .whenComplete(
+            (freeBytes, failure) -> {
+              fileSystemFreeBytes = failure == null ? freeBytes - reservedBytes : 0;
+              schedulePoll();
+            });
+  }
+}

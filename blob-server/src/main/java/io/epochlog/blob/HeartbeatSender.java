@@ -1,0 +1,132 @@
+package io.epochlog.blob;
+
+import io.epochlog.core.id.BlobId;
+import io.epochlog.core.runtime.TaskExecutor;
+import io.epochlog.rpc.CoordinatorClient;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.BlobHeartbeatRequest;
+import io.epochlog.rpc.proto.BlobHeartbeatResponse;
+import io.epochlog.rpc.proto.Request;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reports the inventory, and passes on commands that come from this disk's own coordinator. */
+final class HeartbeatSender {
+  private static final Logger LOG = LoggerFactory.getLogger(HeartbeatSender.class);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+  private final BlobContext context;
+  private final CoordinatorClient coordinator;
+  private final TaskExecutor executor;
+  private final ReplicaMaintainer maintainer;
+  private final Supplier<BlobHeartbeatRequest.Builder> statusSupplier;
+  private String metadataId;
+  private long heartbeatNumber;
+  private boolean fullInventoryNeeded = true;
+  private boolean storingMetadataId;
+  private String lastProblem = "";
+
+  /** {@code statusSupplier} fills the fields that do not concern the inventory. */
+  HeartbeatSender(
+      BlobContext context,
+      CoordinatorClient coordinator,
+      TaskExecutor executor,
+      ReplicaMaintainer maintainer,
+      Supplier<BlobHeartbeatRequest.Builder> statusSupplier)
+      throws IOException {
+    this.context = context;
+    this.coordinator = coordinator;
+    this.executor = executor;
+    this.maintainer = maintainer;
+    this.statusSupplier = statusSupplier;
+    this.metadataId = context.disk().loadMetadataId().orElse("");
+  }
+
+  /** Sends a heartbeat, and keeps sending until the loop stops. */
+  void sendHeartbeat() {
+    Inventory inventory = context.inventory();
+    Set<BlobId> changedIds = inventory.takeChangedIds();
+    BlobHeartbeatRequest.Builder heartbeat =
+        statusSupplier
+            .get()
+            .setHeartbeatNumber(++heartbeatNumber)
+            .setMetadataId(metadataId)
+            .setUsedBytes(inventory.getUsedBytes())
+            .setFullInventory(fullInventoryNeeded)
+            .addAllReplicas(
+                fullInventoryNeeded
+                    ? inventory.listAllLengths()
+                    : inventory.listLengths(changedIds));
+    coordinator
+        .call(Request.newBuilder().setBlobHeartbeat(heartbeat).build(), CALL_TIMEOUT)
+        .whenComplete(
+            (response, failure) -> {
+              boolean inventoryRequested =
+                  failure == null
+                      && response.getBlobHeartbeat().getSendFullInventory()
+                      && !fullInventoryNeeded;
+              Duration interval = context.options().maintenance().heartbeatInterval();
+              String problem =
+                  failure == null
+                      ? handleResponse(response.getBlobHeartbeat())
+                      : RpcException.convertFailure(failure).getError().getMessage();
+              if (!problem.isEmpty()) {
+                changedIds.forEach(inventory::markChanged);
+              }
+              logProblem(problem);
+              context
+                  .loop()
+                  .schedule(
+                      inventoryRequested && problem.isEmpty() ? Duration.ZERO : interval,
+                      this::sendHeartbeat);
+            });
+  }
+
+  /** Returns why the response does not acknowledge the heartbeat, or an empty string. */
+  private String handleResponse(BlobHeartbeatResponse response) {
+    if (response.getMetadataId().isEmpty()) {
+      return "the coordinator has no metadata id yet";
+    }
+    if (metadataId.isEmpty()) {
+      storeMetadataId(response.getMetadataId());
+    } else if (metadataId.equals(response.getMetadataId())) {
+      maintainer.applyCommands(response.getDeleteBlobIdsList(), response.getRepairsList());
+    } else {
+      return ("the coordinator has metadata id %s and this disk belongs to %s, so its commands are"
+              + " ignored; restore the coordinator's data, or empty this node's data directory")
+          .formatted(response.getMetadataId(), metadataId);
+    }
+    fullInventoryNeeded = response.getSendFullInventory();
+    return "";
+  }
+
+  /** Commands are repeated, so those that arrive before the id is durable can be dropped. */
+  private void storeMetadataId(String newId) {
+    if (storingMetadataId) {
+      return;
+    }
+    storingMetadataId = true;
+    context
+        .submitTask(executor, () -> context.disk().storeMetadataId(newId))
+        .whenComplete(
+            (ignored, failure) -> {
+              storingMetadataId = false;
+              if (failure == null) {
+                metadataId = newId;
+              } else {
+                LOG.error("cannot store the metadata id: {}", failure.toString());
+              }
+            });
+  }
+
+  private void logProblem(String problem) {
+    if (!problem.isEmpty() && !problem.equals(lastProblem)) {
+      LOG.warn("heartbeat failed: {}", problem);
+    }
+    lastProblem = problem;
+  }
+}

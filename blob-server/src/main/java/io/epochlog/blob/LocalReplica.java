@@ -1,0 +1,51 @@
+package io.epochlog.blob;
+
+import io.epochlog.core.id.BlobId;
+
+/** What a node knows about one of its files. A repair replaces the object with the file. */
+final class LocalReplica {
+  private static final long INTACT = Long.MAX_VALUE;
+
+  private final BlobId id;
+  private long length;
+  private long damageOffset = INTACT;
+  private boolean appendable;
+
+  LocalReplica(BlobId id, long length, boolean appendable) {
+    this.id = id;
+    this.length = length;
+    this.appendable = appendable;
+  }
+
+  BlobId getId() {
+    return id;
+  }
+
+  /** Returns the durable length. Reads may ask for any bytes below it, damaged or not. */
+  long getLength() {
+    return length;
+  }
+
+  /** Returns the length of the prefix without known damage, which heartbeats report. */
+  long getValidLength() {
+    return Math.min(length, damageOffset);
+  }
+
+  boolean isAppendable() {
+    return appendable;
+  }
+
+  void refuseAppends() {
+    appendable = false;
+  }
+
+  void setLength(long length) {
+    this.length = length;
+  }
+
+  /** Records that the first {@code validLength} of {@code verifiedLength} bytes are intact. */
+  void recordVerification(long validLength, long verifiedLength) {
+    damageOffset = validLength < verifiedLength ? validLength : INTACT;
+    appendable &= damageOffset == INTACT;
+  }
+}

@@ -1,0 +1,210 @@
+package io.epochlog.blob;
+
+import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.CompositeByteBuf;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders disk reads by class, and bounds their queues and memory. Tail reads have their own disk
+ * slots. The other classes share the background slots, of which only one is used while an append or
+ * a tail read is active.
+ */
+final class ReadScheduler {
+  /** A waiting background class runs after this many reads of higher classes. */
+  private static final int MAX_BYPASS_COUNT = 4;
+
+  private static final List<ReadClass> BACKGROUND_CLASSES =
+      List.of(ReadClass.REPAIR, ReadClass.HISTORICAL, ReadClass.SCRUB);
+
+  private record QueuedRead(
+      int byteCount,
+      long queuedAtNanos,
+      Supplier<CompletableFuture<ByteBuf>> diskRead,
+      CompletableFuture<ByteBuf> result) {}
+
+  private final EventLoop loop;
+  private final BlobServerOptions.Reads options;
+  private final BooleanSupplier appendsActive;
+  private final Map<ReadClass, ClassQueue> queues = new EnumMap<>(ReadClass.class);
+  private int activeCount;
+  private long maxTailWaitNanos;
+  private boolean expiryScheduled;
+
+  ReadScheduler(EventLoop loop, BlobServerOptions.Reads options, BooleanSupplier appendsActive) {
+    this.loop = loop;
+    this.options = options;
+    this.appendsActive = appendsActive;
+  }
+
+  /**
+   * Calls {@code diskRead} when its turn comes, or fails with {@code OVERLOADED} without calling
+   * it. The bytes count against the class's memory until the returned buffer is released.
+   */
+  CompletableFuture<ByteBuf> scheduleRead(
+      ReadClass readClass, int byteCount, Supplier<CompletableFuture<ByteBuf>> diskRead) {
+    ClassQueue queue = getQueue(readClass);
+    if (queue.reads.size() >= options.maxQueueLength()) {
+      return CompletableFuture.failedFuture(
+          new RpcException(
+              ErrorCode.OVERLOADED, queue.reads.size() + " " + readClass + " reads are waiting"));
+    }
+    QueuedRead read =
+        new QueuedRead(byteCount, loop.getNanoTime(), diskRead, new CompletableFuture<>());
+    queue.reads.add(read);
+    startReads();
+    scheduleExpiry();
+    return read.result();
+  }
+
+  /** Returns the longest wait of a tail read since the previous call. */
+  long takeMaxTailWaitNanos() {
+    long result = Math.max(maxTailWaitNanos, getQueue(ReadClass.TAIL).getOldestWaitNanos());
+    maxTailWaitNanos = 0;
+    return result;
+  }
+
+  private ClassQueue getQueue(ReadClass readClass) {
+    return queues.computeIfAbsent(readClass, ClassQueue::new);
+  }
+
+  private void startReads() {
+    ClassQueue tail = getQueue(ReadClass.TAIL);
+    while (tail.activeCount < options.tailConcurrency() && tail.isReady()) {
+      maxTailWaitNanos = Math.max(maxTailWaitNanos, tail.getOldestWaitNanos());
+      tail.startRead();
+    }
+    boolean contended = tail.activeCount > 0 || appendsActive.getAsBoolean();
+    while (activeCount - tail.activeCount < (contended ? 1 : options.backgroundConcurrency())) {
+      ClassQueue next = selectBackgroundQueue();
+      if (next == null) {
+        return;
+      }
+      next.startRead();
+    }
+  }
+
+  private @Nullable ClassQueue selectBackgroundQueue() {
+    ClassQueue selected = null;
+    for (ReadClass readClass : BACKGROUND_CLASSES) {
+      ClassQueue queue = getQueue(readClass);
+      if (queue.isReady()) {
+        queue.bypassCount++;
+        if (selected == null || queue.bypassCount > MAX_BYPASS_COUNT) {
+          selected = queue;
+        }
+      }
+    }
+    return selected;
+  }
+
+  private void scheduleExpiry() {
+    if (!expiryScheduled && queues.values().stream().anyMatch(queue -> !queue.reads.isEmpty())) {
+      expiryScheduled = true;
+      loop.schedule(options.maxQueueWait().dividedBy(4), this::expireReads);
+    }
+  }
+
+  private void expireReads() {
+    expiryScheduled = false;
+    for (ReadClass readClass : ReadClass.values()) {
+      getQueue(readClass).expireReads();
+    }
+    startReads();
+    scheduleExpiry();
+  }
+
+  private final class ClassQueue {
+    private final ReadClass readClass;
+    private final Queue<QueuedRead> reads = new ArrayDeque<>();
+    private long heldBytes;
+    private int activeCount;
+    private int bypassCount;
+
+    ClassQueue(ReadClass readClass) {
+      this.readClass = readClass;
+    }
+
+    boolean isReady() {
+      QueuedRead next = reads.peek();
+      return next != null
+          && (heldBytes == 0 || heldBytes + next.byteCount() <= options.maxReplyBytes());
+    }
+
+    long getOldestWaitNanos() {
+      return reads.isEmpty() ? 0 : loop.getNanoTime() - reads.element().queuedAtNanos();
+    }
+
+    void expireReads() {
+      while (getOldestWaitNanos() > options.maxQueueWait().toNanos()) {
+        String message =
+            "%s read waited longer than %d ms"
+                .formatted(readClass, options.maxQueueWait().toMillis());
+        reads
+            .remove()
+            .result()
+            .completeExceptionally(new RpcException(ErrorCode.OVERLOADED, message));
+      }
+    }
+
+    void startRead() {
+      QueuedRead read = reads.remove();
+      bypassCount = 0;
+      heldBytes += read.byteCount();
+      changeActiveCount(1);
+      read.diskRead()
+          .get()
+          .whenComplete(
+              (bytes, failure) -> {
+                changeActiveCount(-1);
+                if (failure == null) {
+                  startReads();
+                  read.result().complete(new ObservedBuffer(bytes, () -> postRelease(read)));
+                } else {
+                  releaseMemory(read);
+                  read.result().completeExceptionally(failure);
+                }
+              });
+    }
+
+    private void changeActiveCount(int change) {
+      activeCount += change;
+      ReadScheduler.this.activeCount += change;
+    }
+
+    private void postRelease(QueuedRead read) {
+      loop.execute(() -> releaseMemory(read));
+    }
+
+    private void releaseMemory(QueuedRead read) {
+      heldBytes -= read.byteCount();
+      startReads();
+    }
+  }
+
+  /** Reports when its last reference is released. */
+  private static final class ObservedBuffer extends CompositeByteBuf {
+    private final Runnable releaseListener;
+
+    ObservedBuffer(ByteBuf content, Runnable releaseListener) {
+      super(content.alloc(), content.isDirect(), 2, content);
+      this.releaseListener = releaseListener;
+    }
+
+    @Override
+    protected void deallocate() {
+      super.deallocate();
+      releaseListener.run();
+    }
+  }
+}

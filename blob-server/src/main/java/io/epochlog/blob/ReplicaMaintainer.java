@@ -1,0 +1,182 @@
+package io.epochlog.blob;
+
+import io.epochlog.blob.RepairCopy.NamedSource;
+import io.epochlog.client.blob.BlobClient;
+import io.epochlog.core.id.BlobId;
+import io.epochlog.core.runtime.TaskExecutor;
+import io.epochlog.rpc.NodeRuntime;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.ReadPriority;
+import io.epochlog.rpc.proto.RepairTask;
+import io.epochlog.rpc.proto.Replica;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries out the coordinator's deletions and repairs. Both are repeated until reported done. */
+final class ReplicaMaintainer {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaMaintainer.class);
+  private static final int RETRY_HEARTBEAT_COUNT = 8;
+
+  private final BlobContext context;
+  private final AppendService appends;
+  private final ReadService reads;
+  private final DiskMonitor monitor;
+  private final BlobClient client;
+  private final TaskExecutor copyExecutor;
+
+  /** One thread, so that a blob's replacement and deletion reach disk and inventory in order. */
+  private final TaskExecutor directoryExecutor;
+
+  private final Set<BlobId> deletingIds = new HashSet<>();
+  private final Set<BlobId> recentlyFailedIds = new HashSet<>();
+  private final SequencedMap<BlobId, RepairTask> waitingTasks = new LinkedHashMap<>();
+  private final Map<BlobId, RepairCopy> runningCopies = new LinkedHashMap<>();
+
+  ReplicaMaintainer(
+      BlobContext context,
+      NodeRuntime runtime,
+      AppendService appends,
+      ReadService reads,
+      DiskMonitor monitor,
+      BlobClient client) {
+    this.context = context;
+    this.appends = appends;
+    this.reads = reads;
+    this.monitor = monitor;
+    this.client = client;
+    this.copyExecutor =
+        runtime.createExecutor("blob-repair", context.options().maintenance().repairConcurrency());
+    this.directoryExecutor = runtime.createExecutor("blob-directory", 1);
+  }
+
+  /** Starts the deletions, and makes {@code repairs} the whole set of repair tasks. */
+  void applyCommands(List<Long> deleteIds, List<RepairTask> repairs) {
+    waitingTasks.clear();
+    repairs.forEach(task -> waitingTasks.put(new BlobId(task.getBlobId()), task));
+    deleteIds.forEach(id -> waitingTasks.remove(new BlobId(id)));
+    runningCopies.forEach(
+        (id, copy) -> {
+          if (waitingTasks.remove(id) == null) {
+            copy.cancel();
+          }
+        });
+    deleteIds.forEach(id -> deleteReplica(new BlobId(id)));
+    startRepairs();
+  }
+
+  /** No directory fsync follows: a replica that a power loss brings back is deleted again. */
+  private void deleteReplica(BlobId id) {
+    if (!deletingIds.add(id)) {
+      return;
+    }
+    appends
+        .sealBlob(id)
+        .thenCompose(
+            ignored -> context.submitTask(directoryExecutor, () -> context.disk().deleteBlob(id)))
+        .whenComplete(
+            (ignored, failure) -> {
+              deletingIds.remove(id);
+              if (failure == null) {
+                context.inventory().removeReplica(id);
+              } else {
+                LOG.error("blob {}: deletion failed: {}", id, failure.toString());
+              }
+            });
+  }
+
+  private void startRepairs() {
+    int concurrency = context.options().maintenance().repairConcurrency();
+    while (runningCopies.size() < concurrency && !waitingTasks.isEmpty()) {
+      RepairTask task = waitingTasks.pollFirstEntry().getValue();
+      BlobId id = new BlobId(task.getBlobId());
+      LocalReplica replica = context.inventory().findReplica(id);
+      if (deletingIds.contains(id) || recentlyFailedIds.contains(id)) {
+        continue;
+      }
+      if (replica != null && replica.getValidLength() >= task.getLength()) {
+        context.inventory().markChanged(id);
+      } else if (monitor.tryReserveBytes(task.getLength())) {
+        repairReplica(id, task);
+      } else {
+        String message = "disk full: " + task.getLength() + " bytes needed";
+        delayRetry(id, new RpcException(ErrorCode.DISK_FULL, message));
+      }
+    }
+  }
+
+  private void repairReplica(BlobId id, RepairTask task) {
+    RepairCopy copy =
+        new RepairCopy(context, copyExecutor, id, task.getLength(), listSources(id, task));
+    runningCopies.put(id, copy);
+    appends
+        .sealBlob(id)
+        .thenCompose(ignored -> copy.start())
+        .thenCompose(ignored -> commitReplacement(id, task.getLength(), copy))
+        .exceptionallyCompose(
+            failure -> {
+              if (!copy.isCancelled()) {
+                delayRetry(id, RpcException.convertFailure(failure));
+              }
+              return context
+                  .submitTask(directoryExecutor, () -> context.disk().deleteReplacement(id))
+                  .thenRun(() -> {});
+            })
+        .whenComplete(
+            (ignored, failure) -> {
+              monitor.releaseBytes(task.getLength());
+              runningCopies.remove(id);
+              startRepairs();
+            });
+  }
+
+  private CompletableFuture<Void> commitReplacement(BlobId id, long length, RepairCopy copy) {
+    if (copy.isCancelled()) {
+      throw new RpcException(ErrorCode.FAILED_PRECONDITION, "task was withdrawn");
+    }
+    return context
+        .submitTask(
+            directoryExecutor,
+            () -> {
+              context.disk().commitReplacement(id);
+              context.disk().syncDirectory();
+            })
+        .thenRun(
+            () -> {
+              context.inventory().putReplica(new LocalReplica(id, length, false));
+              LOG.info("blob {}: repaired {} bytes", id, length);
+            });
+  }
+
+  private List<NamedSource> listSources(BlobId id, RepairTask task) {
+    List<NamedSource> sources = new ArrayList<>();
+    sources.add(new NamedSource("local replica", reads.createFrameSource(id, ReadClass.REPAIR)));
+    int sourceCount = task.getSourcesCount();
+    for (int index = 0; index < sourceCount; index++) {
+      Replica source = task.getSources(Math.floorMod(id.value() + index, sourceCount));
+      sources.add(
+          new NamedSource(
+              source.getNodeId(),
+              (offset, length) ->
+                  client.readBytes(source, id, offset, length, ReadPriority.REPAIR)));
+    }
+    return sources;
+  }
+
+  private void delayRetry(BlobId id, RpcException failure) {
+    LOG.warn("blob {}: repair failed: {}", id, failure.getMessage());
+    recentlyFailedIds.add(id);
+    Duration delay =
+        context.options().maintenance().heartbeatInterval().multipliedBy(RETRY_HEARTBEAT_COUNT);
+    context.loop().schedule(delay, () -> recentlyFailedIds.remove(id));
+  }
+}

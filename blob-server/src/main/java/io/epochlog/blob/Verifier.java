@@ -1,0 +1,134 @@
+package io.epochlog.blob;
+
+import io.epochlog.core.id.BlobId;
+import io.epochlog.rpc.RpcException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds the valid prefix of replicas: at once on request, and in a rate-limited endless scrub. */
+final class Verifier {
+  private static final Logger LOG = LoggerFactory.getLogger(Verifier.class);
+
+  /** Makes the scrub's rate limit bound its disk operations too, when blobs are small. */
+  private static final int MIN_CHARGED_BYTES = 64 << 10;
+
+  private final BlobContext context;
+  private final BlobServerOptions.Maintenance options;
+  private final ReadService reads;
+
+  /** Holds only ids of local replicas, which bounds it. The first is being verified. */
+  private final SequencedSet<BlobId> requestedIds = new LinkedHashSet<>();
+
+  Verifier(BlobContext context, ReadService reads) {
+    this.context = context;
+    this.options = context.options().maintenance();
+    this.reads = reads;
+  }
+
+  /** Queues a verification, unless the replica is absent or already queued. */
+  void requestVerification(BlobId id) {
+    if (context.inventory().findReplica(id) != null
+        && requestedIds.add(id)
+        && requestedIds.size() == 1) {
+      verifyFirstRequest();
+    }
+  }
+
+  /** Starts the next pass over all replicas after the pause. */
+  void scheduleScrub() {
+    context.loop().schedule(options.scrubPause(), () -> scrubAfter(new BlobId(Long.MIN_VALUE)));
+  }
+
+  private void verifyFirstRequest() {
+    while (!requestedIds.isEmpty()) {
+      LocalReplica replica = context.inventory().findReplica(requestedIds.getFirst());
+      if (replica != null) {
+        new Verification(replica, ReadClass.REPAIR, this::finishFirstRequest).scheduleChunk(0);
+        return;
+      }
+      requestedIds.removeFirst();
+    }
+  }
+
+  private void finishFirstRequest() {
+    requestedIds.removeFirst();
+    verifyFirstRequest();
+  }
+
+  private void scrubAfter(BlobId previousId) {
+    LocalReplica replica = context.inventory().findNextReplica(previousId);
+    if (replica == null) {
+      scheduleScrub();
+    } else {
+      new Verification(replica, ReadClass.SCRUB, () -> scrubAfter(replica.getId()))
+          .scheduleChunk(0);
+    }
+  }
+
+  /** One pass over the bytes that a replica had when the pass started. */
+  private final class Verification {
+    private final LocalReplica replica;
+    private final boolean rateLimited;
+    private final FrameSource source;
+    private final Runnable completionListener;
+    private final long length;
+    private long validLength;
+
+    Verification(LocalReplica replica, ReadClass readClass, Runnable completionListener) {
+      this.replica = replica;
+      this.rateLimited = readClass == ReadClass.SCRUB;
+      this.source = reads.createFrameSource(replica.getId(), readClass);
+      this.completionListener = completionListener;
+      this.length = replica.getLength();
+    }
+
+    void scheduleChunk(int previousBytes) {
+      long chargedBytes = rateLimited ? Math.max(previousBytes, MIN_CHARGED_BYTES) : 0;
+      Duration delay = Duration.ofSeconds(chargedBytes).dividedBy(options.scrubBytesPerSecond());
+      context.loop().schedule(delay, this::verifyChunk);
+    }
+
+    private void verifyChunk() {
+      if (validLength == length || !isCurrent()) {
+        finishVerification("");
+        return;
+      }
+      source
+          .readFrames(validLength, length, options.chunkBytes())
+          .whenComplete(
+              (frames, failure) -> {
+                if (failure == null) {
+                  int byteCount = frames.readableBytes();
+                  frames.release();
+                  validLength += byteCount;
+                  scheduleChunk(byteCount);
+                } else if (FrameSource.isDamage(failure)) {
+                  finishVerification(RpcException.convertFailure(failure).getError().getMessage());
+                } else {
+                  context.loop().schedule(options.heartbeatInterval(), this::verifyChunk);
+                }
+              });
+    }
+
+    private void finishVerification(String cause) {
+      // An overlapping verification of a longer length may have found damage that this one missed.
+      if (isCurrent() && (validLength < length || length == replica.getLength())) {
+        long reportedLength = replica.getValidLength();
+        replica.recordVerification(validLength, length);
+        if (replica.getValidLength() != reportedLength) {
+          LOG.warn(
+              "blob {}: {} of {} bytes are valid; {}", replica.getId(), validLength, length, cause);
+          context.inventory().markChanged(replica.getId());
+        }
+      }
+      completionListener.run();
+    }
+
+    private boolean isCurrent() {
+      return replica.equals(context.inventory().findReplica(replica.getId()));
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package io.epochlog.blob.disk;
+
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.epochlog.blob.disk.BlobDisk.Extent;
+import io.epochlog.blob.disk.BlobDisk.Writer;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+
+/**
+ * Access with O_DIRECT, through aligned staging buffers. A write that ends inside a block pads it
+ * with zeros, the next write rewrites that block, and closing the writer cuts the padding off. The
+ * measurements are in journal/blob-disk-path.md.
+ */
+final class DirectFileAccess implements FileAccess {
+  static final int BLOCK_BYTES = 4096;
+
+  private static final int STAGING_BYTES = 1 << 20;
+  private static final byte[] ZEROS = new byte[BLOCK_BYTES];
+
+  /** A stack, so that the buffer most likely to be in a CPU cache is used next. */
+  private final Deque<ByteBuffer> idleBuffers = new ConcurrentLinkedDeque<>();
+
+  private final OpenOption directOption;
+
+  /** Uses reflection, because javac has an unsuppressible warning for this exported JDK class. */
+  DirectFileAccess() throws ReflectiveOperationException {
+    Class<?> options = Class.forName("com.sun.nio.file.ExtendedOpenOption");
+    directOption = (OpenOption) options.getField("DIRECT").get(null);
+  }
+
+  @Override
+  public Writer openWriter(Path file, long length) throws IOException {
+    ByteBuffer tail = ByteBuffer.allocate(BLOCK_BYTES);
+    int tailBytes = (int) (length % BLOCK_BYTES);
+    if (tailBytes > 0) {
+      readExtents(file, List.of(new Extent(length - tailBytes, tailBytes)), tail);
+    }
+    FileChannel channel = FileChannel.open(file, WRITE, directOption);
+    return new DirectWriter(channel, tail.array(), length);
+  }
+
+  @Override
+  public void readExtents(Path file, List<Extent> extents, ByteBuffer destination)
+      throws IOException {
+    ByteBuffer staging = acquireBuffer();
+    try (FileChannel channel = FileChannel.open(file, READ, directOption)) {
+      for (Extent extent : extents) {
+        long offset = extent.offset();
+        while (offset < extent.getEnd()) {
+          int skippedBytes = (int) (offset % BLOCK_BYTES);
+          int length = (int) Math.min(extent.getEnd() - offset, STAGING_BYTES - skippedBytes);
+          staging.clear().limit(alignUp(skippedBytes + length));
+          if (channel.read(staging, offset - skippedBytes) < skippedBytes + length) {
+            throw new EOFException(file + " ends before offset " + (offset + length));
+          }
+          destination.put(staging.slice(skippedBytes, length));
+          offset += length;
+        }
+      }
+    } finally {
+      idleBuffers.push(staging);
+    }
+  }
+
+  private ByteBuffer acquireBuffer() {
+    ByteBuffer buffer = idleBuffers.poll();
+    return buffer != null
+        ? buffer.clear()
+        : ByteBuffer.allocateDirect(STAGING_BYTES + BLOCK_BYTES)
+            .alignedSlice(BLOCK_BYTES)
+            .slice(0, STAGING_BYTES);
+  }
+
+  private static int alignUp(int byteCount) {
+    return Math.ceilDiv(byteCount, BLOCK_BYTES) * BLOCK_BYTES;
+  }
+
+  private final class DirectWriter implements Writer {
+    private final FileChannel channel;
+
+    /** Starts with the last {@code length % BLOCK_BYTES} bytes of the file. */
+    private final byte[] tail;
+
+    private long length;
+
+    DirectWriter(FileChannel channel, byte[] tail, long length) {
+      this.channel = channel;
+      this.tail = tail;
+      this.length = length;
+    }
+
+    @Override
+    public void appendBuffers(List<ByteBuffer> buffers) throws IOException {
+      ByteBuffer staging = acquireBuffer();
+      try {
+        staging.put(tail, 0, (int) (length % BLOCK_BYTES));
+        for (ByteBuffer buffer : buffers) {
+          while (buffer.hasRemaining()) {
+            if (!staging.hasRemaining()) {
+              writeStaging(staging);
+            }
+            int byteCount = Math.min(buffer.remaining(), staging.remaining());
+            staging.put(buffer.slice(buffer.position(), byteCount));
+            buffer.position(buffer.position() + byteCount);
+          }
+        }
+        writeStaging(staging);
+      } finally {
+        idleBuffers.push(staging);
+      }
+    }
+
+    @Override
+    public void syncData() throws IOException {
+      channel.force(false);
+    }
+
+    @Override
+    public void close() throws IOException {
+      try (channel) {
+        channel.truncate(length);
+      }
+    }
+
+    /** Writes and clears {@code staging}, which starts with the bytes of {@code tail}. */
+    private void writeStaging(ByteBuffer staging) throws IOException {
+      long offset = length - length % BLOCK_BYTES;
+      int dataBytes = staging.position();
+      int tailBytes = dataBytes % BLOCK_BYTES;
+      staging.get(dataBytes - tailBytes, tail, 0, tailBytes);
+      staging.put(ZEROS, 0, alignUp(dataBytes) - dataBytes).flip();
+      while (staging.hasRemaining()) {
+        channel.write(staging, offset + staging.position());
+      }
+      length = offset + dataBytes;
+      staging.clear();
+    }
+  }
+}
