@@ -1,0 +1,172 @@
+package io.epochlog.client.reader;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A lane's queue of blocks and barriers. It fetches ahead of the sink in chunks: consecutive blocks
+ * of any epochs, with one read for each of their blobs. Confined to the reader loop.
+ */
+final class BlockPrefetcher {
+  private static final int CHUNKS_IN_FLIGHT = 4;
+  private static final int MAX_BLOCKS_PER_CHUNK = 1024;
+
+  private static final class Chunk {
+    private final List<PlannedBlock> blocks = new ArrayList<>();
+    private final List<ByteBuf> buffers = new ArrayList<>();
+    private long byteCount;
+    private int deliveredBlockCount;
+    private ReadMemory.@Nullable Reservation reservation;
+
+    void release() {
+      buffers.forEach(ByteBuf::release);
+      if (reservation != null) {
+        reservation.release();
+      }
+    }
+  }
+
+  private final ReadMemory memory;
+  private final Lane lane;
+  private final FrameFetcher fetcher;
+  private final Runnable onChange;
+  private final ArrayDeque<DeliveryItem> items = new ArrayDeque<>();
+  private final ArrayDeque<PlannedBlock> unrequestedBlocks = new ArrayDeque<>();
+  private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
+  private long planBytes;
+  private long unrequestedBytes;
+  private long heldBytes;
+  private long deliveredBytes;
+
+  BlockPrefetcher(Lane lane, FrameFetcher fetcher, Runnable onChange) {
+    this.lane = lane;
+    this.memory = lane.context.getMemory();
+    this.fetcher = fetcher;
+    this.onChange = onChange;
+  }
+
+  void addEpoch(EpochPlan plan) {
+    items.addAll(plan.blocks);
+    items.add(plan);
+    unrequestedBlocks.addAll(plan.blocks);
+    plan.blocks.forEach(block -> unrequestedBytes += block.range.length());
+    planBytes += plan.estimateMemoryBytes();
+  }
+
+  /** Returns a view of the queue in delivery order. */
+  Iterable<DeliveryItem> getItems() {
+    return items;
+  }
+
+  boolean isEmpty() {
+    return items.isEmpty();
+  }
+
+  boolean needsEpochs() {
+    return items.isEmpty()
+        || (planBytes < memory.getPlanLimitBytes()
+            && unrequestedBytes < memory.getFrameLimitBytes());
+  }
+
+  /** Returns whether fetching has to wait until the sink takes rows. */
+  boolean isFull() {
+    return !needsEpochs()
+        || !unrequestedBlocks.isEmpty()
+        || heldBytes > memory.getFrameLimitBytes();
+  }
+
+  /** Removes the first item, which has been delivered. */
+  DeliveryItem removeItem() {
+    DeliveryItem item = items.remove();
+    if (item instanceof EpochPlan plan) {
+      planBytes -= plan.estimateMemoryBytes();
+    } else if (item instanceof PlannedBlock block) {
+      block.frame = null;
+      Chunk chunk = chunks.element();
+      if (++chunk.deliveredBlockCount == chunk.blocks.size()) {
+        chunks.remove().release();
+        heldBytes -= chunk.byteCount;
+        deliveredBytes += chunk.byteCount;
+      }
+    }
+    return item;
+  }
+
+  /** Starts the reads that fit in the lane's memory. */
+  void requestBlocks() {
+    long limitBytes = memory.getFrameLimitBytes();
+    long chunkBytes = limitBytes / CHUNKS_IN_FLIGHT;
+    // The window opens as the sink takes rows, so a sink that fails every write costs little.
+    long windowBytes = Math.min(limitBytes, chunkBytes + deliveredBytes);
+    while (!unrequestedBlocks.isEmpty()) {
+      PlannedBlock first = unrequestedBlocks.element();
+      long maxBytes = Math.min(chunkBytes, lane.client.getMaxReadBytes(first.cut.epoch));
+      long expectedBytes = Math.max(first.range.length(), Math.min(maxBytes, unrequestedBytes));
+      if (!chunks.isEmpty() && heldBytes + expectedBytes > windowBytes) {
+        return;
+      }
+      Chunk chunk = takeChunk(expectedBytes);
+      if (chunk.byteCount > limitBytes) {
+        chunk.reservation =
+            memory.reserveLargeFrame(lane.sinkId, chunk.byteCount, () -> readChunk(chunk));
+      } else {
+        readChunk(chunk);
+      }
+    }
+  }
+
+  /** Frees every frame. The fetcher must be closed, and no item may be in use. */
+  void close() {
+    chunks.forEach(Chunk::release);
+    chunks.clear();
+  }
+
+  private Chunk takeChunk(long maxBytes) {
+    Chunk chunk = new Chunk();
+    while (!unrequestedBlocks.isEmpty()
+        && chunk.blocks.size() < MAX_BLOCKS_PER_CHUNK
+        && chunk.byteCount + unrequestedBlocks.element().range.length() <= maxBytes) {
+      PlannedBlock block = unrequestedBlocks.remove();
+      block.epochPlan.requestedBlockCount++;
+      chunk.blocks.add(block);
+      chunk.byteCount += block.range.length();
+    }
+    unrequestedBytes -= chunk.byteCount;
+    heldBytes += chunk.byteCount;
+    chunks.add(chunk);
+    return chunk;
+  }
+
+  private void readChunk(Chunk chunk) {
+    Map<Long, List<PlannedBlock>> blocksByBlobId = new LinkedHashMap<>();
+    for (PlannedBlock block : chunk.blocks) {
+      blocksByBlobId
+          .computeIfAbsent(block.blob.getId().value(), id -> new ArrayList<>())
+          .add(block);
+    }
+    for (List<PlannedBlock> blocks : blocksByBlobId.values()) {
+      PlannedBlock lastBlock = blocks.get(blocks.size() - 1);
+      fetcher
+          .readFrames(
+              lastBlock.blob,
+              blocks.stream().map(block -> block.range).toList(),
+              blocks.get(0).cut.epoch,
+              lastBlock.cut.epoch)
+          .thenAccept(frames -> acceptFrames(chunk, blocks, frames));
+    }
+  }
+
+  private void acceptFrames(Chunk chunk, List<PlannedBlock> blocks, ByteBuf frames) {
+    chunk.buffers.add(frames);
+    for (PlannedBlock block : blocks) {
+      block.frame = frames.readSlice(block.range.length()).nioBuffer();
+      block.epochPlan.receivedBlockCount++;
+    }
+    onChange.run();
+  }
+}

@@ -1,0 +1,189 @@
+package io.epochlog.client.reader;
+
+import io.epochlog.client.blob.FrameRange;
+import io.epochlog.rpc.Backoff;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.ReadPriority;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads frames for one sink connection, with budget if they are historical. A read is retried until
+ * it succeeds, with new locations from the coordinator. Confined to the reader loop.
+ */
+final class FrameFetcher {
+  private static final int MAX_ACTIVE_READS = 64;
+
+  private final ReaderContext context;
+  private final LaneClient client;
+  private final ReadBudget budget;
+  private final ArrayDeque<Read> queuedReads = new ArrayDeque<>();
+  private final List<Read> activeReads = new ArrayList<>();
+  private @Nullable CompletableFuture<?> tailPoll;
+  private long lastProgressNanos;
+  private boolean closed;
+
+  FrameFetcher(ReaderContext context, LaneClient client) {
+    this.context = context;
+    this.client = client;
+    this.budget = new ReadBudget(context, client, this::recordProgress);
+    this.lastProgressNanos = context.getLoop().getNanoTime();
+  }
+
+  /**
+   * Returns the verified ranges, which hold data of {@code firstEpoch} to {@code lastEpoch}. The
+   * caller releases the buffer. The future never fails, and never completes after {@link #close}.
+   */
+  CompletableFuture<ByteBuf> readFrames(
+      StoredBlob blob, List<FrameRange> ranges, long firstEpoch, long lastEpoch) {
+    Read read = new Read(blob, ranges, firstEpoch, lastEpoch);
+    queuedReads.add(read);
+    startQueuedReads();
+    return read.result;
+  }
+
+  /** Returns the time of the last grant or successful read. */
+  long getLastProgressNanos() {
+    return lastProgressNanos;
+  }
+
+  /** Returns the failure of the oldest epoch among reads that have kept failing, if any. */
+  @Nullable LaneFailure getFailure() {
+    return activeReads.stream()
+        .filter(read -> read.persistentFailure != null)
+        .min(Comparator.comparingLong(read -> read.firstEpoch))
+        .map(read -> read.persistentFailure)
+        .orElse(null);
+  }
+
+  void close() {
+    closed = true;
+    queuedReads.clear();
+    budget.cancelReads();
+  }
+
+  private void recordProgress() {
+    lastProgressNanos = context.getLoop().getNanoTime();
+  }
+
+  private void startQueuedReads() {
+    while (!closed && !queuedReads.isEmpty() && activeReads.size() < MAX_ACTIVE_READS) {
+      Read read = queuedReads.remove();
+      activeReads.add(read);
+      read.startAttempt();
+    }
+  }
+
+  private final class Read {
+    private final StoredBlob blob;
+    private final List<FrameRange> ranges;
+    private final long firstEpoch;
+    private final long lastEpoch;
+    private final CompletableFuture<ByteBuf> result = new CompletableFuture<>();
+    private final Backoff backoff = context.createBackoff();
+    private boolean hasFailed;
+    private long firstFailureNanos;
+    private @Nullable LaneFailure persistentFailure;
+
+    Read(StoredBlob blob, List<FrameRange> ranges, long firstEpoch, long lastEpoch) {
+      this.blob = blob;
+      this.ranges = ranges;
+      this.firstEpoch = firstEpoch;
+      this.lastEpoch = lastEpoch;
+    }
+
+    void startAttempt() {
+      if (closed) {
+        return;
+      }
+      if (client.isHistorical(firstEpoch)) {
+        long byteCount = ranges.stream().mapToLong(FrameRange::length).sum();
+        budget.enqueueRead(byteCount, firstEpoch, () -> sendRead(ReadPriority.HISTORICAL));
+      } else if (client.isLastPollRecent()) {
+        sendRead(ReadPriority.TAIL);
+      } else {
+        restartAfterTailPoll();
+      }
+    }
+
+    private void restartAfterTailPoll() {
+      if (tailPoll == null || tailPoll.isDone()) {
+        tailPoll = client.pollLog(firstEpoch - 1);
+      }
+      tailPoll.whenComplete(
+          (response, failure) -> {
+            if (failure == null) {
+              startAttempt();
+            } else {
+              backoff.scheduleRetry(context.getLoop(), this::startAttempt);
+            }
+          });
+    }
+
+    private void sendRead(ReadPriority priority) {
+      context
+          .getBlobClient()
+          .readFrames(blob.getId(), blob.getReplicas(), ranges, priority)
+          .whenComplete(
+              (frames, failure) -> {
+                if (failure != null) {
+                  handleFailure(RpcException.convertFailure(failure));
+                } else if (closed) {
+                  frames.release();
+                } else {
+                  recordProgress();
+                  activeReads.remove(this);
+                  startQueuedReads();
+                  result.complete(frames);
+                }
+              });
+    }
+
+    private void handleFailure(RpcException failure) {
+      long nowNanos = context.getLoop().getNanoTime();
+      if (!hasFailed) {
+        hasFailed = true;
+        firstFailureNanos = nowNanos;
+      }
+      if (nowNanos - firstFailureNanos >= context.getOptions().errorDelay().toNanos()) {
+        persistentFailure = describeFailure(failure);
+      }
+      Runnable retry =
+          failure.getCode() == ErrorCode.OVERLOADED ? this::startAttempt : this::updateLocations;
+      backoff.scheduleRetry(context.getLoop(), retry);
+    }
+
+    private LaneFailure describeFailure(RpcException failure) {
+      String message =
+          "waiting for a replica with "
+              + LaneFailure.describeEpochs(firstEpoch, lastEpoch)
+              + ": "
+              + failure.getMessage();
+      return switch (failure.getCode()) {
+        case OVERLOADED, UNAVAILABLE, TIMEOUT -> LaneFailure.createRetrying(message);
+        default -> LaneFailure.createStopped(message);
+      };
+    }
+
+    private void updateLocations() {
+      if (closed) {
+        return;
+      }
+      client
+          .pollLog(firstEpoch - 1)
+          .whenComplete(
+              (response, failure) -> {
+                if (failure == null) {
+                  blob.updateReplicas(response);
+                }
+                startAttempt();
+              });
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package io.epochlog.client.reader;
+
+import com.google.common.base.Suppliers;
+import io.epochlog.client.connector.Sink;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkConnection;
+import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.id.Epoch;
+import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.LogId;
+import io.epochlog.core.id.SinkId;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.core.runtime.TaskExecutor;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.ReaderAssignment;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** The identity of a lane, and the parts of it that outlive a sink connection. */
+final class Lane {
+  final ReaderContext context;
+  final EventLoop loop;
+  final ReaderOptions options;
+  final String name;
+  final LogId logId;
+  final String sinkId;
+  final VnodeRange vnodes;
+  final Schema schema;
+  final LaneClient client;
+  final TaskExecutor executor;
+  final SinkTimeouts timeouts;
+  final RowRateLimiter rateLimiter;
+  final CommitPolicy commitPolicy;
+
+  private final ReaderAssignment assignment;
+  private final Supplier<Sink> sink;
+
+  Lane(ReaderContext context, ReaderAssignment assignment, Schema schema, Supplier<Sink> sink) {
+    this.context = context;
+    this.assignment = assignment;
+    this.schema = schema;
+    this.sink = Suppliers.memoize(sink::get);
+    loop = context.getLoop();
+    options = context.getOptions();
+    name =
+        String.join(
+            "-",
+            "lane",
+            assignment.getJob().getName(),
+            assignment.getSink().getName(),
+            Integer.toString(assignment.getLaneIndex()));
+    logId = LogId.parse(assignment.getStartPhase().getLogId());
+    sinkId = assignment.getStartPhase().getSinkId();
+    vnodes = VnodeRanges.fromMessage(assignment.getTruncation().getVnodes());
+    client = new LaneClient(context, assignment);
+    executor = context.createLaneExecutor(name);
+    timeouts = new SinkTimeouts(options);
+    rateLimiter = new RowRateLimiter(loop);
+    Duration commitInterval = Duration.ofMillis(assignment.getSink().getCommitIntervalMs());
+    commitPolicy = new CommitPolicy(options, commitInterval, loop.getNanoTime());
+  }
+
+  /** Called on the executor. */
+  SinkConnection createConnection() {
+    Generation generation = new Generation(assignment.getStartPhase().getGeneration());
+    SinkClaim claim =
+        new SinkClaim(SinkId.parse(sinkId), generation, assignment.getShardIndex(), vnodes);
+    return sink.get().createConnection(claim);
+  }
+
+  List<Integer> listVnodes() {
+    return IntStream.range(vnodes.start(), vnodes.end()).boxed().toList();
+  }
+
+  /** Returns the progress that a sink without any stands for: its starting position. */
+  List<VnodeProgress> getInitialProgress() {
+    Epoch epoch = new Epoch(0);
+    return IntStream.range(0, vnodes.getSize())
+        .mapToObj(
+            index ->
+                new VnodeProgress(
+                    vnodes.start() + index, epoch, assignment.getStartingSequences(index)))
+        .toList();
+  }
+}

@@ -1,0 +1,209 @@
+package io.epochlog.client.reader;
+
+import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.runtime.ScheduledTask;
+import io.epochlog.rpc.Backoff;
+import io.epochlog.rpc.proto.LaneState;
+import io.epochlog.rpc.proto.ReportLaneRequest;
+import io.epochlog.rpc.proto.ReportLaneResponse;
+import io.epochlog.rpc.proto.TruncationPoints;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The life cycle of a lane's sink connections. Confined to the reader loop.
+ *
+ * <p>The cycle is disconnected, claiming, writing, closing, disconnected. A failure, a pause and
+ * fencing all close the connection and drop what was prefetched. The next connection starts from
+ * the truncation points and the sink's own progress, so there is one recovery path.
+ */
+final class LaneController implements LaneReporter.Listener, TransactionWriter.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(LaneController.class);
+
+  private final Lane lane;
+  private final LaneReporter reporter;
+  private final Backoff backoff;
+  private final CompletableFuture<Void> termination;
+  private @Nullable SinkCaller sink;
+  private @Nullable TransactionWriter writer;
+  private @Nullable ScheduledTask retryTimer;
+
+  /** Shown until the operation that failed succeeds, so that the state does not alternate. */
+  private @Nullable LaneFailure lastFailure;
+
+  private boolean lastFailureWasClaim;
+  private boolean admitted;
+  private boolean paused;
+  private boolean disconnecting;
+  private boolean closed;
+
+  LaneController(Lane lane, TruncationPoints truncation, CompletableFuture<Void> termination) {
+    this.lane = lane;
+    this.termination = termination;
+    this.backoff = lane.context.createBackoff();
+    this.reporter = new LaneReporter(lane, truncation, this);
+  }
+
+  void startLane() {
+    lane.context.getMemory().addLane(lane.sinkId);
+    reporter.startReports();
+  }
+
+  void closeLane() {
+    closed = true;
+    reporter.close();
+    if (sink != null && sink.isBusy()) {
+      sink.abortTask();
+    }
+    advance();
+  }
+
+  @Override
+  public ReportLaneRequest.Builder createReport() {
+    ReportLaneRequest.Builder report = ReportLaneRequest.newBuilder();
+    if (paused && sink == null) {
+      return report.setState(LaneState.LANE_PAUSED);
+    }
+    return Stream.of(
+            writer == null ? null : writer.getReadFailure(),
+            lastFailure,
+            sink == null ? null : sink.getSlowCallFailure())
+        .filter(Objects::nonNull)
+        .findFirst()
+        .map(failure -> report.setState(failure.getState()).setError(failure.getMessage()))
+        .orElseGet(
+            () ->
+                report.setState(writer == null ? LaneState.LANE_STARTING : LaneState.LANE_RUNNING));
+  }
+
+  @Override
+  public void handleResponse(ReportLaneResponse response) {
+    admitted = true;
+    paused = response.getPaused();
+    lane.rateLimiter.setRowsPerSecond(response.getRowsPerSecond());
+    advance();
+  }
+
+  @Override
+  public void handleFencing() {
+    admitted = false;
+    advance();
+  }
+
+  @Override
+  public void handleProgress(TruncationPoints points, boolean hasNewRows) {
+    reporter.setTruncation(points);
+    clearFailure();
+    if (hasNewRows) {
+      reporter.requestReport();
+    }
+  }
+
+  @Override
+  public void handleFailure(LaneFailure failure, boolean retrySoon) {
+    if (!closed && (lastFailure == null || lastFailure.getState() != failure.getState())) {
+      LOG.warn("{} of vnodes {}: {}", lane.name, lane.vnodes, failure.getMessage());
+    }
+    lastFailure = failure;
+    lastFailureWasClaim = writer == null;
+    Duration delay =
+        retrySoon || failure.getState() == LaneState.LANE_RETRYING
+            ? backoff.drawDelay()
+            : lane.context.drawStoppedRetryDelay();
+    retryTimer =
+        lane.loop.schedule(
+            delay,
+            () -> {
+              retryTimer = null;
+              advance();
+            });
+    advance();
+  }
+
+  @Override
+  public void handleIdleSink() {
+    advance();
+  }
+
+  private void advance() {
+    boolean shouldRun = admitted && !paused && !closed && retryTimer == null;
+    if (sink != null) {
+      if (!shouldRun || disconnecting) {
+        disconnectSink(sink);
+      } else if (writer != null) {
+        writer.advance();
+      }
+    } else if (shouldRun) {
+      connectSink();
+    } else if (closed && !termination.isDone()) {
+      lane.context.getMemory().removeLane(lane.sinkId);
+      lane.executor.close();
+      termination.complete(null);
+    }
+  }
+
+  private void connectSink() {
+    SinkCaller caller = new SinkCaller(lane);
+    sink = caller;
+    caller
+        .claimVnodes()
+        .thenAccept(progress -> createWriter(caller, progress))
+        .whenComplete(
+            (result, failure) -> {
+              if (failure == null) {
+                advance();
+              } else {
+                handleFailure(
+                    caller.convertFailure(failure, "the claim of vnodes " + lane.vnodes), false);
+              }
+            });
+  }
+
+  private void createWriter(SinkCaller caller, List<VnodeProgress> progress) {
+    writer = new TransactionWriter(lane, caller, reporter.getTruncation(), progress, this);
+    if (lastFailureWasClaim) {
+      clearFailure();
+    }
+    reporter.requestReport();
+  }
+
+  private void clearFailure() {
+    if (lastFailure != null) {
+      LOG.info("{} of vnodes {} has resumed", lane.name, lane.vnodes);
+    }
+    lastFailure = null;
+    backoff.resetDelay();
+  }
+
+  /** Waits for the running task, because it may be reading the prefetched frames. */
+  private void disconnectSink(SinkCaller caller) {
+    disconnecting = true;
+    if (writer != null) {
+      writer.stopWriting();
+    }
+    if (caller.isBusy()) {
+      return;
+    }
+    if (writer != null) {
+      writer.releaseFrames();
+      writer = null;
+    }
+    caller
+        .closeConnection()
+        .whenComplete(
+            (result, failure) -> {
+              if (failure != null) {
+                LOG.debug("{}: closing the sink connection failed", lane.name, failure);
+              }
+              sink = null;
+              disconnecting = false;
+              advance();
+            });
+  }
+}

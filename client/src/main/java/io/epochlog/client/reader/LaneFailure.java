@@ -1,0 +1,47 @@
+package io.epochlog.client.reader;
+
+import io.epochlog.rpc.proto.LaneState;
+import java.util.concurrent.CompletionException;
+
+/** Why a lane is not delivering, as the status shows it. It has no stack trace. */
+final class LaneFailure extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  private final LaneState state;
+
+  private LaneFailure(LaneState state, String message) {
+    super(message, null, false, false);
+    this.state = state;
+  }
+
+  /** Creates a failure that is expected to end without an operator. */
+  static LaneFailure createRetrying(String message) {
+    return new LaneFailure(LaneState.LANE_RETRYING, message);
+  }
+
+  /** Creates a failure that needs an operator. */
+  static LaneFailure createStopped(String message) {
+    return new LaneFailure(LaneState.LANE_STOPPED, message);
+  }
+
+  /** Unwraps a future's failure. An exception of another type stops the lane. */
+  static LaneFailure convertFailure(Throwable failure) {
+    Throwable cause = unwrapFailure(failure);
+    return cause instanceof LaneFailure known ? known : createStopped(cause.toString());
+  }
+
+  static Throwable unwrapFailure(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return failure instanceof CompletionException && cause != null ? cause : failure;
+  }
+
+  static String describeEpochs(long firstEpoch, long lastEpoch) {
+    return firstEpoch == lastEpoch
+        ? "epoch " + firstEpoch
+        : "epochs " + firstEpoch + " to " + lastEpoch;
+  }
+
+  LaneState getState() {
+    return state;
+  }
+}

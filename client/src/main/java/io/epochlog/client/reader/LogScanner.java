@@ -1,0 +1,115 @@
+package io.epochlog.client.reader;
+
+import io.epochlog.rpc.Backoff;
+import io.epochlog.rpc.proto.PollLogResponse;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Polls the log and keeps a {@link BlockPrefetcher} supplied with epoch plans. One poll or one
+ * window of index reads is in flight at a time. Confined to the reader loop.
+ */
+final class LogScanner {
+  private final ReaderContext context;
+  private final Lane lane;
+  private final FrameFetcher fetcher;
+  private final EpochPlanner planner;
+  private final BlockPrefetcher prefetcher;
+  private final Runnable onChange;
+  private final long startNanos;
+  private final Backoff backoff;
+  private @Nullable CutFinder finder;
+  private @Nullable LaneFailure failure;
+  private boolean busy;
+  private boolean closed;
+
+  LogScanner(
+      Lane lane,
+      FrameFetcher fetcher,
+      EpochPlanner planner,
+      BlockPrefetcher prefetcher,
+      Runnable onChange) {
+    this.context = lane.context;
+    this.lane = lane;
+    this.fetcher = fetcher;
+    this.planner = planner;
+    this.prefetcher = prefetcher;
+    this.onChange = onChange;
+    this.backoff = context.createBackoff();
+    this.startNanos = context.getLoop().getNanoTime();
+  }
+
+  /** Returns why no epoch follows those that are queued, if the scan has failed. */
+  @Nullable LaneFailure getFailure() {
+    return failure;
+  }
+
+  /** Continues the scan, unless it is in progress or the prefetcher is full. */
+  void resumeScan() {
+    if (busy || closed || failure != null || !prefetcher.needsEpochs()) {
+      return;
+    }
+    busy = true;
+    long plannedEpoch = planner.getPosition().getThroughEpoch();
+    CompletableFuture<Void> step =
+        finder != null && finder.getThroughEpoch() > plannedEpoch
+            ? planNextWindow(finder)
+            : pollLog(plannedEpoch);
+    // Asynchronous, because a step that needs no read completes inside this call.
+    step.whenCompleteAsync(
+        (result, stepFailure) -> {
+          busy = false;
+          if (stepFailure != null) {
+            failure = LaneFailure.convertFailure(stepFailure);
+          }
+          onChange.run();
+        },
+        context.getLoop());
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private CompletableFuture<Void> planNextWindow(CutFinder currentFinder) {
+    // A plan takes about four times the bytes of its index.
+    long targetIndexBytes =
+        Math.min(
+            context.getMemory().getPlanLimitBytes() / 8,
+            lane.client.getMaxReadBytes(planner.getPosition().getThroughEpoch() + 1));
+    return currentFinder
+        .readNextWindow(targetIndexBytes)
+        .thenAccept(
+            window -> planner.planWindow(window, currentFinder::getBlob, prefetcher::addEpoch));
+  }
+
+  private CompletableFuture<Void> pollLog(long afterEpoch) {
+    return lane.client
+        .pollLog(afterEpoch)
+        .handle((response, pollFailure) -> pollFailure == null && acceptResponse(response))
+        .thenCompose(accepted -> accepted ? CompletableFuture.completedFuture(null) : delayPoll());
+  }
+
+  /** A deposed leader may report an old head, so a low one is an error only if it persists. */
+  private boolean acceptResponse(PollLogResponse response) {
+    if (response.getHeadEpoch() >= planner.getHighestSinkEpoch()) {
+      backoff.resetDelay();
+      finder = new CutFinder(fetcher, lane.logId.toString(), response, planner.getPosition());
+      return true;
+    }
+    long elapsedNanos = context.getLoop().getNanoTime() - startNanos;
+    if (finder == null && elapsedNanos >= context.getOptions().errorDelay().toNanos()) {
+      throw LaneFailure.createStopped(
+          ("the sink is ahead of the log: it holds epoch %d, but the last committed epoch is %d;"
+                  + " restore the sink's progress or add the sink again")
+              .formatted(planner.getHighestSinkEpoch(), response.getHeadEpoch()));
+    }
+    return false;
+  }
+
+  private CompletableFuture<Void> delayPoll() {
+    CompletableFuture<Void> delay = new CompletableFuture<>();
+    backoff.scheduleRetry(context.getLoop(), () -> delay.complete(null));
+    return delay;
+  }
+}

@@ -1,0 +1,84 @@
+package io.epochlog.client.reader;
+
+import io.epochlog.client.blob.BlobClient;
+import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.core.runtime.TaskExecutor;
+import io.epochlog.rpc.Backoff;
+import io.epochlog.rpc.CoordinatorClient;
+import io.epochlog.rpc.Endpoint;
+import io.epochlog.rpc.NodeRuntime;
+import io.epochlog.rpc.proto.WorkerIdentity;
+import java.time.Duration;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/**
+ * What the lanes of one process share: an event loop, its connections and a memory budget. The
+ * write side uses none of them. The {@link NodeRuntime} closes the endpoint.
+ */
+public final class ReaderContext {
+  private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(40);
+
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final CoordinatorClient coordinator;
+  private final BlobClient blobClient;
+  private final WorkerIdentity worker;
+  private final ReaderOptions options;
+  private final ReadMemory memory;
+  private final RandomGenerator random;
+
+  /** Creates the read side's endpoint, and its coordinator client with {@code clientFactory}. */
+  public ReaderContext(
+      NodeRuntime runtime,
+      Function<Endpoint, CoordinatorClient> clientFactory,
+      WorkerIdentity worker,
+      ReaderOptions options) {
+    Endpoint endpoint = runtime.createEndpoint("reader");
+    this.runtime = runtime;
+    this.loop = endpoint.getLoop();
+    this.coordinator = clientFactory.apply(endpoint);
+    this.blobClient = new BlobClient(endpoint);
+    this.worker = worker;
+    this.options = options;
+    this.memory = new ReadMemory(loop, options);
+    this.random = runtime.createRandom();
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  CoordinatorClient getCoordinator() {
+    return coordinator;
+  }
+
+  BlobClient getBlobClient() {
+    return blobClient;
+  }
+
+  WorkerIdentity getWorker() {
+    return worker;
+  }
+
+  ReaderOptions getOptions() {
+    return options;
+  }
+
+  ReadMemory getMemory() {
+    return memory;
+  }
+
+  TaskExecutor createLaneExecutor(String name) {
+    return runtime.createExecutor(name, 1);
+  }
+
+  Backoff createBackoff() {
+    return new Backoff(FIRST_RETRY_DELAY, options.maxRetryDelay(), random);
+  }
+
+  Duration drawStoppedRetryDelay() {
+    return new Backoff(options.stoppedRetryDelay(), options.stoppedRetryDelay(), random)
+        .drawDelay();
+  }
+}

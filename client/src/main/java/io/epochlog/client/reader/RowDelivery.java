@@ -1,0 +1,154 @@
+package io.epochlog.client.reader;
+
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.block.BlockDecoder;
+import io.epochlog.core.block.BlockHeader;
+import io.epochlog.core.frame.CorruptDataException;
+import io.epochlog.core.id.Epoch;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.RowBatch;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Decodes blocks, checks them against their cut's index and writes their rows to the sink. Confined
+ * to the lane's executor.
+ */
+final class RowDelivery {
+  /** A step returns after this time, so that the loop can free memory and end the transaction. */
+  private static final long MAX_STEP_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** A batch that a large row has grown beyond this size is not kept. */
+  private static final long MAX_RETAINED_BATCH_BYTES = 8 << 20;
+
+  /** The numbers of items and rows that one step delivered. */
+  record StepResult(int itemCount, long rowCount) {}
+
+  private final Lane lane;
+  private final SinkCaller sink;
+  private final long[] nextSequences;
+  private BlockDecoder decoder = new BlockDecoder();
+  private RowBatch rows;
+
+  RowDelivery(Lane lane, SinkCaller sink, List<VnodeProgress> sinkProgress) {
+    this.lane = lane;
+    this.sink = sink;
+    this.nextSequences = sinkProgress.stream().mapToLong(VnodeProgress::nextSequence).toArray();
+    this.rows = new RowBatch(lane.schema);
+  }
+
+  /** Delivers a non-empty prefix of {@code items}. */
+  StepResult deliverItems(List<DeliveryItem> items) throws SinkException {
+    long startNanos = lane.loop.getNanoTime();
+    int itemCount = 0;
+    long rowCount = 0;
+    for (DeliveryItem item : items) {
+      if (item instanceof EpochPlan plan) {
+        checkEpochComplete(plan);
+        writeRows(plan.epoch);
+      } else if (item instanceof PlannedBlock block) {
+        if (itemCount > 0 && lane.loop.getNanoTime() - startNanos >= MAX_STEP_NANOS) {
+          break;
+        }
+        rowCount += decodeBlock(block);
+        if (rows.estimateMemoryBytes() >= lane.options.batchBytes()) {
+          writeRows(block.cut.epoch);
+        }
+      }
+      itemCount++;
+    }
+    return new StepResult(itemCount, rowCount);
+  }
+
+  /** Appends the block's pending rows to the batch, and returns their number. */
+  private int decodeBlock(PlannedBlock block) {
+    int firstRow = rows.getRowCount();
+    VnodeRange vnodes = lane.vnodes;
+    BlockHeader header;
+    try {
+      header = decoder.decodeBlock(Objects.requireNonNull(block.frame), 0, vnodes, rows);
+    } catch (CorruptDataException failure) {
+      throw createBlockFailure(block, String.valueOf(failure.getMessage()));
+    }
+    if (!header.tag().equals(block.cut.tag)) {
+      throw createBlockFailure(block, "its tag is " + header.tag() + "; expected " + block.cut.tag);
+    }
+    int row = firstRow;
+    boolean hasDeliveredRows = false;
+    for (int group = 0; group < header.vnodes().length; group++) {
+      if (vnodes.contains(header.vnodes()[group])) {
+        hasDeliveredRows |= !assignSequences(block, header, group, row);
+        row += header.vnodeRowCounts()[group];
+      }
+    }
+    if (hasDeliveredRows) {
+      CutPlan cut = block.cut;
+      rows.removeRowsIf(
+          index -> index >= firstRow && !cut.pending[cut.findEntry(rows.getVnode(index))]);
+    }
+    return rows.getRowCount() - firstRow;
+  }
+
+  /** Makes one vnode's sequences absolute. Returns false if the sink already holds its rows. */
+  private boolean assignSequences(PlannedBlock block, BlockHeader header, int group, int firstRow) {
+    CutPlan cut = block.cut;
+    int vnode = header.vnodes()[group];
+    int entry = cut.findEntry(vnode);
+    if (entry < 0) {
+      throw createBlockFailure(block, "it has rows of vnode " + vnode + ", and the index has none");
+    }
+    if (!cut.pending[entry]) {
+      return false;
+    }
+    int rowCount = header.vnodeRowCounts()[group];
+    long firstSequence = cut.firstSequences[entry] + header.firstSequences()[group];
+    long expectedSequence = nextSequences[vnode - lane.vnodes.start()];
+    if (firstSequence != expectedSequence || firstSequence + rowCount > cut.getEndSequence(entry)) {
+      throw createBlockFailure(
+          block,
+          "vnode %d has %d rows from sequence %d; expected sequences within [%d, %d)"
+              .formatted(
+                  vnode, rowCount, firstSequence, expectedSequence, cut.getEndSequence(entry)));
+    }
+    long[] sequences = rows.getSequences();
+    for (int offset = 0; offset < rowCount; offset++) {
+      sequences[firstRow + offset] = firstSequence + offset;
+    }
+    nextSequences[vnode - lane.vnodes.start()] = firstSequence + rowCount;
+    return true;
+  }
+
+  private void checkEpochComplete(EpochPlan plan) {
+    for (CutPlan cut : plan.cuts) {
+      for (int entry = 0; entry < cut.entryCount; entry++) {
+        long nextSequence = nextSequences[cut.vnodes[entry] - lane.vnodes.start()];
+        if (cut.pending[entry] && nextSequence < cut.getEndSequence(entry)) {
+          throw LaneFailure.createStopped(
+              "the blocks of epoch %d end vnode %d at sequence %d; its index expects %d"
+                  .formatted(
+                      plan.epoch, cut.vnodes[entry], nextSequence, cut.getEndSequence(entry)));
+        }
+      }
+    }
+  }
+
+  private void writeRows(long epoch) throws SinkException {
+    if (rows.isEmpty()) {
+      return;
+    }
+    rows.setEpoch(new Epoch(epoch));
+    sink.writeRows(rows);
+    if (rows.getAllocatedBytes() > MAX_RETAINED_BATCH_BYTES) {
+      rows = new RowBatch(lane.schema);
+      decoder = new BlockDecoder();
+    } else {
+      rows.clear();
+    }
+  }
+
+  private static LaneFailure createBlockFailure(PlannedBlock block, String reason) {
+    return LaneFailure.createStopped(block + ": invalid block: " + reason);
+  }
+}
