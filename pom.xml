@@ -20,6 +20,7 @@
   <modules>
     <module>core</module>
     <module>rpc</module>
+    <module>fake-runtime</module>
     <module>client</module>
     <module>coordinator</module>
     <module>blob-server</module>
@@ -59,6 +60,11 @@
       <dependency>
         <groupId>io.epochlog</groupId>
         <artifactId>epochlog-rpc</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochlog</groupId>
+        <artifactId>epochlog-fake-runtime</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

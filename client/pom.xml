@@ -23,5 +23,10 @@
       <groupId>io.epochlog</groupId>
       <artifactId>epochlog-rpc</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-fake-runtime</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
