@@ -4,35 +4,70 @@ import io.epochlog.core.runtime.TaskExecutor;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.config.ClusterConfig;
+import io.epochlog.rpc.config.TlsFiles;
+import io.epochlog.rpc.tls.Credentials;
+import io.netty.buffer.AdaptiveByteBufAllocator;
 import io.netty.buffer.ByteBufAllocator;
+import java.security.SecureRandom;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
-/** The runtime of a real process. */
+/** The runtime of a real process. Its threads are daemon threads. */
 public final class NettyRuntime implements NodeRuntime {
-  /** Creates a runtime whose connections use the cluster id and credentials of {@code cluster}. */
-  @SuppressWarnings("UnusedVariable")
-  public NettyRuntime(ClusterConfig cluster) {}
+  private final ClusterConfig cluster;
+  private final TransportOptions options;
+  private final @Nullable TlsContexts tls;
+  private final SecureRandom seeds = new SecureRandom();
+  private final Set<Endpoint> endpoints = ConcurrentHashMap.newKeySet();
+  private final Set<TaskExecutor> executors = ConcurrentHashMap.newKeySet();
+
+  /**
+   * Creates a runtime whose connections use the cluster id and credentials of {@code cluster}.
+   *
+   * @throws io.epochlog.rpc.config.ConfigException if the credentials are unusable
+   */
+  public NettyRuntime(ClusterConfig cluster) {
+    this(cluster, TransportOptions.DEFAULT);
+  }
+
+  /** Creates a runtime with other limits than the default ones. */
+  public NettyRuntime(ClusterConfig cluster, TransportOptions options) {
+    this.cluster = cluster;
+    this.options = options;
+    TlsFiles files = cluster.tls();
+    this.tls =
+        files == null
+            ? null
+            : new TlsContexts(
+                Credentials.readFiles(files, cluster.clusterId()), options.nativeLibraries());
+  }
 
   @Override
-  @SuppressWarnings("DoNotCallSuggester")
   public Endpoint createEndpoint(String name) {
-    throw new UnsupportedOperationException("the transport is not implemented yet");
+    Endpoint endpoint =
+        new NettyEndpoint(name, cluster, options, tls, createAllocator(), endpoints::remove);
+    endpoints.add(endpoint);
+    return endpoint;
   }
 
   @Override
   public TaskExecutor createExecutor(String name, int threadCount) {
-    return new PoolExecutor(name, threadCount, executor -> {});
+    TaskExecutor executor = new PoolExecutor(name, threadCount, executors::remove);
+    executors.add(executor);
+    return executor;
   }
 
   @Override
   public RandomGenerator createRandom() {
-    return new SplittableRandom();
+    return new SplittableRandom(seeds.nextLong());
   }
 
   @Override
   public ByteBufAllocator createAllocator() {
-    return ByteBufAllocator.DEFAULT;
+    return new AdaptiveByteBufAllocator(/* preferDirect= */ true);
   }
 
   @Override
@@ -41,5 +76,8 @@ public final class NettyRuntime implements NodeRuntime {
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    endpoints.forEach(Endpoint::close);
+    executors.forEach(TaskExecutor::close);
+  }
 }

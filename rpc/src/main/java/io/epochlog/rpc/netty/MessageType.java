@@ -1,0 +1,14 @@
+package io.epochlog.rpc.netty;
+
+/** What a frame carries. The ordinal is the code on the wire, so new types go last. */
+enum MessageType {
+  /** The first message in each direction, server first. The envelope is the cluster id. */
+  HELLO,
+  REQUEST,
+  RESPONSE,
+  /** From a client. The server's transport answers with {@link #PONG}. */
+  PING,
+  PONG,
+  /** The next fragment of the one unfinished message. */
+  CONTINUATION
+}

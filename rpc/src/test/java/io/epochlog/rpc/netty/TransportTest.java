@@ -1,0 +1,340 @@
+package io.epochlog.rpc.netty;
+
+import static io.epochlog.rpc.LoopbackNetwork.ECHO;
+import static io.epochlog.rpc.LoopbackNetwork.EMPTY;
+import static io.epochlog.rpc.LoopbackNetwork.PLAINTEXT;
+import static io.epochlog.rpc.LoopbackNetwork.TIMEOUT;
+import static io.epochlog.rpc.LoopbackNetwork.awaitFailure;
+import static io.epochlog.rpc.LoopbackNetwork.runOnLoop;
+import static io.epochlog.rpc.LoopbackNetwork.sendRequest;
+import static io.epochlog.rpc.LoopbackNetwork.startServer;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.epochlog.rpc.Endpoint;
+import io.epochlog.rpc.LoopbackNetwork;
+import io.epochlog.rpc.Reply;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.config.Addresses;
+import io.epochlog.rpc.config.ClusterConfig;
+import io.epochlog.rpc.config.ConfigException;
+import io.epochlog.rpc.proto.AppendBlobRequest;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.ReadBlobRequest;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.tls.CertificateAuthority;
+import io.epochlog.rpc.tls.Role;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TransportTest {
+  private static final int MEBIBYTE = 1 << 20;
+  private static final Request APPEND = createAppend(0);
+  private static final TransportOptions SMALL_LIMITS =
+      new TransportOptions(
+          4 * MEBIBYTE, 3 * MEBIBYTE, 3 * MEBIBYTE, 8 * MEBIBYTE, Duration.ofMillis(500), true);
+  private static final TransportOptions SHORT_TICKS = createOptions(Duration.ofMillis(100), true);
+
+  @AutoClose private final LoopbackNetwork network = new LoopbackNetwork();
+  private final Endpoint client = network.createEndpoint(PLAINTEXT);
+  private final Endpoint server = network.createEndpoint(PLAINTEXT);
+
+  @ParameterizedTest(name = "tls={0}, nativeLibraries={1}")
+  @CsvSource({"false,true", "false,false", "true,true", "true,false"})
+  void deliversPipelinedPayloadsInOrderAndReleasesThem(
+      boolean tls, boolean nativeLibraries, @TempDir Path directory) throws IOException {
+    CertificateAuthority authority = CertificateAuthority.openOrCreate(directory, "cluster-a");
+    TransportOptions options = createOptions(Duration.ofMillis(500), nativeLibraries);
+    ClusterConfig blob = PLAINTEXT.withTls(authority.issueCredentials(directory, "b", Role.BLOB));
+    ClusterConfig worker =
+        PLAINTEXT.withTls(authority.issueCredentials(directory, "w", Role.WORKER));
+    List<Long> offsets = new CopyOnWriteArrayList<>();
+    String address =
+        startServer(
+            network.createEndpoint(tls ? blob : PLAINTEXT, options),
+            (request, payload) -> {
+              offsets.add(request.getAppendBlob().getOffset());
+              return ECHO.handleRequest(request, payload);
+            });
+    Endpoint caller = network.createEndpoint(tls ? worker : PLAINTEXT, options);
+    int fragment = OutboundMessage.FRAGMENT_BYTES;
+    int[] sizes = {0, 1, 20 * MEBIBYTE, 1025, fragment - 4, fragment, 70_000, fragment + 1, 3};
+    List<ByteBuf> payloads = new ArrayList<>();
+    List<CompletableFuture<Reply>> replies = new ArrayList<>();
+
+    for (int index = 0; index < sizes.length; index++) {
+      payloads.add(caller.getAllocator().directBuffer().writeBytes(createBytes(sizes[index])));
+      replies.add(sendRequest(caller, address, createAppend(index), payloads.get(index).retain()));
+    }
+
+    for (int index = 0; index < sizes.length; index++) {
+      ByteBuf echoed = replies.get(index).join().payload();
+      assertThat(ByteBufUtil.equals(echoed, payloads.get(index))).as("payload %d", index).isTrue();
+      echoed.release();
+    }
+    assertThat(offsets).isEqualTo(LongStream.range(0, sizes.length).boxed().toList());
+    await().until(() -> payloads.stream().allMatch(payload -> payload.refCnt() == 1));
+    payloads.forEach(ByteBuf::release);
+  }
+
+  @Test
+  void deliversEnvelopeLargerThanOneFragment() throws IOException {
+    ReadBlobRequest.Builder read = ReadBlobRequest.newBuilder();
+    LongStream.range(0, 500_000).forEach(read::addOffsets);
+    Request request = Request.newBuilder().setReadBlob(read).build();
+    String address =
+        startServer(
+            server,
+            (received, payload) -> {
+              assertThat(received.equals(request)).isTrue();
+              return ECHO.handleRequest(received, payload);
+            });
+
+    Reply reply = sendRequest(client, address, request, createPayload(5000)).join();
+
+    assertThat(ByteBufUtil.getBytes(reply.payload())).isEqualTo(createBytes(5000));
+    reply.payload().release();
+  }
+
+  @Test
+  void sendsSmallReplyAheadOfEarlierLargeReply() throws IOException {
+    CompletableFuture<Reply> largeReply = new CompletableFuture<>();
+    String address =
+        startServer(
+            server,
+            (request, payload) -> {
+              if (request.getAppendBlob().getOffset() == 0) {
+                return largeReply;
+              }
+              largeReply.complete(new Reply(EMPTY, createPayload(40 * MEBIBYTE)));
+              CompletableFuture<Reply> smallReply = new CompletableFuture<>();
+              server.getLoop().execute(() -> smallReply.complete(new Reply(EMPTY)));
+              return smallReply;
+            });
+    List<Integer> sizes = new CopyOnWriteArrayList<>();
+
+    for (int index = 0; index < 2; index++) {
+      sendRequest(client, address, createAppend(index))
+          .thenAccept(
+              reply -> {
+                sizes.add(reply.payload().readableBytes());
+                reply.payload().release();
+              });
+    }
+
+    await().untilAsserted(() -> assertThat(sizes).containsExactly(0, 40 * MEBIBYTE));
+  }
+
+  @Test
+  void passesHandlerErrorsToCaller() throws IOException {
+    String address =
+        startServer(
+            server,
+            (request, payload) -> {
+              throw request.getAppendBlob().getOffset() == 0
+                  ? new RpcException(ErrorCode.DISK_FULL, "no space")
+                  : new IllegalStateException("defect");
+            });
+
+    RpcException expected = awaitFailure(sendRequest(client, address, createAppend(0)));
+    RpcException unexpected = awaitFailure(sendRequest(client, address, createAppend(1)));
+
+    assertThat(expected.getCode()).isEqualTo(ErrorCode.DISK_FULL);
+    assertThat(expected).hasMessage("no space");
+    assertThat(unexpected.getCode()).isEqualTo(ErrorCode.INTERNAL);
+  }
+
+  @Test
+  void timesOutOneCallAndKeepsConnectionForSlowerOne() throws IOException {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    String address = startServer(server, (request, payload) -> reply);
+    Endpoint caller = network.createEndpoint(PLAINTEXT, SHORT_TICKS);
+    CompletableFuture<Reply> slowCall = sendRequest(caller, address, APPEND);
+
+    // Longer than a silent connection lasts: only pings keep this one open.
+    RpcException failure =
+        awaitFailure(runOnLoop(caller, () -> caller.call(address, APPEND, Duration.ofSeconds(2))));
+    reply.complete(new Reply(EMPTY));
+
+    assertThat(failure.getCode()).isEqualTo(ErrorCode.TIMEOUT);
+    assertThat(slowCall.join().response()).isEqualTo(EMPTY);
+  }
+
+  @Test
+  void reconnectsAfterServerRestart() throws IOException {
+    String address = startServer(server, ECHO).replace("127.0.0.1", "localhost");
+    sendRequest(client, address, APPEND).join();
+
+    server.close();
+    ByteBuf payload = createPayload(10);
+    assertThat(awaitFailure(sendRequest(client, address, APPEND, payload)).getCode())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(payload.refCnt()).isZero();
+    network.createEndpoint(PLAINTEXT).listen(address, ECHO);
+
+    assertThat(sendRequest(client, address, APPEND).join().response()).isEqualTo(EMPTY);
+  }
+
+  @Test
+  void replacesConnectionToSilentPeer() throws IOException {
+    String address = startServer(server, ECHO);
+    Endpoint caller = network.createEndpoint(PLAINTEXT, SHORT_TICKS);
+    sendRequest(caller, address, APPEND).join();
+    CompletableFuture<Void> resumed = new CompletableFuture<>();
+    server.getLoop().execute(resumed::join);
+
+    RpcException failure = awaitFailure(sendRequest(caller, address, APPEND));
+    resumed.complete(null);
+
+    assertThat(failure.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(failure).hasMessageContaining("sent nothing");
+    assertThat(sendRequest(caller, address, APPEND).join().response()).isEqualTo(EMPTY);
+  }
+
+  @Test
+  void refusesLargeRequestsAboveServerBudgetButAdmitsSmallOnes() throws IOException {
+    CompletableFuture<Reply> held = new CompletableFuture<>();
+    String address =
+        startServer(
+            network.createEndpoint(PLAINTEXT, SMALL_LIMITS),
+            (request, payload) -> {
+              boolean large = payload.isReadable();
+              payload.release();
+              return large ? held : completedFuture(new Reply(EMPTY));
+            });
+    CompletableFuture<Reply> first =
+        sendRequest(client, address, APPEND, createPayload(3 * MEBIBYTE));
+
+    RpcException failure =
+        awaitFailure(sendRequest(client, address, APPEND, createPayload(MEBIBYTE)));
+    sendRequest(client, address, APPEND).join();
+    held.complete(new Reply(EMPTY));
+    first.join();
+
+    assertThat(failure.getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    sendRequest(client, address, APPEND, createPayload(3 * MEBIBYTE)).join();
+  }
+
+  @Test
+  void refusesLargeRepliesAboveServerBudget() throws IOException {
+    CompletableFuture<Void> bothReceived = new CompletableFuture<>();
+    String address =
+        startServer(
+            network.createEndpoint(PLAINTEXT, SMALL_LIMITS),
+            (request, payload) -> {
+              if (request.getAppendBlob().getOffset() == 1) {
+                bothReceived.complete(null);
+              }
+              return bothReceived.thenApply(done -> new Reply(EMPTY, createPayload(2 * MEBIBYTE)));
+            });
+
+    CompletableFuture<Reply> first = sendRequest(client, address, createAppend(0));
+    CompletableFuture<Reply> second = sendRequest(client, address, createAppend(1));
+
+    assertThat(awaitFailure(second).getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    first.join().payload().release();
+  }
+
+  @Test
+  void refusesCallsAboveSendQueueAndMessageLimits() throws IOException {
+    String address = startServer(server, ECHO);
+    Endpoint caller = network.createEndpoint(PLAINTEXT, SMALL_LIMITS);
+
+    CompletableFuture<Reply> third =
+        runOnLoop(
+            caller,
+            () -> {
+              for (int index = 0; index < 2; index++) {
+                caller
+                    .call(address, APPEND, createPayload(3 * MEBIBYTE), TIMEOUT)
+                    .thenAccept(reply -> reply.payload().release());
+              }
+              return caller.call(address, APPEND, createPayload(3 * MEBIBYTE), TIMEOUT);
+            });
+
+    assertThat(awaitFailure(third).getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(awaitFailure(sendRequest(caller, address, APPEND, createPayload(5 * MEBIBYTE))))
+        .hasMessageContaining("exceeds the limit of 4194304");
+  }
+
+  @Test
+  void closesConnectionOnOversizedHeaderWithoutWaitingForBody() throws IOException {
+    String address = startServer(server, ECHO);
+    ByteBuf header = Unpooled.buffer();
+    new WireHeader(MessageType.HELLO, 0, 1 << 30, 0, 1 << 30).writeTo(header);
+
+    try (Socket socket = new Socket("127.0.0.1", Addresses.parseAddress(address).getPort())) {
+      socket.setSoTimeout(10_000);
+      socket.getOutputStream().write(ByteBufUtil.getBytes(header));
+      assertThat(socket.getInputStream().readAllBytes().length).isLessThan(100);
+    }
+
+    assertThat(sendRequest(client, address, APPEND).join().response()).isEqualTo(EMPTY);
+  }
+
+  @Test
+  void failsOpenCallsOnClose() throws IOException {
+    CompletableFuture<Void> received = new CompletableFuture<>();
+    String address =
+        startServer(
+            server,
+            (request, payload) -> {
+              received.complete(null);
+              return new CompletableFuture<>();
+            });
+    CompletableFuture<Reply> call = sendRequest(client, address, APPEND);
+    received.join();
+
+    client.close();
+
+    assertThat(awaitFailure(call).getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void namesAddressThatIsInUse() throws IOException {
+    String address = startServer(server, ECHO);
+
+    assertThatThrownBy(() -> client.listen(address, ECHO))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("cannot listen on " + address);
+  }
+
+  private static TransportOptions createOptions(Duration tickInterval, boolean nativeLibraries) {
+    int bytes = 64 * MEBIBYTE;
+    return new TransportOptions(bytes, bytes, bytes, bytes, tickInterval, nativeLibraries);
+  }
+
+  private static Request createAppend(long offset) {
+    return Request.newBuilder()
+        .setAppendBlob(AppendBlobRequest.newBuilder().setOffset(offset))
+        .build();
+  }
+
+  private static ByteBuf createPayload(int size) {
+    return Unpooled.wrappedBuffer(createBytes(size));
+  }
+
+  private static byte[] createBytes(int size) {
+    byte[] bytes = new byte[size];
+    new Random(size).nextBytes(bytes);
+    return bytes;
+  }
+}
