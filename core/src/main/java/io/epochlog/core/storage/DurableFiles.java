@@ -36,11 +36,16 @@ public final class DurableFiles {
     syncPath(directory, StandardOpenOption.READ);
   }
 
+  /** Makes the content of {@code file} durable. */
+  public static void syncFile(Path file) throws IOException {
+    syncPath(file, StandardOpenOption.WRITE);
+  }
+
   /** Creates or replaces {@code file}. After a crash it has its old or its new content. */
   public static void replaceFile(Path file, byte[] content) throws IOException {
     Path temporaryFile = file.resolveSibling(file.getFileName() + TEMPORARY_SUFFIX);
     Files.write(temporaryFile, content);
-    syncPath(temporaryFile, StandardOpenOption.WRITE);
+    syncFile(temporaryFile);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     syncDirectory(getParent(file));
   }

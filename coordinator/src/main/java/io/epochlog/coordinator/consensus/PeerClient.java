@@ -1,0 +1,89 @@
+package io.epochlog.coordinator.consensus;
+
+import io.epochlog.core.id.NodeId;
+import io.epochlog.rpc.Endpoint;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.RaftRequest;
+import io.epochlog.rpc.proto.RaftResponse;
+import io.epochlog.rpc.proto.Request;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/** Sends Raft requests through one endpoint. */
+final class PeerClient {
+  /** A response and the Ratis message that followed it. */
+  record PeerReply(RaftResponse response, byte[] payload) {}
+
+  private final Membership membership;
+  private final Endpoint endpoint;
+  private final RaftRequest template;
+
+  PeerClient(Membership membership, Endpoint endpoint, long bootId) {
+    this.membership = membership;
+    this.endpoint = endpoint;
+    template =
+        RaftRequest.newBuilder()
+            .setSenderId(membership.self().value())
+            .setGroupId(membership.computeGroupId().toString())
+            .setBootId(bootId)
+            .build();
+  }
+
+  /** Sends a request without a payload. Must be called on the endpoint's loop. */
+  CompletableFuture<RaftResponse> queryPeer(NodeId peer, RaftRequest.Kind kind, Duration timeout) {
+    return sendRequest(peer, createRequest(kind), new byte[0], timeout)
+        .thenApply(PeerReply::response);
+  }
+
+  RaftRequest.Builder createRequest(RaftRequest.Kind kind) {
+    return template.toBuilder().setKind(kind);
+  }
+
+  /** Sends a Ratis message and blocks until the reply. Must not be called on a loop. */
+  PeerReply callPeer(NodeId peer, RaftRequest.Builder request, MessageLite message)
+      throws IOException {
+    byte[] payload = message.toByteArray();
+    // Two seconds for the peer's fsync, and one more for each MiB.
+    Duration timeout = Duration.ofMillis(2000 + payload.length / 1024);
+    CompletableFuture<PeerReply> reply =
+        CompletableFuture.supplyAsync(
+                () -> sendRequest(peer, request, payload, timeout), endpoint.getLoop())
+            .thenCompose(Function.identity());
+    try {
+      // The second timeout applies only if the loop has stopped.
+      return reply.get(2 * timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while calling " + peer);
+    } catch (ExecutionException | TimeoutException failure) {
+      throw new IOException(peer + ": " + RpcException.convertFailure(failure).getMessage());
+    }
+  }
+
+  private CompletableFuture<PeerReply> sendRequest(
+      NodeId peer, RaftRequest.Builder request, byte[] payload, Duration timeout) {
+    Request envelope = Request.newBuilder().setRaft(request.setReceiverId(peer.value())).build();
+    return endpoint
+        .call(membership.getAddress(peer), envelope, Unpooled.wrappedBuffer(payload), timeout)
+        .thenApply(reply -> new PeerReply(reply.response().getRaft(), takeBytes(reply.payload())));
+  }
+
+  /** Copies and releases {@code buffer}. */
+  static byte[] takeBytes(ByteBuf buffer) {
+    try {
+      return ByteBufUtil.getBytes(buffer);
+    } finally {
+      buffer.release();
+    }
+  }
+}

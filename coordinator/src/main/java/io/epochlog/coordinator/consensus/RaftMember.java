@@ -1,0 +1,291 @@
+package io.epochlog.coordinator.consensus;
+
+import com.google.common.collect.Comparators;
+import io.epochlog.core.id.NodeId;
+import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.core.runtime.TaskExecutor;
+import io.epochlog.core.storage.DurableFiles;
+import io.epochlog.rpc.Reply;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.RaftRequest;
+import io.epochlog.rpc.proto.RaftResponse;
+import io.epochlog.rpc.proto.Response;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One Ratis server, which starts only once {@link JoinRule} allows it, and the receiving side of
+ * {@link RatisTransport}. Any thread may call these methods. Their work runs on one executor
+ * thread, so no vote, append or installation overlaps with another or with a report of the state.
+ */
+final class RaftMember {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
+  private static final int MAX_QUEUED_REQUESTS = 16;
+
+  /** What the parts of a member share. */
+  record Context(
+      Membership membership,
+      long bootId,
+      EventLoop loop,
+      RaftDirectory directory,
+      VoteGuard voteGuard,
+      StopSignal stopSignal) {}
+
+  private final Context context;
+  private final TaskExecutor executor;
+  private final RatisTransport transport;
+  private final RatisStateMachine stateMachine;
+  private final RaftOptions options;
+  private final AtomicInteger queuedRequestCount = new AtomicInteger();
+  private @Nullable RaftServer server;
+  private volatile RaftServer.@Nullable Division division;
+  private volatile boolean caughtUp;
+
+  RaftMember(
+      Context context,
+      TaskExecutor executor,
+      RatisTransport transport,
+      RatisStateMachine stateMachine,
+      RaftOptions options) {
+    this.context = context;
+    this.executor = executor;
+    this.transport = transport;
+    this.stateMachine = stateMachine;
+    this.options = options;
+  }
+
+  /** Returns the Ratis server, from the join until the stop. */
+  Optional<RaftServer.Division> findDivision() {
+    return isStopped() ? Optional.empty() : Optional.ofNullable(division);
+  }
+
+  boolean isCaughtUp() {
+    return caughtUp;
+  }
+
+  boolean isStopped() {
+    return context.stopSignal().isStopped();
+  }
+
+  /** Applies {@link JoinRule} and acts on its decision. The future completes on the loop. */
+  CompletableFuture<JoinRule.Decision> evaluateAnswers(Map<NodeId, MemberState> answers) {
+    CompletableFuture<JoinRule.Decision> result = new CompletableFuture<>();
+    submitStep(
+        () -> {
+          boolean forced = Files.exists(context.directory().getForceJoinFile());
+          JoinRule.Decision decision =
+              JoinRule.decideJoin(context.membership(), readState(), answers, forced);
+          if (decision instanceof JoinRule.Join join) {
+            joinGroup(join);
+          }
+          context.loop().execute(() -> result.complete(decision));
+        });
+    return result;
+  }
+
+  private void joinGroup(JoinRule.Join join) throws IOException {
+    RaftDirectory directory = context.directory();
+    if (Files.deleteIfExists(directory.getForceJoinFile())) {
+      DurableFiles.syncDirectory(directory.getForceJoinFile().resolveSibling("."));
+    }
+    if (join.forced()) {
+      LOG.warn("Forced join: any commit beyond entry {} is lost", join.minimumEntry().getIndex());
+      directory.getCommitMarker().lowerTo(join.minimumEntry());
+    }
+    context.voteGuard().lowerMinimumEntry(join.minimumEntry());
+    if (division == null) {
+      directory.writeTerm(join.term());
+      RaftGroup group = context.membership().createRatisGroup();
+      server =
+          RaftServer.newBuilder()
+              .setServerId(RaftPeerId.valueOf(context.membership().self().value()))
+              .setGroup(group)
+              .setOption(RaftStorage.StartupOption.RECOVER)
+              .setProperties(
+                  RatisProperties.createProperties(directory.getStorageDirectory(), options))
+              .setParameters(RatisRpcType.createParameters(transport))
+              .setStateMachine(stateMachine)
+              .build();
+      server.start();
+      division = server.getDivision(group.getGroupId());
+    }
+    updateCaughtUp();
+  }
+
+  private void updateCaughtUp() {
+    if (!caughtUp && context.voteGuard().reachesMinimumEntry(readState().lastEntry())) {
+      LOG.info("{} has caught up", context.membership().self());
+      caughtUp = true;
+    }
+  }
+
+  private MemberState readState() {
+    RaftDirectory directory = context.directory();
+    RaftServer.Division running = division;
+    if (running == null) {
+      return directory.getInitialState();
+    }
+    // The marker is read first, so that it cannot overtake the log.
+    TermIndex committedEntry = directory.getCommitMarker().getPosition();
+    TermIndex lastEntry =
+        Comparators.max(
+            directory.getSnapshots().getPosition(),
+            Objects.requireNonNullElse(
+                running.getRaftLog().getLastEntryTermIndex(), TermIndex.INITIAL_VALUE));
+    DivisionInfo info = running.getInfo();
+    return new MemberState(
+        info.getCurrentTerm(), info.isLeader(), caughtUp, lastEntry, committedEntry);
+  }
+
+  /** Publishes a written snapshot, and deletes the entries that the previous one covers. */
+  void publishSnapshot(TermIndex position, Runnable onPublished) {
+    submitStep(
+        () -> {
+          SnapshotStore snapshots = context.directory().getSnapshots();
+          // Keeping one interval of entries spares a follower that lags a little the snapshot.
+          long purgeIndex = snapshots.getPosition().getIndex();
+          if (!stateMachine.isRestoring()) {
+            snapshots.publishTemporaryFile(position);
+            getDivision().getRaftLog().purge(purgeIndex);
+          }
+          onPublished.run();
+        });
+  }
+
+  /** Handles a request from a peer. Must be called on the loop, where the future completes. */
+  CompletableFuture<Reply> handleRequest(RaftRequest request, byte[] payload) {
+    if (request.getKind() == RaftRequest.Kind.GET_TERM) {
+      long term = getDivision().getInfo().getCurrentTerm();
+      return CompletableFuture.completedFuture(
+          createReply(createResponse().setTerm(term), new byte[0]));
+    }
+    if (queuedRequestCount.get() >= MAX_QUEUED_REQUESTS) {
+      throw new RpcException(ErrorCode.OVERLOADED, "Raft requests are waiting for the disk");
+    }
+    queuedRequestCount.incrementAndGet();
+    return executor
+        .submit(context.loop(), () -> executeRequest(request, payload))
+        .whenComplete((reply, failure) -> queuedRequestCount.decrementAndGet());
+  }
+
+  private Reply executeRequest(RaftRequest request, byte[] payload) {
+    if (request.getKind() == RaftRequest.Kind.GET_MEMBER_STATE) {
+      return reportState(new NodeId(request.getSenderId()), request.getBootId());
+    }
+    RaftServer running = getDivision().getRaftServer();
+    try {
+      MessageLite reply =
+          switch (request.getKind()) {
+            case REQUEST_VOTE ->
+                requestVote(
+                    running, RequestVoteRequestProto.parseFrom(payload), request.getVoteToken());
+            case APPEND_ENTRIES ->
+                running.appendEntries(AppendEntriesRequestProto.parseFrom(payload));
+            case INSTALL_SNAPSHOT ->
+                installSnapshot(running, InstallSnapshotRequestProto.parseFrom(payload));
+            default -> throw new IOException("unknown request kind " + request.getKindValue());
+          };
+      updateCaughtUp();
+      return createReply(createResponse(), reply.toByteArray());
+    } catch (IOException failure) {
+      throw new RpcException(ErrorCode.UNAVAILABLE, failure.toString());
+    }
+  }
+
+  private Reply reportState(NodeId peer, long peerBootId) {
+    context.voteGuard().recordPeerStart(peer, peerBootId);
+    if (!transport.getLink(peer).announceBoot(peerBootId)) {
+      throw new RpcException(
+          ErrorCode.UNAVAILABLE, "the leader still counts acknowledgements of the previous boot");
+    }
+    return createReply(createResponse().setMemberState(readState().toMessage()), new byte[0]);
+  }
+
+  private RequestVoteReplyProto requestVote(
+      RaftServer running, RequestVoteRequestProto request, long token) throws IOException {
+    if (context.voteGuard().admitsCandidate(request, token)) {
+      return running.requestVote(request);
+    }
+    // A reply instead of an error, because it tells the candidate the term and the token.
+    return RequestVoteReplyProto.newBuilder()
+        .setServerReply(
+            RaftRpcReplyProto.newBuilder()
+                .setRequestorId(request.getServerRequest().getRequestorId())
+                .setReplyId(request.getServerRequest().getReplyId())
+                .setSuccess(false))
+        .setTerm(getDivision().getInfo().getCurrentTerm())
+        .build();
+  }
+
+  private InstallSnapshotReplyProto installSnapshot(
+      RaftServer running, InstallSnapshotRequestProto request) throws IOException {
+    if (stateMachine.isRestoring()) {
+      // Ratis would lose the second of two overlapping reloads.
+      throw new IOException("the previous snapshot is still being restored");
+    }
+    InstallSnapshotReplyProto reply = running.installSnapshot(request);
+    // The reply acknowledges the snapshot, so it waits for the fsync.
+    context
+        .stopSignal()
+        .runAndWait(Runnable::run, context.directory().getSnapshots()::adoptNewestFile);
+    return reply;
+  }
+
+  private RaftServer.Division getDivision() {
+    return findDivision()
+        .orElseThrow(
+            () ->
+                new RpcException(
+                    ErrorCode.UNAVAILABLE, context.membership().self() + " has not joined yet"));
+  }
+
+  private RaftResponse.Builder createResponse() {
+    return RaftResponse.newBuilder()
+        .setBootId(context.bootId())
+        .setVoteToken(context.voteGuard().getOwnToken())
+        .setCaughtUp(caughtUp);
+  }
+
+  private static Reply createReply(RaftResponse.Builder response, byte[] payload) {
+    return new Reply(
+        Response.newBuilder().setRaft(response).build(), Unpooled.wrappedBuffer(payload));
+  }
+
+  private void submitStep(StopSignal.Step step) {
+    context.stopSignal().submitStep(executor, step);
+  }
+
+  /** Closes Ratis after the request in progress. The future completes on the executor. */
+  CompletableFuture<Void> closeServer() {
+    return CompletableFuture.runAsync(
+        () -> {
+          // The server closes its division asynchronously, so the division is closed first.
+          IOUtils.cleanup(LOG, division, server, context.directory());
+        },
+        executor);
+  }
+}

@@ -1,0 +1,34 @@
+package io.epochlog.coordinator.consensus;
+
+import java.time.Duration;
+
+/**
+ * Settings of a {@link RatisLog}.
+ *
+ * @param electionTimeout the shortest silence of a leader after which a follower starts an
+ *     election. Heartbeats are sent at half of it, and a failover takes one to three times as long.
+ * @param snapshotThresholdBytes the log growth that causes a snapshot, unless the last snapshot was
+ *     larger, in which case its size applies
+ * @param segmentBytes the size of a log file, which is the unit of compaction and caching
+ */
+public record RaftOptions(Duration electionTimeout, long snapshotThresholdBytes, int segmentBytes) {
+  /** See journal/coordinator-consensus.md for the measurements behind these values. */
+  public static final RaftOptions DEFAULTS =
+      new RaftOptions(Duration.ofMillis(500), 16 << 20, 4 << 20);
+
+  /** The largest command that {@link ReplicatedLog#appendCommand} accepts. */
+  public static final int MAX_COMMAND_BYTES = 8 << 20;
+
+  /** The largest log entry, and the largest batch of entries in one message. */
+  static final int MAX_ENTRY_BYTES = MAX_COMMAND_BYTES + 4096;
+
+  /** The limit on the commands that await their commit. */
+  static final int MAX_PENDING_BYTES = 64 << 20;
+
+  /** The cost of a log entry beyond its command, so that many small ones also reach a limit. */
+  static final int ENTRY_OVERHEAD_BYTES = 1024;
+
+  Duration getMaxElectionTimeout() {
+    return electionTimeout.multipliedBy(3).dividedBy(2);
+  }
+}

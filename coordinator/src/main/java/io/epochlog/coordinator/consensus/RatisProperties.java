@@ -1,0 +1,77 @@
+package io.epochlog.coordinator.consensus;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** States each Ratis setting that the coordinator depends on. */
+final class RatisProperties {
+  private RatisProperties() {}
+
+  static RaftProperties createProperties(Path storageDirectory, RaftOptions options) {
+    RaftProperties properties = new RaftProperties();
+    RaftConfigKeys.Rpc.setType(properties, new RatisRpcType());
+    RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
+    // Snapshots are taken by SnapshotScheduler, because Ratis's own block the state machine.
+    RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, false);
+    // No request is ever retried under its call id.
+    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, TimeDuration.ONE_SECOND);
+    // LeaderSession enforces the limit; a command that Ratis refused would only be a second error.
+    RaftServerConfigKeys.Write.setElementLimit(properties, Integer.MAX_VALUE / 2);
+    RaftServerConfigKeys.Write.setByteLimit(
+        properties, SizeInBytes.valueOf(2L * RaftOptions.MAX_PENDING_BYTES));
+    setTimeouts(properties, options);
+    setLogProperties(properties, options);
+    return properties;
+  }
+
+  private static void setTimeouts(RaftProperties properties, RaftOptions options) {
+    Duration timeout = options.electionTimeout();
+    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, convertDuration(timeout));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(
+        properties, convertDuration(options.getMaxElectionTimeout()));
+    // A short first timeout speeds up a cold start, and the pre-vote protects a live leader from
+    // it.
+    RaftServerConfigKeys.LeaderElection.setPreVote(properties, true);
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(
+        properties, convertDuration(timeout.dividedBy(5)));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, convertDuration(timeout));
+    // The delay between attempts to reach a follower that is down.
+    RaftServerConfigKeys.Rpc.setSleepTime(properties, convertDuration(timeout.dividedBy(5)));
+    // By default a leader that lost its majority is no candidate for 10 s, even with the best log.
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
+        properties, convertDuration(timeout.multipliedBy(2)));
+    // By default a server closes itself for good after a pause of 60 s.
+    RaftServerConfigKeys.setCloseThreshold(properties, convertDuration(Duration.ofDays(36_500)));
+  }
+
+  private static void setLogProperties(RaftProperties properties, RaftOptions options) {
+    RaftServerConfigKeys.Log.setUnsafeFlushEnabled(properties, false);
+    RaftServerConfigKeys.Log.setAsyncFlushEnabled(properties, false);
+    // By default each commit is followed by an entry that records it, at the cost of another fsync.
+    RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+    // RaftMember handles one request at a time, so appends never overlap.
+    RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
+    RaftServerConfigKeys.Log.setSegmentSizeMax(
+        properties, SizeInBytes.valueOf(options.segmentBytes()));
+    RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf(256 << 10));
+    RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 1);
+    RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
+    RaftServerConfigKeys.Log.setWriteBufferSize(
+        properties, SizeInBytes.valueOf(RaftOptions.MAX_ENTRY_BYTES + 8));
+    RaftServerConfigKeys.Log.Appender.setBufferByteLimit(
+        properties, SizeInBytes.valueOf(RaftOptions.MAX_ENTRY_BYTES));
+    RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(
+        properties, SizeInBytes.valueOf(1 << 20));
+  }
+
+  private static TimeDuration convertDuration(Duration duration) {
+    return TimeDuration.valueOf(duration.toMillis(), TimeUnit.MILLISECONDS);
+  }
+}

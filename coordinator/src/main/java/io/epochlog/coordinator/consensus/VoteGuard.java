@@ -1,0 +1,76 @@
+package io.epochlog.coordinator.consensus;
+
+import com.google.common.collect.Comparators;
+import io.epochlog.core.id.NodeId;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The conditions on an election that make up for state that a restarted member may have lost.
+ * Thread-safe.
+ *
+ * <p>The minimum entry stands in for lost log entries (see {@link JoinRule}). Vote tokens cover a
+ * lost vote. With five members, a candidate can hold the vote of a member that then restarts,
+ * forgets it, and joins on the answers of three peers that have not yet heard from the candidate.
+ * Those peers change their tokens when they answer, and a vote is granted only against a token that
+ * the candidate knew before its election began, so that election can no longer succeed.
+ */
+final class VoteGuard {
+  private final RandomGenerator random;
+  private final Map<NodeId, Long> peerBootIds = new HashMap<>();
+  private final Map<NodeId, Long> peerTokens = new HashMap<>();
+  private Map<NodeId, Long> electionTokens = Map.of();
+  private long electionTerm = -1;
+  private long ownToken;
+  private @Nullable TermIndex minimumEntry;
+
+  VoteGuard(RandomGenerator random) {
+    this.random = random;
+    ownToken = random.nextLong();
+  }
+
+  /** Sets the minimum entry. Each value is a valid bound, so the lowest one stays. */
+  synchronized void lowerMinimumEntry(TermIndex entry) {
+    minimumEntry = minimumEntry == null ? entry : Comparators.min(minimumEntry, entry);
+  }
+
+  /** Returns whether a log that ends at {@code lastEntry} is complete enough to lead. */
+  synchronized boolean reachesMinimumEntry(TermIndex lastEntry) {
+    return minimumEntry != null && lastEntry.compareTo(minimumEntry) >= 0;
+  }
+
+  /** Returns whether Ratis may consider {@code request}, which carried {@code token}. */
+  synchronized boolean admitsCandidate(RequestVoteRequestProto request, long token) {
+    return reachesMinimumEntry(TermIndex.valueOf(request.getCandidateLastEntry()))
+        && (request.getPreVote() || token == ownToken);
+  }
+
+  /** Invalidates the elections in progress, if {@code bootId} is new for {@code peer}. */
+  synchronized void recordPeerStart(NodeId peer, long bootId) {
+    if (!Objects.equals(peerBootIds.put(peer, bootId), bootId)) {
+      ownToken = random.nextLong();
+    }
+  }
+
+  synchronized long getOwnToken() {
+    return ownToken;
+  }
+
+  synchronized void recordPeerToken(NodeId peer, long token) {
+    peerTokens.put(peer, token);
+  }
+
+  /** Returns the token of {@code peer} as it was known at the first call for {@code term}. */
+  synchronized long getElectionToken(NodeId peer, long term) {
+    if (term > electionTerm) {
+      electionTerm = term;
+      electionTokens = Map.copyOf(peerTokens);
+    }
+    return term == electionTerm ? electionTokens.getOrDefault(peer, 0L) : 0;
+  }
+}

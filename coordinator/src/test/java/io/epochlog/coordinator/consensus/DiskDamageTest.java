@@ -1,0 +1,137 @@
+package io.epochlog.coordinator.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.core.frame.CorruptDataException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Members whose files are corrupt, torn or unwritable. */
+class DiskDamageTest extends RaftClusterTestBase {
+  @ParameterizedTest
+  @CsvSource({"log_, value-24", "snapshot., value-1", "raft-meta, term=", "log_, RaftLog1"})
+  void setsCorruptFileAsideAndRefills(String filePrefix, String text) throws IOException {
+    startCluster(3, filePrefix.equals("log_") ? RaftCluster.OPTIONS : RaftCluster.SNAPSHOT_OPTIONS);
+    cluster.commitValues(30);
+    cluster.waitForConvergence();
+    RaftCluster.createWait()
+        .until(
+            () ->
+                !cluster.findFiles(0, filePrefix).isEmpty()
+                    && cluster.findFiles(0, "snapshot.tmp").isEmpty());
+    cluster.stopMember(0);
+    cluster.corruptFile(0, filePrefix, text);
+    cluster.startMember(0);
+    cluster.commitValues(1);
+    cluster.waitForConvergence();
+    assertThat(cluster.getDirectory(0).resolve("damaged")).isNotEmptyDirectory();
+  }
+
+  @Test
+  void refillsAfterLossOfSegmentInMiddleOfLog() throws IOException {
+    startCluster(3, new RaftOptions(RaftCluster.OPTIONS.electionTimeout(), 16 << 20, 256));
+    cluster.commitValues(30);
+    cluster.waitForConvergence();
+    cluster.stopMember(0);
+    Files.delete(cluster.findFiles(0, "log_").get(1));
+    cluster.startMember(0);
+    cluster.waitForConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void recoversFromTornTailOnEveryMember(int memberCount) throws IOException {
+    startCluster(memberCount);
+    cluster.stopAll();
+    // The start of an entry, a sector that was not written, and a later one that was.
+    byte[] tornTail = new byte[1500];
+    tornTail[0] = 100;
+    Arrays.fill(tornTail, 1024, 1200, (byte) 7);
+    for (int index = 0; index < memberCount; index++) {
+      Path segment = cluster.findFiles(index, "log_inprogress").getFirst();
+      Files.write(segment, tornTail, StandardOpenOption.APPEND);
+    }
+    cluster.startAll();
+    cluster.commitValues(1);
+    cluster.waitForConvergence();
+  }
+
+  @Test
+  void refillsTwoCorruptMembersFromThird() throws IOException {
+    startCluster(3);
+    cluster.stopAll();
+    cluster.corruptFile(0, "log_", "value-1");
+    cluster.corruptFile(1, "log_", "value-2");
+    cluster.startAll();
+    cluster.waitForConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void waitsForOperatorWhenEveryCopyOfCommitIsCorrupt(int memberCount) throws IOException {
+    startCluster(memberCount);
+    cluster.stopAll();
+    for (int index = 0; index < memberCount; index++) {
+      cluster.corruptFile(index, "log_", "value-2");
+    }
+    // The second start finds repaired files, and must still know of the loss.
+    cluster.startAll();
+    cluster.stopAll();
+    cluster.startAll();
+    cluster.assertNoElection();
+    assertThat(cluster.getMember(0).getStatuses().getFirst().getError()).contains("was committed");
+    for (int index = 0; index < memberCount; index++) {
+      Files.createFile(cluster.getDirectory(index).resolve("force-join"));
+    }
+    ListStateMachine state = cluster.getMember(cluster.waitForLeader()).state();
+    assertThat(state.getValues()).contains("value-1").doesNotContain("value-2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void stopsMemberWhoseLogCannotBeWritten(int distanceFromLeader) throws IOException {
+    RaftOptions options = new RaftOptions(RaftCluster.OPTIONS.electionTimeout(), 16 << 20, 256);
+    int leader = startCluster(3, options);
+    int failing = cluster.getOther(leader, distanceFromLeader);
+    Path logDirectory = cluster.findFiles(failing, "current").getFirst();
+    Path movedDirectory = Files.move(logDirectory, root.resolve("moved"));
+    RaftCluster.Member member = cluster.getMember(failing);
+    cluster.commitValues(20);
+    assertThat(member.log().getFailure()).succeedsWithin(RaftCluster.TIMEOUT);
+    RaftCluster.createWait().until(() -> !member.state().isLeading());
+    cluster.commitValues(1);
+    cluster.stopMember(failing);
+    Files.move(movedDirectory, logDirectory);
+    cluster.startMember(failing);
+    cluster.waitForConvergence();
+  }
+
+  @Test
+  void stopsLeaderInsteadOfSendingCorruptSnapshot() throws IOException {
+    int leader = startCluster(3, RaftCluster.SNAPSHOT_OPTIONS);
+    int follower = cluster.getOther(leader, 1);
+    cluster.stopMember(follower);
+    cluster.wipeDisk(follower);
+    int sender = cluster.commitValues(100);
+    RaftCluster.createWait()
+        .ignoreExceptions()
+        .during(Duration.ofMillis(500))
+        .until(() -> cluster.findFiles(sender, "snapshot.").size() == 1);
+    cluster.corruptFile(sender, "snapshot.", "value-1");
+    cluster.startMember(follower);
+    assertThat(cluster.getMember(sender).log().getFailure())
+        .succeedsWithin(RaftCluster.TIMEOUT)
+        .isInstanceOf(CorruptDataException.class);
+    cluster.stopMember(sender);
+    cluster.startMember(sender);
+    cluster.waitForConvergence();
+  }
+}
