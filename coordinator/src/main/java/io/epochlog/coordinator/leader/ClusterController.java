@@ -1,0 +1,150 @@
+package io.epochlog.coordinator.leader;
+
+import static io.epochlog.coordinator.state.Refusals.createError;
+
+import io.epochlog.coordinator.blobs.BlobService;
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.read.ReadBudgetScheduler;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.term.CommandQueue;
+import io.epochlog.coordinator.term.LongPolls;
+import io.epochlog.coordinator.term.Term;
+import io.epochlog.coordinator.term.WorkerRegistry;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.PollAssignmentsRequest;
+import io.epochlog.rpc.proto.PollAssignmentsResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** Owns the leader's components and advances them on each tick. */
+final class ClusterController {
+  /** Truncations and deletions wait this long at most for an open checkpoint. */
+  private static final Duration MAX_BACKGROUND_DELAY = Duration.ofMillis(200);
+
+  private final Term term;
+  private final CommandQueue backgroundCommands;
+  private final WorkerRegistry workers;
+  private final BlobService blobs;
+  private final ReadBudgetScheduler readBudget;
+  private final LongPolls assignmentPolls;
+  private final SortedMap<String, JobController> jobsByLogId = new TreeMap<>();
+  private long announcedVersion;
+  private long lastFlushActiveNanos;
+  private boolean initializing;
+
+  ClusterController(Term term) {
+    this.term = term;
+    backgroundCommands = new CommandQueue(term);
+    workers = new WorkerRegistry(term);
+    blobs = new BlobService(term, backgroundCommands);
+    readBudget = new ReadBudgetScheduler(term, blobs.getNodes());
+    assignmentPolls = new LongPolls(term.getLoop(), term.getOptions().heartbeatPollTimeout());
+    term.setAssignmentListener(() -> term.getLoop().execute(this::announceAssignments));
+  }
+
+  /**
+   * Compares what is running with the replicated state and the live nodes, and acts on the rest.
+   */
+  void advance() {
+    initializeMetadata();
+    workers.updateWorkers();
+    blobs.advance();
+    removeDroppedJobs();
+    term.getState().getLogs().forEach(log -> getJob(log).advance());
+    readBudget.advance(
+        log ->
+            findJob(log.getId().toString()).map(JobController::getSavedBytesPerSecond).orElse(0.0));
+    assignmentPolls.releaseExpired();
+    if (term.hasElapsed(lastFlushActiveNanos, MAX_BACKGROUND_DELAY)
+        || jobsByLogId.values().stream().noneMatch(job -> job.getWriters().isCheckpointOpen())) {
+      lastFlushActiveNanos = term.getActiveNanos();
+      backgroundCommands.flushCommands();
+    }
+  }
+
+  void stop() {
+    jobsByLogId.values().forEach(JobController::stop);
+    readBudget.stop();
+    assignmentPolls.failAll();
+    backgroundCommands.flushCommands();
+  }
+
+  CompletableFuture<PollAssignmentsResponse> pollAssignments(PollAssignmentsRequest poll) {
+    workers.recordPoll(poll);
+    return assignmentPolls.answerPoll(
+        poll.getLeaving() || poll.getVersion() != term.getAssignmentVersion(),
+        () -> {
+          PollAssignmentsResponse.Builder response = PollAssignmentsResponse.newBuilder();
+          if (poll.getVersion() != term.getAssignmentVersion()) {
+            term.getState()
+                .getLogs()
+                .forEach(log -> getJob(log).addAssignments(poll.getWorker(), response));
+          }
+          return response.setVersion(term.getAssignmentVersion()).build();
+        });
+  }
+
+  Optional<JobController> findJob(String logId) {
+    return Optional.ofNullable(term.getState().findLog(logId)).map(this::getJob);
+  }
+
+  JobController getJob(String logId) {
+    return findJob(logId)
+        .orElseThrow(() -> createError(ErrorCode.FENCED, "log %s was dropped", logId));
+  }
+
+  JobController getJob(LogState log) {
+    return jobsByLogId.computeIfAbsent(
+        log.getId().toString(),
+        _ ->
+            new JobController(
+                term, log, workers, blobs.getNodes(), backgroundCommands, readBudget));
+  }
+
+  WorkerRegistry getWorkers() {
+    return workers;
+  }
+
+  BlobService getBlobs() {
+    return blobs;
+  }
+
+  ReadBudgetScheduler getReadBudget() {
+    return readBudget;
+  }
+
+  private void announceAssignments() {
+    if (announcedVersion != term.getAssignmentVersion()) {
+      announcedVersion = term.getAssignmentVersion();
+      assignmentPolls.releaseAll();
+    }
+  }
+
+  private void initializeMetadata() {
+    if (term.getState().getMetadataId().isEmpty() && !initializing) {
+      initializing = true;
+      String id = new UUID(term.getRandom().nextLong(), term.getRandom().nextLong()).toString();
+      backgroundCommands
+          .submitCommand(Command.newBuilder().setInitializeMetadataId(id))
+          .whenComplete((_, _) -> initializing = false);
+    }
+  }
+
+  private void removeDroppedJobs() {
+    for (JobController job : List.copyOf(jobsByLogId.values())) {
+      String logId = job.getLog().getId().toString();
+      if (term.getState().findLog(logId) == null) {
+        jobsByLogId.remove(logId);
+        job.stop();
+        blobs.getNodes().findDeletions();
+        term.invalidateAssignments();
+        term.recordEvent("job " + job.getLog().getSpec().getName() + " was dropped");
+      }
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package io.epochlog.coordinator.leader;
+
+import static io.epochlog.coordinator.state.Refusals.createError;
+
+import io.epochlog.coordinator.blobs.BlobNodeRegistry;
+import io.epochlog.coordinator.phase.RejectionReason;
+import io.epochlog.coordinator.phase.ReportResult;
+import io.epochlog.coordinator.read.LogLocator;
+import io.epochlog.coordinator.read.ReadBudgetScheduler;
+import io.epochlog.coordinator.read.ReaderController;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.term.CommandQueue;
+import io.epochlog.coordinator.term.RateMeter;
+import io.epochlog.coordinator.term.Term;
+import io.epochlog.coordinator.term.WorkerRegistry;
+import io.epochlog.coordinator.write.WriterController;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.LaneId;
+import io.epochlog.rpc.proto.PollAssignmentsResponse;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.ReportPhaseResponse;
+import io.epochlog.rpc.proto.WorkerIdentity;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** The leader's components for one job. */
+final class JobController {
+  /** A sink's controller and its measured rates. */
+  record SinkEntry(ReaderController readers, RateMeter committedRows) {}
+
+  private final Term term;
+  private final LogState log;
+  private final WorkerRegistry workers;
+  private final CommandQueue backgroundCommands;
+  private final WriterController writers;
+  private final LogLocator locator;
+  private final Map<String, SinkEntry> sinksById = new LinkedHashMap<>();
+  private final RateMeter savedRows = new RateMeter();
+  private final RateMeter savedBytes = new RateMeter();
+  private final RateMeter backlogBytes = new RateMeter();
+  private long rejectedReportCount;
+
+  JobController(
+      Term term,
+      LogState log,
+      WorkerRegistry workers,
+      BlobNodeRegistry blobNodes,
+      CommandQueue backgroundCommands,
+      ReadBudgetScheduler readBudget) {
+    this.term = term;
+    this.log = log;
+    this.workers = workers;
+    this.backgroundCommands = backgroundCommands;
+    LogLocator logLocator = new LogLocator(term, log, blobNodes);
+    locator = logLocator;
+    writers =
+        new WriterController(
+            term,
+            log,
+            workers,
+            blobNodes,
+            backgroundCommands,
+            (checkpointed, latency) -> {
+              readBudget.recordCheckpoint(checkpointed, latency);
+              logLocator.announceCheckpoint();
+            });
+  }
+
+  void advance() {
+    writers.advance();
+    locator.advance();
+    if (sinksById.keySet().removeIf(sinkId -> log.findSink(sinkId) == null)) {
+      term.invalidateAssignments();
+    }
+    long nowNanos = term.getLoop().getNanoTime();
+    for (SinkState sink : log.getSinks()) {
+      SinkEntry entry = getSinkEntry(sink);
+      entry.readers().advance();
+      entry.committedRows().recordTotal(nowNanos, sink.getCommittedRowCount());
+    }
+    savedRows.recordTotal(nowNanos, log.getSaved().getTotalRows());
+    savedBytes.recordTotal(nowNanos, log.getSaved().getTotalBytes());
+    backlogBytes.recordTotal(nowNanos, log.getBacklogBytes());
+  }
+
+  void stop() {
+    writers.stop();
+    locator.stop();
+  }
+
+  /** Counts a report, or counts its rejection. A rejected report never affects a phase. */
+  ReportPhaseResponse recordReport(ReportPhaseRequest report) {
+    String sinkId = report.getPhase().getSinkId();
+    SinkState sink = log.findSink(sinkId);
+    ReportResult result =
+        sink == null
+            ? writers.recordReport(report)
+            : getSinkEntry(sink).readers().recordReport(report);
+    if (result instanceof ReportResult.Rejected(RejectionReason reason)) {
+      rejectedReportCount++;
+      return ReportPhaseResponse.newBuilder().setRejectionReason(reason.name()).build();
+    }
+    return ReportPhaseResponse.getDefaultInstance();
+  }
+
+  void addAssignments(WorkerIdentity worker, PollAssignmentsResponse.Builder response) {
+    writers.findAssignment(worker).ifPresent(response::addWriters);
+    log.getSinks()
+        .forEach(
+            sink -> response.addAllReaders(getSinkEntry(sink).readers().getAssignments(worker)));
+  }
+
+  ReaderController getReaders(LaneId lane) {
+    SinkState sink = log.findSink(lane.getSinkId());
+    if (sink == null) {
+      throw createError(ErrorCode.FENCED, "sink %s was removed", lane.getSinkId());
+    }
+    return getSinkEntry(sink).readers();
+  }
+
+  SinkEntry getSinkEntry(SinkState sink) {
+    return sinksById.computeIfAbsent(
+        sink.getId().toString(),
+        _ ->
+            new SinkEntry(
+                new ReaderController(term, log, sink, workers, backgroundCommands),
+                new RateMeter()));
+  }
+
+  LogState getLog() {
+    return log;
+  }
+
+  WriterController getWriters() {
+    return writers;
+  }
+
+  LogLocator getLocator() {
+    return locator;
+  }
+
+  double getSavedRowsPerSecond() {
+    return savedRows.getRatePerSecond();
+  }
+
+  double getSavedBytesPerSecond() {
+    return savedBytes.getRatePerSecond();
+  }
+
+  double getBacklogGrowthPerSecond() {
+    return backlogBytes.getRatePerSecond();
+  }
+
+  long getRejectedReportCount() {
+    return rejectedReportCount;
+  }
+}

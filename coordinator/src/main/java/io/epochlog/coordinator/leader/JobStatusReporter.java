@@ -1,0 +1,169 @@
+package io.epochlog.coordinator.leader;
+
+import io.epochlog.coordinator.blobs.BlobNodeRegistry;
+import io.epochlog.coordinator.proto.BlobRecord;
+import io.epochlog.coordinator.proto.Plan;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.term.Term;
+import io.epochlog.coordinator.term.WorkerRegistry;
+import io.epochlog.core.id.Epoch;
+import io.epochlog.rpc.proto.CheckpointRecord;
+import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.SinkStatus;
+import java.util.Optional;
+import java.util.SequencedCollection;
+
+/** Describes a job for the status. */
+final class JobStatusReporter {
+  /** A backlog that changes by less than this part of the ingest is treated as steady. */
+  private static final double STEADY_FRACTION = 0.25;
+
+  private final Term term;
+  private final JobController job;
+  private final LogState log;
+
+  JobStatusReporter(Term term, JobController job) {
+    this.term = term;
+    this.job = job;
+    log = job.getLog();
+  }
+
+  JobStatus describeJob(WorkerRegistry workers, BlobNodeRegistry blobNodes, boolean detailed) {
+    Plan plan = log.getWriters().getPlan();
+    JobStatus.Builder status =
+        JobStatus.newBuilder()
+            .setName(log.getSpec().getName())
+            .setLogId(log.getId().toString())
+            .setSpec(log.getSpec())
+            .setState(getJobState())
+            .setGeneration(log.getWriters().getGeneration().value())
+            .setParallelism(
+                plan.getGroupsCount() == 0 ? log.getSpec().getParallelism() : plan.getParallelism())
+            .setIdleWriterCount(
+                Math.max(0, plan.getParallelism() - log.getSplits().getRangeCount()))
+            .setCommittedEpoch(log.getCommittedEpoch().value())
+            .setSavedRows(log.getSaved().getTotalRows())
+            .setSavedBytes(log.getSaved().getTotalBytes())
+            .setBacklogRows(log.getBacklogRows())
+            .setBacklogBytes(log.getBacklogBytes())
+            .setRejectedReports(job.getRejectedReportCount())
+            .setSavedRowsPerSecond(job.getSavedRowsPerSecond());
+    job.getWriters().describeWriters(status);
+    status.setBackpressured(status.getBackpressured() && !log.isPaused());
+    if (!log.hasInputEnded()
+        && !status.getInputRejected()
+        && !blobNodes.getPlacementError().isEmpty()) {
+      status.setLastError(blobNodes.getPlacementError());
+    }
+    if (workers.getAvailableWorkers().isEmpty() && !isFinished()) {
+      status.setLastError("no worker is up; start one");
+    }
+    SequencedCollection<CheckpointRecord> history = log.getHistory().getRecordsAfter(new Epoch(0));
+    if (!history.isEmpty()) {
+      status.setLastCheckpoint(job.getWriters().addCompletion(history.getLast()));
+    }
+    double growth = job.getBacklogGrowthPerSecond();
+    if (growth > STEADY_FRACTION * job.getSavedBytesPerSecond() && !log.hasInputEnded()) {
+      long roomBytes =
+          Math.min(
+              log.getSpec().getBacklogCapBytes() - log.getBacklogBytes(),
+              blobNodes.getAvailableBytesPerLog());
+      status.setSecondsToCap(Math.max(0, Math.round(roomBytes / growth)));
+    }
+    addWarnings(status);
+    log.getSinks().forEach(sink -> status.addSinks(describeSink(sink, detailed)));
+    if (detailed) {
+      status.addAllNextSequences(log.getSaved().getSequences(log.getAllVnodes()));
+    }
+    return status.build();
+  }
+
+  private boolean isFinished() {
+    return log.getSinks().stream().allMatch(log::isDelivered);
+  }
+
+  private String getJobState() {
+    if (log.hasInputEnded()) {
+      return isFinished() ? "finished" : "draining";
+    }
+    if (log.isPaused()) {
+      return "paused";
+    }
+    if (job.getWriters().isRunning()) {
+      return "running";
+    }
+    return log.getWriters().getGeneration().value() <= 1 && log.getCommittedEpoch().value() == 0
+        ? "starting"
+        : "recovering";
+  }
+
+  private void addWarnings(JobStatus.Builder status) {
+    JobSpec spec = log.getSpec();
+    if (status.getIdleWriterCount() > 0) {
+      status.addWarnings(
+          status.getIdleWriterCount()
+              + " writers are idle, because the source has "
+              + log.getSplits().getRangeCount()
+              + " split ranges");
+    }
+    if (spec.hasHistoricalReadLimit()
+        && spec.getHistoricalReadLimit() < job.getSavedBytesPerSecond()) {
+      status.addWarnings(
+          "historical_read_limit ("
+              + spec.getHistoricalReadLimit()
+              + " bytes/s) is below the ingest ("
+              + Math.round(job.getSavedBytesPerSecond())
+              + " bytes/s), so a lagging sink cannot catch up");
+    }
+  }
+
+  private SinkStatus describeSink(SinkState sink, boolean detailed) {
+    JobController.SinkEntry entry = job.getSinkEntry(sink);
+    Plan plan = sink.getReaders().getPlan();
+    Epoch truncatedEpoch = sink.getTruncatedEpoch(log.getAllVnodes());
+    SinkStatus.Builder status =
+        SinkStatus.newBuilder()
+            .setName(sink.getSpec().getName())
+            .setSinkId(sink.getId().toString())
+            .setGeneration(sink.getReaders().getGeneration().value())
+            .setParallelism(
+                plan.getGroupsCount() == 0 || log.isDelivered(sink)
+                    ? sink.getParallelism()
+                    : plan.getParallelism())
+            .setTruncatedEpoch(truncatedEpoch.value())
+            .setCommittedRows(sink.getCommittedRowCount())
+            .setBacklogRows(log.getBacklogRows(sink))
+            .setBacklogBytes(log.getBacklogBytes(sink))
+            .setLagMs(log.getBacklogRows(sink) == 0 ? 0 : computeLagMillis(truncatedEpoch))
+            .setCommittedRowsPerSecond(entry.committedRows().getRatePerSecond());
+    entry.readers().describeLanes(status);
+    double netRowsPerSecond = status.getCommittedRowsPerSecond() - job.getSavedRowsPerSecond();
+    if (status.getBacklogRows() > 0
+        && netRowsPerSecond > 0
+        && status.getLagMs() > 2 * log.getSpec().getCheckpointIntervalMs()) {
+      status.setCatchUpEstimateSeconds(Math.round(status.getBacklogRows() / netRowsPerSecond));
+    }
+    if (detailed) {
+      status.setTruncation(sink.getTruncationPoints(log.getAllVnodes()));
+    }
+    return status.build();
+  }
+
+  /** Past the end of the history, the age of the oldest waiting blob stands in for the epoch's. */
+  private long computeLagMillis(Epoch truncatedEpoch) {
+    Optional<Long> dueAtMillis =
+        log.getHistory().isEvictedAfter(truncatedEpoch)
+            ? term.getState()
+                .getBlobs()
+                .getLogBlobs(log)
+                .findFirstBlobAfter(truncatedEpoch)
+                .map(BlobRecord::getFirstDueAtMs)
+            : log.getHistory().getRecordsAfter(truncatedEpoch).stream()
+                .filter(checkpoint -> checkpoint.getRowCount() > 0)
+                .findFirst()
+                .map(CheckpointRecord::getDueAtMs);
+    return dueAtMillis.map(due -> Math.max(0, term.getLoop().getWallTimeMillis() - due)).orElse(0L);
+  }
+}

@@ -1,0 +1,263 @@
+package io.epochlog.coordinator.leader;
+
+import static io.epochlog.coordinator.state.Refusals.createError;
+import static io.epochlog.coordinator.state.Refusals.require;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochlog.coordinator.phase.RejectionReason;
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.read.ReaderController;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.SplitTable;
+import io.epochlog.coordinator.term.CommandQueue;
+import io.epochlog.coordinator.term.Term;
+import io.epochlog.coordinator.write.WriterController;
+import io.epochlog.core.id.Epoch;
+import io.epochlog.core.id.NodeId;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
+import io.epochlog.rpc.proto.AcquireReadBudgetResponse;
+import io.epochlog.rpc.proto.AddSplitsRequest;
+import io.epochlog.rpc.proto.AllocateBlobsRequest;
+import io.epochlog.rpc.proto.AllocateBlobsResponse;
+import io.epochlog.rpc.proto.DrainNodeRequest;
+import io.epochlog.rpc.proto.Empty;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.GetHistoryRequest;
+import io.epochlog.rpc.proto.GetHistoryResponse;
+import io.epochlog.rpc.proto.GetStatusRequest;
+import io.epochlog.rpc.proto.GetStatusResponse;
+import io.epochlog.rpc.proto.LaneId;
+import io.epochlog.rpc.proto.PollLogRequest;
+import io.epochlog.rpc.proto.PollLogResponse;
+import io.epochlog.rpc.proto.RemoveNodeRequest;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.ReportPhaseResponse;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.WriterId;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Serves requests for one term of leadership. */
+public final class Leader {
+  private final NodeId self;
+  private final Term term;
+  private final ClusterController cluster;
+  private final NodeStatusReporter nodeStatuses;
+  private final CommandQueue adminCommands;
+
+  /** Creates a leader that does nothing until {@link #start}. */
+  public Leader(NodeId self, Term term) {
+    this.self = self;
+    this.term = term;
+    cluster = new ClusterController(term);
+    nodeStatuses =
+        new NodeStatusReporter(term, cluster.getWorkers(), cluster.getBlobs().getNodes());
+    adminCommands = new CommandQueue(term);
+  }
+
+  /** Starts the ticks. */
+  public void start() {
+    term.recordEvent(self + " is the leader");
+    runTick();
+  }
+
+  /** Ends the term and fails the requests that are waiting. */
+  public void stop() {
+    term.stop();
+    cluster.stop();
+  }
+
+  /** Answers a request, or throws or fails with an {@link RpcException}. */
+  public CompletableFuture<Response.Builder> handleRequest(Request request) {
+    Response.Builder response = Response.newBuilder();
+    Command.Builder command = Command.newBuilder();
+    return switch (request.getBodyCase()) {
+      case BLOB_HEARTBEAT ->
+          completedFuture(
+              response.setBlobHeartbeat(
+                  cluster.getBlobs().recordHeartbeat(request.getBlobHeartbeat())));
+      case POLL_ASSIGNMENTS ->
+          cluster
+              .pollAssignments(request.getPollAssignments())
+              .thenApply(response::setPollAssignments);
+      case POLL_WRITER ->
+          getWriters(request.getPollWriter().getWriter())
+              .pollWriter(request.getPollWriter())
+              .thenApply(response::setPollWriter);
+      case ALLOCATE_BLOBS ->
+          allocateBlobs(request.getAllocateBlobs()).thenApply(response::setAllocateBlobs);
+      case REPORT_PHASE ->
+          completedFuture(response.setReportPhase(reportPhase(request.getReportPhase())));
+      case ADD_SPLITS -> addSplits(request.getAddSplits());
+      case POLL_LOG -> pollLog(request.getPollLog()).thenApply(response::setPollLog);
+      case ACQUIRE_READ_BUDGET ->
+          acquireReadBudget(request.getAcquireReadBudget())
+              .thenApply(response::setAcquireReadBudget);
+      case REPORT_LANE ->
+          completedFuture(
+              response.setReportLane(
+                  getReaders(request.getReportLane().getLane())
+                      .reportLane(request.getReportLane())));
+      case SUBMIT_JOB -> runCommand(command.setSubmitJob(request.getSubmitJob()));
+      case UPDATE_JOB -> runCommand(command.setUpdateJob(request.getUpdateJob()));
+      case UPDATE_SINK -> runCommand(command.setUpdateSink(request.getUpdateSink()));
+      case ADD_SINK -> runCommand(command.setAddSink(request.getAddSink()));
+      case REMOVE_SINK -> runCommand(command.setRemoveSink(request.getRemoveSink()));
+      case DROP_JOB -> runCommand(command.setDropJob(request.getDropJob()));
+      case DRAIN_NODE -> drainNode(request.getDrainNode());
+      case REMOVE_NODE -> removeNode(request.getRemoveNode());
+      case GET_STATUS ->
+          readLinearizably(() -> response.setGetStatus(getStatus(request.getGetStatus())));
+      case GET_HISTORY ->
+          readLinearizably(() -> response.setGetHistory(getHistory(request.getGetHistory())));
+      default ->
+          throw createError(
+              ErrorCode.INVALID_ARGUMENT,
+              "a coordinator does not serve %s requests",
+              request.getBodyCase());
+    };
+  }
+
+  private void runTick() {
+    if (!term.isStopped()) {
+      term.getLoop().schedule(term.getOptions().tickInterval(), this::runTick);
+      term.advanceClock();
+      cluster.advance();
+    }
+  }
+
+  private WriterController getWriters(WriterId writer) {
+    return cluster.getJob(writer.getLogId()).getWriters();
+  }
+
+  private ReaderController getReaders(LaneId lane) {
+    return cluster.getJob(lane.getLogId()).getReaders(lane);
+  }
+
+  private CompletableFuture<AllocateBlobsResponse> allocateBlobs(AllocateBlobsRequest request) {
+    return cluster
+        .getBlobs()
+        .allocateBlobs(request, getWriters(request.getWriter()).getAssignment(request.getWriter()));
+  }
+
+  private ReportPhaseResponse reportPhase(ReportPhaseRequest report) {
+    return cluster
+        .findJob(report.getPhase().getLogId())
+        .map(job -> job.recordReport(report))
+        .orElseGet(
+            () ->
+                ReportPhaseResponse.newBuilder()
+                    .setRejectionReason(RejectionReason.WRONG_LOG_OR_SINK.name())
+                    .build());
+  }
+
+  private CompletableFuture<Response.Builder> addSplits(AddSplitsRequest request) {
+    getWriters(request.getWriter()).getAssignment(request.getWriter());
+    SplitTable splits = cluster.getJob(request.getWriter().getLogId()).getLog().getSplits();
+    List<String> newIds =
+        request.getSplitIdsList().stream().filter(id -> splits.findSplit(id) == null).toList();
+    return newIds.isEmpty()
+        ? completedFuture(createEmptyResponse())
+        : runCommand(
+            Command.newBuilder()
+                .setAddSplits(request.toBuilder().clearSplitIds().addAllSplitIds(newIds)));
+  }
+
+  private CompletableFuture<PollLogResponse> pollLog(PollLogRequest poll) {
+    return cluster
+        .getJob(poll.getLane().getLogId())
+        .getLocator()
+        .pollLog(poll, getReaders(poll.getLane()));
+  }
+
+  private CompletableFuture<AcquireReadBudgetResponse> acquireReadBudget(
+      AcquireReadBudgetRequest request) {
+    getReaders(request.getLane()).getLaneRange(request.getLane());
+    return cluster
+        .getReadBudget()
+        .acquireBudget(cluster.getJob(request.getLane().getLogId()).getLog(), request)
+        .thenApply(bytes -> AcquireReadBudgetResponse.newBuilder().setGrantedBytes(bytes).build());
+  }
+
+  private CompletableFuture<Response.Builder> drainNode(DrainNodeRequest request) {
+    nodeStatuses.getStorageOrWorkerNode(request.getNodeId());
+    return runCommand(Command.newBuilder().setDrainNode(request));
+  }
+
+  private CompletableFuture<Response.Builder> removeNode(RemoveNodeRequest request) {
+    String nodeId = nodeStatuses.getStorageOrWorkerNode(request.getNodeId()).getId();
+    require(
+        !cluster.getWorkers().isUp(nodeId) && !cluster.getBlobs().getNodes().isUp(nodeId),
+        ErrorCode.FAILED_PRECONDITION,
+        "%s is up and would join again; drain it and stop it first",
+        nodeId);
+    return runCommand(Command.newBuilder().setRemoveNode(request))
+        .thenApply(
+            response -> {
+              cluster.getWorkers().removeWorker(nodeId);
+              return response;
+            });
+  }
+
+  private CompletableFuture<Response.Builder> runCommand(Command.Builder command) {
+    return adminCommands
+        .submitCommand(command)
+        .thenApply(
+            _ -> {
+              cluster.advance();
+              return createEmptyResponse();
+            });
+  }
+
+  private static Response.Builder createEmptyResponse() {
+    return Response.newBuilder().setEmpty(Empty.getDefaultInstance());
+  }
+
+  private CompletableFuture<Response.Builder> readLinearizably(Supplier<Response.Builder> read) {
+    return term.getLog()
+        .confirmLeadership()
+        .handle(
+            (_, failure) -> {
+              if (failure != null || term.isStopped()) {
+                throw Term.createNotLeaderError();
+              }
+              return read.get();
+            });
+  }
+
+  private GetStatusResponse getStatus(GetStatusRequest request) {
+    GetStatusResponse.Builder status =
+        GetStatusResponse.newBuilder()
+            .setLeader(self.value())
+            .setHistoricalReadBudget(cluster.getReadBudget().getBytesPerSecond())
+            .addAllNodes(nodeStatuses.describeNodes())
+            .addAllEvents(term.getEvents());
+    cluster.getBlobs().describeBlobs(status);
+    term.getState().getLogs().stream()
+        .sorted(Comparator.comparing(log -> log.getSpec().getName()))
+        .forEach(
+            log ->
+                status.addJobs(
+                    new JobStatusReporter(term, cluster.getJob(log))
+                        .describeJob(
+                            cluster.getWorkers(),
+                            cluster.getBlobs().getNodes(),
+                            log.getSpec().getName().equals(request.getDetailedJobName()))));
+    return status.build();
+  }
+
+  private GetHistoryResponse getHistory(GetHistoryRequest request) {
+    LogState log = term.getState().getJob(request.getJobName());
+    WriterController writers = cluster.getJob(log).getWriters();
+    return GetHistoryResponse.newBuilder()
+        .addAllCheckpoints(
+            log.getHistory().getRecordsAfter(new Epoch(request.getAfterEpoch())).stream()
+                .map(writers::addCompletion)
+                .toList())
+        .build();
+  }
+}

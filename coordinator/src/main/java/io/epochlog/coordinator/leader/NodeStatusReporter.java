@@ -1,0 +1,91 @@
+package io.epochlog.coordinator.leader;
+
+import static io.epochlog.coordinator.state.Refusals.createError;
+import static io.epochlog.coordinator.state.Refusals.require;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.epochlog.coordinator.blobs.BlobNodeRegistry;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.PlanState;
+import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.term.Term;
+import io.epochlog.coordinator.term.WorkerRegistry;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.NodeStatus;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Describes the nodes of all three roles for the status. */
+final class NodeStatusReporter {
+  private final Term term;
+  private final WorkerRegistry workers;
+  private final BlobNodeRegistry blobNodes;
+
+  NodeStatusReporter(Term term, WorkerRegistry workers, BlobNodeRegistry blobNodes) {
+    this.term = term;
+    this.workers = workers;
+    this.blobNodes = blobNodes;
+  }
+
+  List<NodeStatus> describeNodes() {
+    List<NodeStatus> nodes = new ArrayList<>(term.getLog().getMemberStatuses());
+    for (NodeStatus.Builder node : blobNodes.describeNodes()) {
+      nodes.add(markDraining(node, term.getState().getBlobs().countReplicas(node.getId())));
+    }
+    Multiset<String> actorCounts = countActors();
+    for (NodeStatus.Builder node : workers.describeWorkers()) {
+      nodes.add(
+          markDraining(
+              node.setActorCount(actorCounts.count(node.getId())),
+              actorCounts.count(node.getId())));
+    }
+    return nodes;
+  }
+
+  /** Returns a blob node or a worker, or fails with a message for the administrator. */
+  NodeStatus getStorageOrWorkerNode(String nodeId) {
+    NodeStatus node =
+        describeNodes().stream()
+            .filter(candidate -> candidate.getId().equals(nodeId))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    createError(
+                        ErrorCode.NOT_FOUND,
+                        "there is no node named %s; the status lists the nodes",
+                        nodeId));
+    require(
+        !node.getRole().equals("coordinator"),
+        ErrorCode.INVALID_ARGUMENT,
+        "%s is a coordinator; only blob nodes and workers can be drained or removed",
+        nodeId);
+    return node;
+  }
+
+  private NodeStatus markDraining(NodeStatus.Builder node, int remainingCount) {
+    if (term.getState().isDraining(node.getId())) {
+      node.setState(remainingCount == 0 ? "drained" : "draining");
+    }
+    return node.build();
+  }
+
+  private Multiset<String> countActors() {
+    List<PlanState> plans = new ArrayList<>();
+    for (LogState log : term.getState().getLogs()) {
+      plans.add(log.getWriters());
+      log.getSinks().stream()
+          .filter(sink -> !log.isDelivered(sink))
+          .map(SinkState::getReaders)
+          .forEach(plans::add);
+    }
+    Multiset<String> counts = HashMultiset.create();
+    plans.forEach(
+        plan ->
+            plan.getPlan()
+                .getGroupsList()
+                .forEach(
+                    group -> counts.add(group.getWorker().getNodeId(), group.getActorsCount())));
+    return counts;
+  }
+}

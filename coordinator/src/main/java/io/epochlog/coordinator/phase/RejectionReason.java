@@ -1,0 +1,17 @@
+package io.epochlog.coordinator.phase;
+
+/** Why a report does not count toward a phase. */
+public enum RejectionReason {
+  NO_OPEN_PHASE,
+  WRONG_LOG_OR_SINK,
+  WRONG_GENERATION,
+  WRONG_KIND,
+  WRONG_EPOCH,
+  NO_ACTORS,
+  UNPLANNED_ACTOR,
+  WRONG_WORKER,
+  WRONG_INCARNATION,
+  WRONG_VNODES,
+  /** The report names an actor twice, or mixes actors that have reported with others. */
+  REPEATED_ACTOR
+}

@@ -1,0 +1,102 @@
+package io.epochlog.coordinator.read;
+
+import io.epochlog.coordinator.blobs.BlobNodeRegistry;
+import io.epochlog.coordinator.proto.BlobRecord;
+import io.epochlog.coordinator.state.LogBlobs;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.term.LongPolls;
+import io.epochlog.coordinator.term.Term;
+import io.epochlog.core.id.Epoch;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.BlobLocation;
+import io.epochlog.rpc.proto.CheckpointRecord;
+import io.epochlog.rpc.proto.PollLogRequest;
+import io.epochlog.rpc.proto.PollLogResponse;
+import java.util.concurrent.CompletableFuture;
+
+/** Tells lanes where the committed rows of one log are. It never mentions an open epoch. */
+public final class LogLocator {
+  /** A reply covers at most this many epochs past the end of its first blob. */
+  private static final int EPOCHS_PER_REPLY = 64;
+
+  private final Term term;
+  private final LogState log;
+  private final BlobNodeRegistry blobNodes;
+  private final LongPolls polls;
+  private long firstTailEpoch;
+
+  /** Creates the locator of {@code log}. */
+  public LogLocator(Term term, LogState log, BlobNodeRegistry blobNodes) {
+    this.term = term;
+    this.log = log;
+    this.blobNodes = blobNodes;
+    polls = new LongPolls(term.getLoop(), term.getOptions().readerPollTimeout());
+    advance();
+  }
+
+  /** Moves the start of the tail and answers polls that have timed out. Called on each tick. */
+  public void advance() {
+    long tailStartMillis =
+        term.getLoop().getWallTimeMillis() - term.getOptions().tailWindow().toMillis();
+    long first = log.getCommittedEpoch().value() + 1;
+    for (CheckpointRecord checkpoint :
+        log.getHistory().getRecordsAfter(new Epoch(firstTailEpoch - 1)).reversed()) {
+      if (checkpoint.hasCompletedAtMs() && checkpoint.getCompletedAtMs() < tailStartMillis) {
+        break;
+      }
+      first = checkpoint.getEpoch();
+    }
+    firstTailEpoch = first;
+    polls.releaseExpired();
+  }
+
+  /** Wakes the lanes that wait for a new epoch. */
+  public void announceCheckpoint() {
+    polls.releaseAll();
+  }
+
+  /** Fails the waiting polls. */
+  public void stop() {
+    polls.failAll();
+  }
+
+  /** Answers the poll of a lane of {@code sink}. */
+  public CompletableFuture<PollLogResponse> pollLog(PollLogRequest poll, ReaderController sink) {
+    sink.getLaneRange(poll.getLane());
+    // The lane is checked again at the answer, since a schema change may have fenced it meanwhile.
+    return polls.answerPoll(
+        log.getCommittedEpoch().value() > poll.getAfterEpoch(),
+        () -> locateBlobs(sink.getLaneRange(poll.getLane()), new Epoch(poll.getAfterEpoch())));
+  }
+
+  private PollLogResponse locateBlobs(VnodeRange vnodes, Epoch after) {
+    LogBlobs blobs = term.getState().getBlobs().getLogBlobs(log);
+    long head = log.getCommittedEpoch().value();
+    long through =
+        blobs
+            .findFirstBlobAfter(after)
+            .map(first -> Math.min(head, first.getLastEpoch() + EPOCHS_PER_REPLY))
+            .orElse(head);
+    PollLogResponse.Builder response =
+        PollLogResponse.newBuilder()
+            .setHeadEpoch(head)
+            .setThroughEpoch(through)
+            .setFirstTailEpoch(firstTailEpoch)
+            .setMaxHistoricalReadBytes(ReadBudgetScheduler.getMaxReadBytes(log));
+    for (BlobRecord blob : blobs.findBlobs(vnodes, after, new Epoch(through))) {
+      BlobLocation.Builder location =
+          response
+              .addBlobsBuilder()
+              .setBlobId(blob.getBlobId())
+              .addAllReplicas(blobNodes.getReplicas(blob))
+              .setGeneration(blob.getGeneration())
+              .setVnodes(blob.getVnodes())
+              .setCommittedLength(blob.getCommittedLength())
+              .addAllCutRuns(blob.getCutRunsList());
+      if (blob.hasLastIndex()) {
+        location.setLastIndex(blob.getLastIndex());
+      }
+    }
+    return response.build();
+  }
+}

@@ -1,0 +1,146 @@
+package io.epochlog.coordinator.read;
+
+import static io.epochlog.coordinator.state.Refusals.require;
+
+import io.epochlog.coordinator.blobs.BlobNodeRegistry;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.term.Term;
+import io.epochlog.core.id.LogId;
+import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
+import io.epochlog.rpc.proto.ErrorCode;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Grants historical read budget: within the adaptive cluster-wide rate and each job's ceiling, and
+ * equally among the sinks that ask. A sink that accepts no rows does not ask.
+ */
+public final class ReadBudgetScheduler {
+  /** A lagging sink may read this multiple of its log's ingest, whatever the harm. */
+  private static final double FLOOR_PER_INGEST = 1.25;
+
+  private static final long MAX_REQUEST_BYTES = 64L << 20;
+  private static final long MAX_READ_BYTES = 4L << 20;
+  private static final int MIN_READS_PER_SECOND = 8;
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Term term;
+  private final AdaptiveReadRate rate;
+  private final TokenBucket clusterBucket;
+  private final Map<LogId, TokenBucket> ceilingBuckets = new HashMap<>();
+  private final Map<String, SinkBudgetQueue> queuesBySinkId = new LinkedHashMap<>();
+  private long lastServedBytes;
+
+  /** Creates a scheduler for one term. */
+  public ReadBudgetScheduler(Term term, BlobNodeRegistry blobNodes) {
+    this.term = term;
+    rate = new AdaptiveReadRate(term, blobNodes);
+    clusterBucket = new TokenBucket(term.getLoop().getNanoTime());
+  }
+
+  /** Returns the largest read that keeps the rate of {@code log} even under its ceiling. */
+  static long getMaxReadBytes(LogState log) {
+    return log.getSpec().hasHistoricalReadLimit()
+        ? Math.clamp(
+            log.getSpec().getHistoricalReadLimit() / MIN_READS_PER_SECOND, 1, MAX_READ_BYTES)
+        : MAX_READ_BYTES;
+  }
+
+  /** Returns the current cluster-wide rate in bytes per second. */
+  public long getBytesPerSecond() {
+    return Math.round(rate.getBytesPerSecond());
+  }
+
+  /** Feeds the latency of a checkpoint back into the rate. */
+  public void recordCheckpoint(LogState log, Duration latency) {
+    rate.recordCheckpoint(log.getId(), latency);
+  }
+
+  /** Returns the bytes that a lane may read, once there is budget or its request has timed out. */
+  public CompletableFuture<Long> acquireBudget(LogState log, AcquireReadBudgetRequest request) {
+    require(
+        request.getBytes() >= 0 && request.getBytes() <= MAX_REQUEST_BYTES,
+        ErrorCode.INVALID_ARGUMENT,
+        "a read of %d bytes is over the limit of %d",
+        request.getBytes(),
+        MAX_REQUEST_BYTES);
+    long deadlineNanos =
+        term.getLoop().getNanoTime() + term.getOptions().readerPollTimeout().toNanos();
+    SinkBudgetQueue.Waiter waiter =
+        new SinkBudgetQueue.Waiter(request, deadlineNanos, new CompletableFuture<>());
+    queuesBySinkId
+        .computeIfAbsent(request.getLane().getSinkId(), _ -> new SinkBudgetQueue(log))
+        .addWaiter(waiter, lastServedBytes, term.getActiveNanos());
+    grantWaiters();
+    return waiter.granted();
+  }
+
+  /** Adjusts the rate and answers waiting lanes. Called on each tick. */
+  public void advance(ToDoubleFunction<LogState> ingestBytesPerSecond) {
+    queuesBySinkId
+        .values()
+        .removeIf(
+            queue ->
+                !queue.hasWaiters()
+                    && term.hasElapsed(queue.getLastRequestActiveNanos(), IDLE_TIMEOUT));
+    ceilingBuckets.keySet().removeIf(logId -> term.getState().findLog(logId.toString()) == null);
+    rate.adjustRate(
+        FLOOR_PER_INGEST
+            * queuesBySinkId.values().stream()
+                .map(SinkBudgetQueue::getLog)
+                .mapToDouble(ingestBytesPerSecond)
+                .sum());
+    grantWaiters();
+    queuesBySinkId.values().forEach(queue -> queue.expireWaiters(term.getLoop().getNanoTime()));
+  }
+
+  /** Answers every waiting lane with no bytes. */
+  public void stop() {
+    long afterEveryDeadline =
+        term.getLoop().getNanoTime() + term.getOptions().readerPollTimeout().toNanos();
+    queuesBySinkId.values().forEach(queue -> queue.expireWaiters(afterEveryDeadline));
+  }
+
+  private void grantWaiters() {
+    clusterBucket.refill(term.getLoop().getNanoTime(), rate.getBytesPerSecond());
+    for (SinkBudgetQueue queue = findNextQueue(); queue != null; queue = findNextQueue()) {
+      if (!clusterBucket.hasBudget()) {
+        rate.recordThrottling();
+        return;
+      }
+      lastServedBytes = queue.getServedBytes();
+      long bytes = queue.grantNext();
+      clusterBucket.takeBytes(bytes);
+      refillCeiling(queue.getLog()).ifPresent(ceiling -> ceiling.takeBytes(bytes));
+      rate.recordGrant();
+    }
+  }
+
+  private @Nullable SinkBudgetQueue findNextQueue() {
+    return queuesBySinkId.values().stream()
+        .filter(
+            queue ->
+                queue.hasWaiters()
+                    && refillCeiling(queue.getLog()).map(TokenBucket::hasBudget).orElse(true))
+        .min(Comparator.comparingLong(SinkBudgetQueue::getServedBytes))
+        .orElse(null);
+  }
+
+  private Optional<TokenBucket> refillCeiling(LogState log) {
+    if (!log.getSpec().hasHistoricalReadLimit()) {
+      return Optional.empty();
+    }
+    long nowNanos = term.getLoop().getNanoTime();
+    TokenBucket bucket =
+        ceilingBuckets.computeIfAbsent(log.getId(), _ -> new TokenBucket(nowNanos));
+    bucket.refill(nowNanos, log.getSpec().getHistoricalReadLimit());
+    return Optional.of(bucket);
+  }
+}

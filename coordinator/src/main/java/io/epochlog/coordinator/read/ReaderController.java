@@ -1,0 +1,275 @@
+package io.epochlog.coordinator.read;
+
+import io.epochlog.coordinator.phase.PhaseTracker;
+import io.epochlog.coordinator.phase.ReportResult;
+import io.epochlog.coordinator.plan.Planner;
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.Plan;
+import io.epochlog.coordinator.proto.StartGeneration;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.PlanState;
+import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.term.CommandQueue;
+import io.epochlog.coordinator.term.PhaseReports;
+import io.epochlog.coordinator.term.Term;
+import io.epochlog.coordinator.term.WorkerRegistry;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.LaneId;
+import io.epochlog.rpc.proto.LaneState;
+import io.epochlog.rpc.proto.PhaseId;
+import io.epochlog.rpc.proto.PhaseKind;
+import io.epochlog.rpc.proto.ReaderAssignment;
+import io.epochlog.rpc.proto.ReportLaneRequest;
+import io.epochlog.rpc.proto.ReportLaneResponse;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.SinkStatus;
+import io.epochlog.rpc.proto.WorkerIdentity;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives the readers of one sink. A reader generation outlives a change of leader, because readers
+ * act only on committed state, so a failover does not make them reconnect.
+ */
+public final class ReaderController {
+  /** The states of lanes, in the order in which they decide the state of the sink. */
+  private static final List<LaneState> STATES_BY_SEVERITY =
+      List.of(LaneState.LANE_STOPPED, LaneState.LANE_RETRYING, LaneState.LANE_STARTING);
+
+  private final Term term;
+  private final LogState log;
+  private final SinkState sink;
+  private final WorkerRegistry workers;
+  private final CommandQueue commands;
+  private final CommandQueue backgroundCommands;
+  private List<LaneSession> lanes = List.of();
+  private PhaseId startPhase = PhaseId.getDefaultInstance();
+
+  /** Absent for a generation that an earlier leader started, whose reports went to that leader. */
+  private @Nullable PhaseTracker startTracker;
+
+  private PhaseKind nextStartKind = PhaseKind.RECOVERY;
+  private boolean commandInFlight;
+  private boolean delivered;
+
+  /** Adopts the sink's current generation. */
+  public ReaderController(
+      Term term,
+      LogState log,
+      SinkState sink,
+      WorkerRegistry workers,
+      CommandQueue backgroundCommands) {
+    this.term = term;
+    this.log = log;
+    this.sink = sink;
+    this.workers = workers;
+    this.backgroundCommands = backgroundCommands;
+    commands = new CommandQueue(term);
+    adoptGeneration();
+    startTracker = null;
+  }
+
+  public SinkState getSink() {
+    return sink;
+  }
+
+  /**
+   * Starts a new generation if the current one has failed or no longer fits. Called on each tick.
+   */
+  public void advance() {
+    followGeneration();
+    if (!delivered && log.isDelivered(sink)) {
+      delivered = true;
+      term.invalidateAssignments();
+      term.recordEvent(describeSink() + " has committed all rows");
+    }
+    Plan plan = sink.getReaders().getPlan();
+    if (delivered
+        || commandInFlight
+        || workers.getAvailableWorkers().isEmpty()
+        || workers.isWaitingForWorkers(plan)) {
+      return;
+    }
+    Planner planner =
+        new Planner(
+            workers.getAvailableWorkers(), log.getSpec().getVnodeCount(), sink.getId().toString());
+    if (lanes.isEmpty() || workers.findFailedWorker(plan).isPresent() || hasSilentLane()) {
+      startGeneration(planner, PhaseKind.RECOVERY);
+    } else if (plan.getParallelism() != sink.getParallelism()
+        || workers.needsRebalance(
+            plan, planner.countReaderWorkers(sink.getParallelism(), sink.getSpec()))) {
+      startGeneration(planner, PhaseKind.RESCALE);
+    }
+  }
+
+  /** Returns the lanes that {@code worker} should run, from the current truncation points. */
+  public List<ReaderAssignment> getAssignments(WorkerIdentity worker) {
+    followGeneration();
+    List<ReaderAssignment> assignments = new ArrayList<>();
+    for (int i = 0; i < lanes.size() && !delivered; i++) {
+      LaneSession lane = lanes.get(i);
+      if (lane.getGroup().getWorker().equals(worker)) {
+        assignments.add(
+            ReaderAssignment.newBuilder()
+                .setStartPhase(startPhase)
+                .setJob(log.getSpec())
+                .setSink(sink.getSpec())
+                .setLaneIndex(i)
+                .setShardIndex(lane.getGroup().getShardIndex())
+                .addAllActors(lane.getGroup().getActorsList())
+                .setTruncation(sink.getTruncationPoints(lane.getRange()))
+                .addAllStartingSequences(sink.getStartingSequences(lane.getRange()))
+                .build());
+      }
+    }
+    return assignments;
+  }
+
+  /** Counts a report of this sink's readers. */
+  public ReportResult recordReport(ReportPhaseRequest report) {
+    followGeneration();
+    if (startTracker == null && report.getPhase().getGeneration() == startPhase.getGeneration()) {
+      return new ReportResult.Duplicate();
+    }
+    return PhaseReports.recordReport(startTracker, report);
+  }
+
+  /** Records a lane's state and truncation points, and answers with the sink's settings. */
+  public ReportLaneResponse reportLane(ReportLaneRequest report) {
+    LaneSession lane = getLane(report.getLane());
+    lane.recordReport(report, term.getActiveNanos(), backgroundCommands);
+    return ReportLaneResponse.newBuilder()
+        .setTruncatedEpoch(sink.getTruncatedEpoch(lane.getRange()).value())
+        .setPaused(sink.isPaused())
+        .setRowsPerSecond(sink.getSpec().getRowsPerSecond() * computeRateShare(lane.getRange()))
+        .build();
+  }
+
+  /** Returns the vnodes of a running lane, and refuses any other caller. */
+  public VnodeRange getLaneRange(LaneId lane) {
+    return getLane(lane).getRange();
+  }
+
+  /** Adds the state of the lanes to {@code status}. */
+  public void describeLanes(SinkStatus.Builder status) {
+    if (log.isDelivered(sink)) {
+      status.setState("finished");
+      return;
+    }
+    status
+        .setLaneCount(lanes.size())
+        .addAllWaitingFor(PhaseReports.describeMissingActors(startTracker, "reader"));
+    status.setState(lanes.isEmpty() ? "starting" : "running");
+    STATES_BY_SEVERITY.stream()
+        .flatMap(state -> lanes.stream().filter(lane -> lane.getState() == state))
+        .findFirst()
+        .ifPresent(
+            lane ->
+                status
+                    .setState(lane.getState().name().replace("LANE_", "").toLowerCase(Locale.ROOT))
+                    .setLastError(lane.getError()));
+    if (sink.isPaused()) {
+      status.setState("paused");
+    }
+  }
+
+  private LaneSession getLane(LaneId id) {
+    followGeneration();
+    boolean current =
+        id.getGeneration() == startPhase.getGeneration()
+            && id.getLaneIndex() >= 0
+            && id.getLaneIndex() < lanes.size();
+    if (!current || !lanes.get(id.getLaneIndex()).getGroup().getWorker().equals(id.getWorker())) {
+      throw Term.createStaleCallerError(id.getGeneration(), sink.getReaders().getGeneration());
+    }
+    return lanes.get(id.getLaneIndex());
+  }
+
+  /**
+   * Shares the sink's rate by waiting rows, so that all lanes catch up together. A second of the
+   * rate is shared by lane, so that the shares are steady at the head.
+   */
+  private double computeRateShare(VnodeRange range) {
+    double smoothingRows = Math.max(1, sink.getSpec().getRowsPerSecond());
+    double backlogRows =
+        IntStream.range(range.start(), range.end())
+            .mapToLong(
+                vnode -> log.getSaved().getSequence(vnode) - sink.getTruncated().getSequence(vnode))
+            .sum();
+    return (backlogRows + smoothingRows / lanes.size())
+        / (log.getBacklogRows(sink) + smoothingRows);
+  }
+
+  private boolean hasSilentLane() {
+    return lanes.stream()
+        .anyMatch(
+            lane ->
+                term.hasElapsed(
+                    lane.getLastReportActiveNanos(), term.getOptions().sessionTimeout()));
+  }
+
+  private void startGeneration(Planner planner, PhaseKind kind) {
+    long[] loads = new long[log.getSpec().getVnodeCount()];
+    // The backlog is the work to be done, and the total stands for the rows still to come.
+    Arrays.setAll(
+        loads,
+        vnode ->
+            2 * log.getSaved().getStoredBytes(vnode) - sink.getTruncated().getStoredBytes(vnode));
+    StartGeneration.Builder command =
+        StartGeneration.newBuilder()
+            .setLogId(log.getId().toString())
+            .setSinkId(sink.getId().toString())
+            .setGeneration(sink.getReaders().getGeneration().value() + 1)
+            .setPlan(planner.planReaders(sink.getParallelism(), sink.getSpec(), loads));
+    nextStartKind = kind;
+    commandInFlight = true;
+    commands
+        .submitCommand(Command.newBuilder().setStartGeneration(command))
+        .whenComplete(
+            (_, _) -> {
+              commandInFlight = false;
+              followGeneration();
+            });
+  }
+
+  /** The replicated generation is the truth, whichever command changed it. */
+  private void followGeneration() {
+    if (startPhase.getGeneration() != sink.getReaders().getGeneration().value()) {
+      adoptGeneration();
+      term.invalidateAssignments();
+      term.recordEvent(
+          describeSink()
+              + ": generation "
+              + startPhase.getGeneration()
+              + " has "
+              + sink.getReaders().getPlan().getParallelism()
+              + " readers in "
+              + lanes.size()
+              + " lanes");
+    }
+  }
+
+  private void adoptGeneration() {
+    PlanState readers = sink.getReaders();
+    startPhase =
+        PhaseId.newBuilder()
+            .setLogId(log.getId().toString())
+            .setSinkId(sink.getId().toString())
+            .setKind(nextStartKind)
+            .setGeneration(readers.getGeneration().value())
+            .build();
+    lanes =
+        readers.getPlan().getGroupsList().stream()
+            .map(group -> new LaneSession(group, term.getActiveNanos()))
+            .toList();
+    startTracker = lanes.isEmpty() ? null : readers.createTracker(startPhase);
+  }
+
+  private String describeSink() {
+    return "sink " + sink.getSpec().getName() + " of job " + log.getSpec().getName();
+  }
+}

@@ -1,0 +1,86 @@
+package io.epochlog.coordinator.read;
+
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The lanes of one sink that wait for historical read budget. */
+final class SinkBudgetQueue {
+  /** One grant in this many goes to the lane that has waited longest, so that none starves. */
+  private static final int GRANTS_PER_FAIR_GRANT = 4;
+
+  /** A request, whose future completes with the granted bytes. */
+  record Waiter(
+      AcquireReadBudgetRequest request, long deadlineNanos, CompletableFuture<Long> granted) {}
+
+  private final LogState log;
+  private final List<Waiter> waiters = new ArrayList<>();
+  private final Map<Integer, Long> lastGrantByLane = new HashMap<>();
+  private long grantCount;
+  private long servedBytes;
+  private long lastRequestActiveNanos;
+
+  SinkBudgetQueue(LogState log) {
+    this.log = log;
+  }
+
+  LogState getLog() {
+    return log;
+  }
+
+  boolean hasWaiters() {
+    return !waiters.isEmpty();
+  }
+
+  /** Returns the bytes granted so far, as raised by {@link #addWaiter}. */
+  long getServedBytes() {
+    return servedBytes;
+  }
+
+  long getLastRequestActiveNanos() {
+    return lastRequestActiveNanos;
+  }
+
+  /**
+   * Adds a request. A sink that was idle does not get to claim more than {@code minServedBytes}.
+   */
+  void addWaiter(Waiter waiter, long minServedBytes, long activeNanos) {
+    servedBytes = Math.max(servedBytes, minServedBytes);
+    lastRequestActiveNanos = activeNanos;
+    waiters.add(waiter);
+  }
+
+  /** Grants the request of the lane that is furthest behind, and returns its bytes. */
+  long grantNext() {
+    Comparator<Waiter> leastRecentlyServed =
+        Comparator.comparingLong(
+            waiter -> lastGrantByLane.getOrDefault(waiter.request().getLane().getLaneIndex(), 0L));
+    Comparator<Waiter> furthestBehind =
+        Comparator.comparingLong(waiter -> waiter.request().getEpoch());
+    grantCount++;
+    Waiter next =
+        Collections.min(
+            waiters,
+            grantCount % GRANTS_PER_FAIR_GRANT == 0
+                ? leastRecentlyServed
+                : furthestBehind.thenComparing(leastRecentlyServed));
+    waiters.removeIf(waiter -> waiter.granted() == next.granted());
+    lastGrantByLane.put(next.request().getLane().getLaneIndex(), grantCount);
+    servedBytes += next.request().getBytes();
+    next.granted().complete(next.request().getBytes());
+    return next.request().getBytes();
+  }
+
+  /** Answers the requests whose deadline is at or before {@code nowNanos} with no bytes. */
+  void expireWaiters(long nowNanos) {
+    while (hasWaiters() && waiters.getFirst().deadlineNanos() - nowNanos <= 0) {
+      waiters.removeFirst().granted().complete(0L);
+    }
+  }
+}

@@ -1,0 +1,230 @@
+package io.epochlog.coordinator.state;
+
+import static io.epochlog.coordinator.state.Refusals.createError;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.epochlog.coordinator.proto.AllocateBlobs;
+import io.epochlog.coordinator.proto.BlobRecord;
+import io.epochlog.coordinator.proto.ReplaceReplica;
+import io.epochlog.coordinator.proto.ReplicaSet;
+import io.epochlog.coordinator.proto.SnapshotHeader;
+import io.epochlog.core.id.Epoch;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.BlobExtent;
+import io.epochlog.rpc.proto.CheckpointRecord;
+import io.epochlog.rpc.proto.CutRun;
+import io.epochlog.rpc.proto.ErrorCode;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every blob's record. A blob is open, then closed, then deleted: only an open blob grows, only a
+ * closed one changes replicas, and only ids in the deleted set may be removed from a disk.
+ */
+public final class BlobTable {
+  /** The number of replicas of each blob. */
+  public static final int REPLICA_COUNT = 3;
+
+  private final NavigableMap<Long, BlobRecord> blobs = new TreeMap<>();
+  private final Map<String, LogBlobs> blobsByLogId = new HashMap<>();
+  private final Multiset<String> replicaCounts = HashMultiset.create();
+  private final Multiset<String> openReplicaCounts = HashMultiset.create();
+  private final RangeSet<Long> deletedIds = TreeRangeSet.create();
+  private long nextBlobId;
+
+  BlobTable(SnapshotHeader stored) {
+    nextBlobId = Math.max(1, stored.getNextBlobId());
+    for (int i = 0; i < stored.getDeletedBlobIdRangesCount(); i += 2) {
+      deletedIds.add(
+          Range.closedOpen(stored.getDeletedBlobIdRanges(i), stored.getDeletedBlobIdRanges(i + 1)));
+    }
+  }
+
+  void writeTo(SnapshotHeader.Builder header) {
+    header.setNextBlobId(nextBlobId).setBlobCount(blobs.size());
+    for (Range<Long> range : deletedIds.asRanges()) {
+      header
+          .addDeletedBlobIdRanges(range.lowerEndpoint())
+          .addDeletedBlobIdRanges(range.upperEndpoint());
+    }
+  }
+
+  /** Returns the record of a blob that is not deleted. */
+  public @Nullable BlobRecord findBlob(long blobId) {
+    return blobs.get(blobId);
+  }
+
+  /** Returns a view of the blobs with an id above {@code blobId}, in id order. */
+  public Collection<BlobRecord> getBlobsAfter(long blobId) {
+    return Collections.unmodifiableCollection(blobs.tailMap(blobId, false).values());
+  }
+
+  public int getBlobCount() {
+    return blobs.size();
+  }
+
+  /** Returns the blobs of {@code log}. */
+  public LogBlobs getLogBlobs(LogState log) {
+    LogBlobs found = blobsByLogId.get(log.getId().toString());
+    return found == null ? new LogBlobs() : found;
+  }
+
+  /** Returns whether a command has deleted {@code blobId}. */
+  public boolean isDeleted(long blobId) {
+    return deletedIds.contains(blobId);
+  }
+
+  /** Returns whether a command has allocated {@code blobId}. */
+  public boolean isAllocated(long blobId) {
+    return blobId < nextBlobId;
+  }
+
+  /** Returns the number of blobs that have a replica on a node. */
+  public int countReplicas(String nodeId) {
+    return replicaCounts.count(nodeId);
+  }
+
+  /** Returns the number of open blobs that have a replica on a node. */
+  public int countOpenReplicas(String nodeId) {
+    return openReplicaCounts.count(nodeId);
+  }
+
+  /** Returns up to {@code maxCount} blobs of {@code log} that a command may delete. */
+  public List<Long> findReclaimableBlobs(LogState log, int maxCount) {
+    Epoch upperBound =
+        log.getSinks().stream()
+            .map(SinkState::getHighestTruncatedEpoch)
+            .min(Comparator.naturalOrder())
+            .orElse(new Epoch(0));
+    Map<VnodeRange, Epoch> truncatedEpochs = new HashMap<>();
+    return getLogBlobs(log).getBlobsThrough(upperBound).stream()
+        .filter(
+            blob ->
+                isReclaimable(
+                    blob, range -> truncatedEpochs.computeIfAbsent(range, log::getTruncatedEpoch)))
+        .limit(maxCount)
+        .map(BlobRecord::getBlobId)
+        .toList();
+  }
+
+  static boolean isReclaimable(BlobRecord blob, Function<VnodeRange, Epoch> truncatedEpochs) {
+    return blob.getClosed()
+        && blob.getLastEpoch()
+            <= truncatedEpochs.apply(VnodeRanges.fromMessage(blob.getVnodes())).value();
+  }
+
+  long allocateBlob(AllocateBlobs command, ReplicaSet replicas) {
+    long blobId = nextBlobId++;
+    putBlob(
+        BlobRecord.newBuilder()
+            .setBlobId(blobId)
+            .setLogId(command.getLogId())
+            .setGeneration(command.getGeneration())
+            .setVnodes(command.getVnodes())
+            .addAllNodeIds(replicas.getNodeIdsList())
+            .build());
+    return blobId;
+  }
+
+  /** Adds the frames of one cut to the committed part of an open blob. */
+  void commitExtent(BlobExtent extent, long cutNumber, CheckpointRecord checkpoint) {
+    BlobRecord.Builder blob = requireNonNull(blobs.get(extent.getBlobId())).toBuilder();
+    if (blob.getFirstEpoch() == 0) {
+      blob.setFirstEpoch(checkpoint.getEpoch()).setFirstDueAtMs(checkpoint.getDueAtMs());
+    }
+    // A cut's frames may end before the previous cut's index, when the writer switched blobs.
+    blob.setLastEpoch(checkpoint.getEpoch())
+        .setCommittedLength(Math.max(blob.getCommittedLength(), extent.getLength()));
+    if (extent.hasIndex()) {
+      blob.setLastIndex(extent.getIndex());
+    }
+    int lastRunIndex = blob.getCutRunsCount() - 1;
+    CutRun lastRun = lastRunIndex < 0 ? null : blob.getCutRuns(lastRunIndex);
+    if (lastRun != null
+        && lastRun.getFirstEpoch() - lastRun.getFirstCut() == checkpoint.getEpoch() - cutNumber) {
+      blob.setCutRuns(lastRunIndex, lastRun.toBuilder().setLastCut(cutNumber));
+    } else {
+      blob.addCutRuns(
+          CutRun.newBuilder()
+              .setFirstCut(cutNumber)
+              .setLastCut(cutNumber)
+              .setFirstEpoch(checkpoint.getEpoch()));
+    }
+    putBlob(blob.build());
+  }
+
+  void closeBlob(long blobId) {
+    BlobRecord blob = blobs.get(blobId);
+    if (blob != null) {
+      putBlob(blob.toBuilder().setClosed(true).build());
+    }
+  }
+
+  void closeBlobs(LogState log) {
+    getLogBlobs(log).copyOpenBlobIds().forEach(this::closeBlob);
+  }
+
+  void replaceReplica(ReplaceReplica command) {
+    BlobRecord blob = blobs.get(command.getBlobId());
+    int index = blob == null ? -1 : blob.getNodeIdsList().indexOf(command.getOldNodeId());
+    if (blob == null
+        || index < 0
+        || !blob.getClosed()
+        || blob.getNodeIdsList().contains(command.getNewNodeId())) {
+      throw createError(
+          ErrorCode.FAILED_PRECONDITION,
+          "blob %d is not a closed blob with a replica on %s and none on %s",
+          command.getBlobId(),
+          command.getOldNodeId(),
+          command.getNewNodeId());
+    }
+    putBlob(blob.toBuilder().setNodeIds(index, command.getNewNodeId()).build());
+  }
+
+  void deleteBlob(BlobRecord blob) {
+    removeBlob(blob.getBlobId());
+    deletedIds.add(Range.closedOpen(blob.getBlobId(), blob.getBlobId() + 1));
+  }
+
+  void deleteBlobs(LogState log) {
+    List.copyOf(getLogBlobs(log).getBlobsThrough(log.getCommittedEpoch()))
+        .forEach(this::deleteBlob);
+    blobsByLogId.remove(log.getId().toString());
+  }
+
+  void putBlob(BlobRecord blob) {
+    removeBlob(blob.getBlobId());
+    blobs.put(blob.getBlobId(), blob);
+    blobsByLogId.computeIfAbsent(blob.getLogId(), _ -> new LogBlobs()).addBlob(blob);
+    replicaCounts.addAll(blob.getNodeIdsList());
+    if (!blob.getClosed()) {
+      openReplicaCounts.addAll(blob.getNodeIdsList());
+    }
+  }
+
+  private void removeBlob(long blobId) {
+    BlobRecord blob = blobs.remove(blobId);
+    if (blob == null) {
+      return;
+    }
+    requireNonNull(blobsByLogId.get(blob.getLogId())).removeBlob(blob);
+    blob.getNodeIdsList().forEach(replicaCounts::remove);
+    if (!blob.getClosed()) {
+      blob.getNodeIdsList().forEach(openReplicaCounts::remove);
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package io.epochlog.coordinator.state;
+
+import static io.epochlog.coordinator.state.Refusals.require;
+
+import io.epochlog.coordinator.phase.PhaseTracker;
+import io.epochlog.coordinator.phase.ReportResult;
+import io.epochlog.coordinator.proto.CommitCheckpoint;
+import io.epochlog.rpc.proto.CheckpointRecord;
+import io.epochlog.rpc.proto.CutReport;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.PhaseId;
+import io.epochlog.rpc.proto.PhaseKind;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.VnodeCounts;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Applies a checkpoint, after checking all of it against the previous one and the plan. */
+final class CheckpointCommitter {
+  private final LogState log;
+  private final BlobTable blobs;
+  private final CommitCheckpoint command;
+
+  CheckpointCommitter(LogState log, BlobTable blobs, CommitCheckpoint command) {
+    this.log = log;
+    this.blobs = blobs;
+    this.command = command;
+  }
+
+  void commitCheckpoint() {
+    checkCommand();
+    CheckpointRecord checkpoint = addCounts();
+    for (ReportPhaseRequest report : command.getReportsList()) {
+      CutReport cut = report.getCut();
+      cut.getExtentsList()
+          .forEach(extent -> blobs.commitExtent(extent, cut.getCutNumber(), checkpoint));
+      cut.getClosedBlobIdsList().forEach(blobs::closeBlob);
+      cut.getOffsetsList().forEach(log.getSplits()::setOffset);
+    }
+    log.recordCheckpoint(checkpoint, command.getNextDueAtMs(), hasInputEnded());
+    if (log.hasInputEnded()) {
+      blobs.closeBlobs(log);
+    }
+  }
+
+  private void checkCommand() {
+    PhaseId phase = command.getPhase();
+    log.getWriters().requireCurrent(phase.getGeneration());
+    require(
+        command.getPreviousEpoch() == log.getCommittedEpoch().value()
+            && phase.getEpoch() == log.getNextEpoch().value(),
+        ErrorCode.FAILED_PRECONDITION,
+        "epoch %d names predecessor %d; expected epoch %s after %s",
+        phase.getEpoch(),
+        command.getPreviousEpoch(),
+        log.getNextEpoch(),
+        log.getCommittedEpoch());
+    PhaseTracker tracker = log.getWriters().createTracker(phase);
+    for (ReportPhaseRequest report : command.getReportsList()) {
+      ReportResult result = tracker.recordReport(report);
+      require(
+          result instanceof ReportResult.Accepted,
+          ErrorCode.INVALID_ARGUMENT,
+          "the report of %s is %s",
+          report.getWorker().getNodeId(),
+          result);
+      new CutValidator(log, blobs, report).checkCut();
+    }
+    require(
+        tracker.isComplete(),
+        ErrorCode.INVALID_ARGUMENT,
+        "epoch %d lacks the reports of actors %s",
+        phase.getEpoch(),
+        tracker.getMissingActors().keySet());
+  }
+
+  private CheckpointRecord addCounts() {
+    VnodeCounters saved = log.getSaved();
+    long previousRows = saved.getTotalRows();
+    long previousBytes = saved.getTotalBytes();
+    for (ReportPhaseRequest report : command.getReportsList()) {
+      VnodeCounts counts = report.getCut().getCounts();
+      for (int i = 0; i < counts.getVnodesCount(); i++) {
+        int vnode = counts.getVnodes(i);
+        saved.setPosition(
+            vnode,
+            saved.getSequence(vnode) + counts.getRowCounts(i),
+            saved.getStoredBytes(vnode) + counts.getStoredBytes(i));
+      }
+    }
+    return CheckpointRecord.newBuilder()
+        .setEpoch(command.getPhase().getEpoch())
+        .setGeneration(command.getPhase().getGeneration())
+        .setDueAtMs(command.getDueAtMs())
+        .setRowCount(saved.getTotalRows() - previousRows)
+        .setStoredBytes(saved.getTotalBytes() - previousBytes)
+        .build();
+  }
+
+  /** The input ends when every actor has ended, and no split was added after they started. */
+  private boolean hasInputEnded() {
+    PhaseId phase = command.getPhase().toBuilder().setKind(PhaseKind.END_OF_INPUT).build();
+    PhaseTracker tracker = log.getWriters().createTracker(phase);
+    for (ReportPhaseRequest report : command.getReportsList()) {
+      Set<Integer> endedIds = new HashSet<>(report.getEndedActorIdsList());
+      tracker.recordReport(
+          ReportPhaseRequest.newBuilder()
+              .setPhase(phase)
+              .setWorker(report.getWorker())
+              .addAllActors(
+                  report.getActorsList().stream()
+                      .filter(actor -> endedIds.contains(actor.getActorId()))
+                      .toList())
+              .build());
+    }
+    return tracker.isComplete()
+        && log.getWriters().getPlan().getSplitCount() == log.getSplits().getSplits().size();
+  }
+}

@@ -1,0 +1,127 @@
+package io.epochlog.coordinator.state;
+
+import static io.epochlog.coordinator.state.Refusals.createError;
+import static io.epochlog.coordinator.state.Refusals.require;
+
+import io.epochlog.coordinator.proto.BlobNodeRecord;
+import io.epochlog.coordinator.proto.SnapshotHeader;
+import io.epochlog.rpc.proto.DrainNodeRequest;
+import io.epochlog.rpc.proto.ErrorCode;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** All replicated metadata. Only {@link MetadataStateMachine} changes it. */
+public final class ClusterState {
+  private final NavigableMap<String, LogState> logsById = new TreeMap<>();
+  private final NavigableMap<String, BlobNodeRecord> blobNodes = new TreeMap<>();
+  private final SortedSet<String> drainingNodeIds = new TreeSet<>();
+  private final BlobTable blobs;
+  private String metadataId;
+
+  ClusterState(SnapshotHeader stored) {
+    metadataId = stored.getMetadataId();
+    blobs = new BlobTable(stored);
+    stored.getBlobNodesList().forEach(this::putBlobNode);
+    drainingNodeIds.addAll(stored.getDrainingNodeIdsList());
+  }
+
+  SnapshotHeader.Builder createHeader() {
+    SnapshotHeader.Builder header =
+        SnapshotHeader.newBuilder()
+            .setMetadataId(metadataId)
+            .addAllBlobNodes(blobNodes.values())
+            .addAllDrainingNodeIds(drainingNodeIds)
+            .setLogCount(logsById.size());
+    blobs.writeTo(header);
+    return header;
+  }
+
+  /** Returns the random identity of this metadata, or an empty string before it has one. */
+  public String getMetadataId() {
+    return metadataId;
+  }
+
+  public BlobTable getBlobs() {
+    return blobs;
+  }
+
+  /** Returns a view of the logs, in id order. */
+  public Collection<LogState> getLogs() {
+    return Collections.unmodifiableCollection(logsById.values());
+  }
+
+  /** Returns the log with {@code logId}, if there is one. */
+  public @Nullable LogState findLog(String logId) {
+    return logsById.get(logId);
+  }
+
+  /** Returns the log of the job named {@code name}, or fails with the names that exist. */
+  public LogState getJob(String name) {
+    return findJob(name)
+        .orElseThrow(
+            () ->
+                createError(
+                    ErrorCode.NOT_FOUND,
+                    "there is no job named %s; the jobs are %s",
+                    name,
+                    getLogs().stream().map(log -> log.getSpec().getName()).sorted().toList()));
+  }
+
+  Optional<LogState> findJob(String name) {
+    return getLogs().stream().filter(log -> log.getSpec().getName().equals(name)).findFirst();
+  }
+
+  /** Returns a view of the registered blob nodes, by node id. */
+  public NavigableMap<String, BlobNodeRecord> getBlobNodes() {
+    return Collections.unmodifiableNavigableMap(blobNodes);
+  }
+
+  /** Returns whether an administrator has taken a node out of service. */
+  public boolean isDraining(String nodeId) {
+    return drainingNodeIds.contains(nodeId);
+  }
+
+  void initializeMetadataId(String id) {
+    if (metadataId.isEmpty()) {
+      metadataId = id;
+    }
+  }
+
+  void addLog(LogState log) {
+    logsById.put(log.getId().toString(), log);
+  }
+
+  void removeLog(LogState log) {
+    blobs.deleteBlobs(log);
+    logsById.remove(log.getId().toString());
+  }
+
+  void putBlobNode(BlobNodeRecord node) {
+    blobNodes.put(node.getNode().getNodeId(), node);
+  }
+
+  void setDraining(DrainNodeRequest request) {
+    if (request.getDraining()) {
+      drainingNodeIds.add(request.getNodeId());
+    } else {
+      drainingNodeIds.remove(request.getNodeId());
+    }
+  }
+
+  void removeNode(String nodeId) {
+    require(
+        blobs.countReplicas(nodeId) == 0,
+        ErrorCode.FAILED_PRECONDITION,
+        "%d blobs still have a replica on %s; drain the node and wait until its state is drained",
+        blobs.countReplicas(nodeId),
+        nodeId);
+    blobNodes.remove(nodeId);
+    drainingNodeIds.remove(nodeId);
+  }
+}

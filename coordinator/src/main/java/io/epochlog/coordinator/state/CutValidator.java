@@ -1,0 +1,129 @@
+package io.epochlog.coordinator.state;
+
+import static io.epochlog.coordinator.state.Refusals.createError;
+
+import io.epochlog.coordinator.phase.PhasePlan;
+import io.epochlog.coordinator.proto.BlobRecord;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.BlobExtent;
+import io.epochlog.rpc.proto.CutReport;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.SplitOffset;
+import io.epochlog.rpc.proto.SplitState;
+import io.epochlog.rpc.proto.VnodeCounts;
+import java.util.BitSet;
+
+/** Checks that a cut continues the log and touches only what its reporting actors own. */
+final class CutValidator {
+  private final LogState log;
+  private final BlobTable blobs;
+  private final ReportPhaseRequest report;
+  private final PhasePlan plan;
+  private final BitSet actorIds = new BitSet();
+
+  CutValidator(LogState log, BlobTable blobs, ReportPhaseRequest report) {
+    this.log = log;
+    this.blobs = blobs;
+    this.report = report;
+    plan = log.getWriters().getPhasePlan();
+    report.getActorsList().forEach(actor -> actorIds.set(actor.getActorId()));
+  }
+
+  void checkCut() {
+    CutReport cut = report.getCut();
+    if (cut.getCutNumber() != report.getPhase().getEpoch()) {
+      throw createRefusal("its cut number is " + cut.getCutNumber());
+    }
+    checkCounts(cut.getCounts());
+    checkExtents(cut);
+    for (SplitOffset offset : cut.getOffsetsList()) {
+      SplitState split = log.getSplits().findSplit(offset.getSplitId());
+      if (split == null || !ownsVnode(split.getVnodes().getStart())) {
+        throw createRefusal("it does not own split " + offset.getSplitId());
+      }
+    }
+    for (long blobId : cut.getClosedBlobIdsList()) {
+      BlobRecord blob = blobs.findBlob(blobId);
+      if (blob != null && !ownsBlob(blob)) {
+        throw createRefusal("it closes blob " + blobId + " of another writer");
+      }
+    }
+  }
+
+  private void checkCounts(VnodeCounts counts) {
+    int size = counts.getVnodesCount();
+    if (counts.getFirstSequencesCount() != size
+        || counts.getRowCountsCount() != size
+        || counts.getStoredBytesCount() != size) {
+      throw createRefusal("its vnode lists differ in length");
+    }
+    for (int i = 0; i < size; i++) {
+      int vnode = counts.getVnodes(i);
+      if (!ownsVnode(vnode) || (i > 0 && vnode <= counts.getVnodes(i - 1))) {
+        throw createRefusal("vnode " + vnode + " is out of order or belongs to another actor");
+      }
+      if (counts.getFirstSequences(i) != log.getSaved().getSequence(vnode)) {
+        throw createRefusal(
+            "vnode "
+                + vnode
+                + " starts at sequence "
+                + counts.getFirstSequences(i)
+                + " and not "
+                + log.getSaved().getSequence(vnode));
+      }
+      if (counts.getRowCounts(i) <= 0 || counts.getStoredBytes(i) < 0) {
+        throw createRefusal(
+            "vnode "
+                + vnode
+                + " has "
+                + counts.getRowCounts(i)
+                + " rows in "
+                + counts.getStoredBytes(i)
+                + " bytes");
+      }
+    }
+  }
+
+  private void checkExtents(CutReport cut) {
+    int indexCount = 0;
+    for (BlobExtent extent : cut.getExtentsList()) {
+      BlobRecord blob = blobs.findBlob(extent.getBlobId());
+      if (blob == null || blob.getClosed() || !ownsBlob(blob)) {
+        throw createRefusal("blob " + extent.getBlobId() + " is not one of its open blobs");
+      }
+      if (extent.getIndex().getOffset() + extent.getIndex().getLength() > extent.getLength()) {
+        throw createRefusal(
+            "the index lies beyond length "
+                + extent.getLength()
+                + " of blob "
+                + extent.getBlobId());
+      }
+      indexCount += extent.hasIndex() ? 1 : 0;
+    }
+    if (indexCount != (cut.getCounts().getVnodesCount() == 0 ? 0 : 1)) {
+      throw createRefusal(
+          "it has " + indexCount + " indexes for " + cut.getCounts().getVnodesCount() + " vnodes");
+    }
+  }
+
+  private boolean ownsVnode(int vnode) {
+    int owner = plan.findOwner(vnode);
+    return owner >= 0 && actorIds.get(owner);
+  }
+
+  private boolean ownsBlob(BlobRecord blob) {
+    return blob.getLogId().equals(report.getPhase().getLogId())
+        && blob.getGeneration() == report.getPhase().getGeneration()
+        && ownsVnode(blob.getVnodes().getStart());
+  }
+
+  private RpcException createRefusal(String cause) {
+    return createError(
+        ErrorCode.INVALID_ARGUMENT,
+        "the report of %s for epoch %d is invalid: %s",
+        report.getWorker().getNodeId(),
+        report.getPhase().getEpoch(),
+        cause);
+  }
+}

@@ -1,0 +1,265 @@
+package io.epochlog.coordinator.state;
+
+import static io.epochlog.coordinator.state.Refusals.createError;
+import static io.epochlog.coordinator.state.Refusals.require;
+
+import io.epochlog.coordinator.proto.LogRecord;
+import io.epochlog.coordinator.proto.SinkRecord;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.AddSinkRequest;
+import io.epochlog.rpc.proto.ColumnMessage;
+import io.epochlog.rpc.proto.DropJobRequest;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.NewSink;
+import io.epochlog.rpc.proto.RemoveSinkRequest;
+import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.SubmitJobRequest;
+import io.epochlog.rpc.proto.TruncationPoints;
+import io.epochlog.rpc.proto.UpdateJobRequest;
+import io.epochlog.rpc.proto.UpdateSinkRequest;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+
+/** Applies an administrator's changes to jobs and sinks. Each method validates before it writes. */
+final class JobCommands {
+  private static final int MAX_PARALLELISM = VnodeRange.MAX_VNODE_COUNT;
+
+  private final ClusterState state;
+
+  JobCommands(ClusterState state) {
+    this.state = state;
+  }
+
+  void submitJob(SubmitJobRequest request) {
+    if (state.findLog(request.getLogId()) != null) {
+      return;
+    }
+    JobSpec spec = request.getJob();
+    checkUuid("log_id", request.getLogId());
+    require(
+        state.findJob(spec.getName()).isEmpty(),
+        ErrorCode.ALREADY_EXISTS,
+        "a job named %s exists; drop it or choose another name",
+        spec.getName());
+    checkSpec(spec);
+    require(
+        request.getSinksCount() > 0,
+        ErrorCode.INVALID_ARGUMENT,
+        "job %s has no sink",
+        spec.getName());
+    require(
+        request.getSplitIdsCount() > 0 || !spec.hasSource(),
+        ErrorCode.INVALID_ARGUMENT,
+        "the source of job %s has no split",
+        spec.getName());
+    List<Long> zeros = Collections.nCopies(spec.getVnodeCount(), 0L);
+    LogState log =
+        new LogState(
+            LogRecord.newBuilder()
+                .setLogId(request.getLogId())
+                .setSpec(spec)
+                .setSplitRangeCount(Math.clamp(request.getSplitIdsCount(), 1, spec.getVnodeCount()))
+                .addAllNextSequences(zeros)
+                .addAllStoredBytes(zeros)
+                .build());
+    log.getSplits().addSplits(request.getSplitIdsList());
+    request.getSinksList().forEach(sink -> addSink(log, sink));
+    state.addLog(log);
+  }
+
+  void updateJob(UpdateJobRequest update) {
+    LogState log = state.getJob(update.getJobName());
+    JobSpec.Builder spec = log.getSpec().toBuilder();
+    if (update.hasParallelism()) {
+      spec.setParallelism(update.getParallelism());
+    }
+    if (update.hasBacklogCapBytes()) {
+      spec.setBacklogCapBytes(update.getBacklogCapBytes());
+    }
+    if (update.hasHistoricalReadLimit()) {
+      spec.setHistoricalReadLimit(update.getHistoricalReadLimit());
+      if (update.getHistoricalReadLimit() < 0) {
+        spec.clearHistoricalReadLimit();
+      }
+    }
+    boolean addsColumn =
+        update.hasAddedColumn()
+            && !spec.getSchema().getColumnsList().contains(update.getAddedColumn());
+    if (addsColumn) {
+      spec.getSchemaBuilder().addColumns(update.getAddedColumn());
+    }
+    checkSpec(spec.build());
+    log.setSpec(spec.build());
+    if (update.hasPaused()) {
+      log.setPaused(update.getPaused());
+    }
+    for (SinkState sink : log.getSinks()) {
+      if (update.hasParallelism()) {
+        sink.applyUpdate(
+            UpdateSinkRequest.newBuilder().setParallelism(update.getParallelism()).build());
+      }
+      if (addsColumn) {
+        // A reader with the old schema must never see a block that has the new column.
+        sink.getReaders().endGeneration();
+      }
+    }
+  }
+
+  void dropJob(DropJobRequest request) {
+    LogState log = state.getJob(request.getJobName());
+    checkDiscard(
+        request.getDiscardUndelivered(), log.getBacklogRows(), "job " + request.getJobName());
+    state.removeLog(log);
+  }
+
+  void addSink(AddSinkRequest request) {
+    LogState log = state.getJob(request.getJobName());
+    if (log.findSink(request.getSink().getSinkId()) == null) {
+      addSink(log, request.getSink());
+    }
+  }
+
+  private static void addSink(LogState log, NewSink sink) {
+    SinkSpec spec = sink.getSpec();
+    checkUuid("sink_id", sink.getSinkId());
+    require(
+        findSink(log, spec.getName()).isEmpty() && log.findSink(sink.getSinkId()) == null,
+        ErrorCode.ALREADY_EXISTS,
+        "job %s has a sink named %s; choose another name",
+        log.getSpec().getName(),
+        spec.getName());
+    checkRange(
+        "the shard count of sink " + spec.getName(),
+        spec.getShardCount(),
+        1,
+        log.getSpec().getVnodeCount());
+    checkRange("max_connections", spec.getMaxConnections(), 1, Integer.MAX_VALUE);
+    checkRange("rows_per_second", spec.getRowsPerSecond(), 0, Long.MAX_VALUE);
+    TruncationPoints start = findOldestPoints(log);
+    log.addSink(
+        new SinkState(
+            SinkRecord.newBuilder()
+                .setSinkId(sink.getSinkId())
+                .setSpec(spec)
+                .setParallelism(log.getSpec().getParallelism())
+                .setTruncation(start)
+                .addAllStartingSequences(start.getNextSequencesList())
+                .build()));
+  }
+
+  /** Returns, for each vnode, the oldest position whose later rows are certain to be stored. */
+  private static TruncationPoints findOldestPoints(LogState log) {
+    TruncationPoints.Builder oldest =
+        TruncationPoints.newBuilder().setVnodes(VnodeRanges.toMessage(log.getAllVnodes()));
+    List<TruncationPoints> candidates =
+        log.getSinks().stream().map(sink -> sink.getTruncationPoints(log.getAllVnodes())).toList();
+    for (int i = 0; i < log.getSpec().getVnodeCount(); i++) {
+      int vnode = i;
+      Optional<TruncationPoints> found =
+          candidates.stream().min(Comparator.comparingLong(points -> points.getEpochs(vnode)));
+      oldest.addEpochs(found.map(points -> points.getEpochs(vnode)).orElse(0L));
+      oldest.addNextSequences(found.map(points -> points.getNextSequences(vnode)).orElse(0L));
+      oldest.addStoredBytes(found.map(points -> points.getStoredBytes(vnode)).orElse(0L));
+    }
+    return oldest.build();
+  }
+
+  void updateSink(UpdateSinkRequest update) {
+    SinkState sink = getSink(state.getJob(update.getJobName()), update.getSinkName());
+    if (update.hasParallelism()) {
+      checkRange("parallelism", update.getParallelism(), 1, MAX_PARALLELISM);
+    }
+    checkRange("rows_per_second", update.getRowsPerSecond(), 0, Long.MAX_VALUE);
+    sink.applyUpdate(update);
+  }
+
+  void removeSink(RemoveSinkRequest request) {
+    LogState log = state.getJob(request.getJobName());
+    SinkState sink = getSink(log, request.getSinkName());
+    require(
+        log.getSinks().size() > 1,
+        ErrorCode.FAILED_PRECONDITION,
+        "%s is the only sink of job %s; add another sink first, or drop the job",
+        request.getSinkName(),
+        request.getJobName());
+    checkDiscard(
+        request.getDiscardUndelivered(), log.getBacklogRows(sink), "sink " + request.getSinkName());
+    log.removeSink(sink);
+  }
+
+  private static Optional<SinkState> findSink(LogState log, String name) {
+    return log.getSinks().stream()
+        .filter(sink -> sink.getSpec().getName().equals(name))
+        .findFirst();
+  }
+
+  private static SinkState getSink(LogState log, String name) {
+    return findSink(log, name)
+        .orElseThrow(
+            () ->
+                createError(
+                    ErrorCode.NOT_FOUND,
+                    "job %s has no sink named %s; its sinks are %s",
+                    log.getSpec().getName(),
+                    name,
+                    log.getSinks().stream().map(sink -> sink.getSpec().getName()).toList()));
+  }
+
+  private static void checkDiscard(boolean allowed, long rowCount, String subject) {
+    require(
+        allowed || rowCount == 0,
+        ErrorCode.FAILED_PRECONDITION,
+        "%s has %d undelivered rows, which would be discarded",
+        subject,
+        rowCount);
+  }
+
+  private static void checkSpec(JobSpec spec) {
+    require(!spec.getName().isBlank(), ErrorCode.INVALID_ARGUMENT, "the job has no name");
+    checkRange("parallelism", spec.getParallelism(), 1, MAX_PARALLELISM);
+    checkRange("vnodes", spec.getVnodeCount(), 1, VnodeRange.MAX_VNODE_COUNT);
+    checkRange(
+        "checkpoint_interval in milliseconds",
+        spec.getCheckpointIntervalMs(),
+        1,
+        Duration.ofDays(1).toMillis());
+    checkRange("backlog_cap", spec.getBacklogCapBytes(), 1, Long.MAX_VALUE);
+    Set<String> names = new HashSet<>();
+    for (ColumnMessage column : spec.getSchema().getColumnsList()) {
+      require(
+          names.add(column.getName().toLowerCase(Locale.ROOT)),
+          ErrorCode.ALREADY_EXISTS,
+          "job %s already has a column named %s",
+          spec.getName(),
+          column.getName());
+    }
+  }
+
+  private static void checkRange(String name, long value, long min, long max) {
+    require(
+        value >= min && value <= max,
+        ErrorCode.INVALID_ARGUMENT,
+        "%s is %d; expected %d to %d",
+        name,
+        value,
+        min,
+        max);
+  }
+
+  private static void checkUuid(String name, String value) {
+    require(
+        value.matches("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"),
+        ErrorCode.INVALID_ARGUMENT,
+        "%s is %s; expected a UUID in lower case",
+        name,
+        value);
+  }
+}

@@ -1,0 +1,211 @@
+package io.epochlog.coordinator.state;
+
+import static io.epochlog.coordinator.state.Refusals.require;
+
+import io.epochlog.coordinator.proto.LogRecord;
+import io.epochlog.coordinator.proto.StartGeneration;
+import io.epochlog.core.id.Epoch;
+import io.epochlog.core.id.LogId;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.CheckpointRecord;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.JobSpec;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A log's settings, writer generation, last checkpoint and sinks. */
+public final class LogState {
+  /**
+   * The epochs that a generation may have used beyond its last checkpoint: the one whose barrier is
+   * open, and the one whose rows follow that barrier.
+   */
+  private static final int RESERVED_EPOCH_COUNT = 2;
+
+  private final LogId id;
+  private final PlanState writers;
+  private final SplitTable splits;
+  private final VnodeCounters saved;
+  private final CheckpointHistory history;
+  private final Map<String, SinkState> sinksById = new LinkedHashMap<>();
+  private JobSpec spec;
+  private boolean paused;
+  private boolean inputEnded;
+  private long committedEpoch;
+  private long nextEpoch;
+  private long nextDueAtMillis;
+
+  LogState(LogRecord stored) {
+    id = LogId.parse(stored.getLogId());
+    spec = stored.getSpec();
+    writers = new PlanState(spec.getVnodeCount(), stored.getGeneration(), stored.getPlan());
+    splits =
+        new SplitTable(
+            new VnodeRange(0, spec.getVnodeCount()),
+            stored.getSplitRangeCount(),
+            stored.getSplitsList());
+    saved = new VnodeCounters(stored.getNextSequencesList(), stored.getStoredBytesList());
+    history = new CheckpointHistory(stored.getHistoryList());
+    stored.getSinksList().forEach(sink -> sinksById.put(sink.getSinkId(), new SinkState(sink)));
+    paused = stored.getPaused();
+    inputEnded = stored.getInputEnded();
+    committedEpoch = stored.getCommittedEpoch();
+    nextEpoch = stored.getNextEpoch();
+    nextDueAtMillis = stored.getNextDueAtMs();
+  }
+
+  LogRecord toRecord() {
+    return LogRecord.newBuilder()
+        .setLogId(id.toString())
+        .setSpec(spec)
+        .setPaused(paused)
+        .setInputEnded(inputEnded)
+        .setGeneration(writers.getGeneration().value())
+        .setPlan(writers.getPlan())
+        .setCommittedEpoch(committedEpoch)
+        .setNextEpoch(nextEpoch)
+        .setNextDueAtMs(nextDueAtMillis)
+        .setSplitRangeCount(splits.getRangeCount())
+        .addAllSplits(splits.getSplits())
+        .addAllNextSequences(saved.getSequences(getAllVnodes()))
+        .addAllStoredBytes(saved.getStoredByteCounts(getAllVnodes()))
+        .addAllSinks(getSinks().stream().map(SinkState::toRecord).toList())
+        .addAllHistory(history.getRecordsAfter(new Epoch(0)))
+        .build();
+  }
+
+  public LogId getId() {
+    return id;
+  }
+
+  public JobSpec getSpec() {
+    return spec;
+  }
+
+  public VnodeRange getAllVnodes() {
+    return new VnodeRange(0, spec.getVnodeCount());
+  }
+
+  public PlanState getWriters() {
+    return writers;
+  }
+
+  public SplitTable getSplits() {
+    return splits;
+  }
+
+  /** Returns the position of the last checkpoint. */
+  public VnodeCounters getSaved() {
+    return saved;
+  }
+
+  public CheckpointHistory getHistory() {
+    return history;
+  }
+
+  public boolean isPaused() {
+    return paused;
+  }
+
+  /** Returns whether the last checkpoint holds the source's last row. */
+  public boolean hasInputEnded() {
+    return inputEnded;
+  }
+
+  public Epoch getCommittedEpoch() {
+    return new Epoch(committedEpoch);
+  }
+
+  /** Returns the only epoch that the current generation can commit next. */
+  public Epoch getNextEpoch() {
+    return new Epoch(nextEpoch);
+  }
+
+  /** Returns when the first barrier after the last checkpoint is due, or 0 if there is none. */
+  public long getNextDueAtMillis() {
+    return nextDueAtMillis;
+  }
+
+  /** Returns a view of the sinks, in the order in which they were added. */
+  public Collection<SinkState> getSinks() {
+    return Collections.unmodifiableCollection(sinksById.values());
+  }
+
+  /** Returns the sink with {@code sinkId}, if there is one. */
+  public @Nullable SinkState findSink(String sinkId) {
+    return sinksById.get(sinkId);
+  }
+
+  /** Returns the saved rows that {@code sink} has not committed. */
+  public long getBacklogRows(SinkState sink) {
+    return saved.getTotalRows() - sink.getTruncated().getTotalRows();
+  }
+
+  /** Returns the saved rows that the slowest sink has not committed. */
+  public long getBacklogRows() {
+    return getSinks().stream().mapToLong(this::getBacklogRows).max().orElse(0);
+  }
+
+  /** Returns the stored bytes that {@code sink} has not committed. */
+  public long getBacklogBytes(SinkState sink) {
+    return saved.getTotalBytes() - sink.getTruncated().getTotalBytes();
+  }
+
+  /** Returns the stored bytes that the slowest sink has not committed. */
+  public long getBacklogBytes() {
+    return getSinks().stream().mapToLong(this::getBacklogBytes).max().orElse(0);
+  }
+
+  /** Returns whether the input has ended and {@code sink} has committed its last epoch. */
+  public boolean isDelivered(SinkState sink) {
+    return inputEnded && sink.getTruncatedEpoch(getAllVnodes()).value() == committedEpoch;
+  }
+
+  /** Returns the last epoch that every sink has committed for all of {@code range}. */
+  public Epoch getTruncatedEpoch(VnodeRange range) {
+    return getSinks().stream()
+        .map(sink -> sink.getTruncatedEpoch(range))
+        .min(Comparator.naturalOrder())
+        .orElse(new Epoch(0));
+  }
+
+  void startWriterGeneration(StartGeneration command) {
+    require(
+        !inputEnded,
+        ErrorCode.FAILED_PRECONDITION,
+        "the input of job %s has ended",
+        spec.getName());
+    writers.startGeneration(command.getGeneration(), command.getPlan());
+    nextEpoch += nextEpoch == 0 ? 1 : RESERVED_EPOCH_COUNT;
+  }
+
+  void recordCheckpoint(CheckpointRecord checkpoint, long nextDueAtMillis, boolean inputEnded) {
+    history.addRecord(checkpoint);
+    committedEpoch = checkpoint.getEpoch();
+    nextEpoch = committedEpoch + 1;
+    this.nextDueAtMillis = nextDueAtMillis;
+    this.inputEnded = inputEnded;
+    if (inputEnded) {
+      writers.endGeneration();
+    }
+  }
+
+  void setSpec(JobSpec spec) {
+    this.spec = spec;
+  }
+
+  void setPaused(boolean paused) {
+    this.paused = paused;
+  }
+
+  void addSink(SinkState sink) {
+    sinksById.put(sink.getId().toString(), sink);
+  }
+
+  void removeSink(SinkState sink) {
+    sinksById.remove(sink.getId().toString());
+  }
+}

@@ -1,0 +1,196 @@
+package io.epochlog.coordinator.state;
+
+import static io.epochlog.coordinator.state.Refusals.createError;
+import static io.epochlog.coordinator.state.Refusals.require;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.epochlog.coordinator.consensus.ReplicatedStateMachine;
+import io.epochlog.coordinator.proto.AllocateBlobs;
+import io.epochlog.coordinator.proto.BlobRecord;
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.CommandBatch;
+import io.epochlog.coordinator.proto.CommandResult;
+import io.epochlog.coordinator.proto.CommandResults;
+import io.epochlog.coordinator.proto.CommitCheckpoint;
+import io.epochlog.coordinator.proto.DeleteBlobs;
+import io.epochlog.coordinator.proto.ReplaceReplica;
+import io.epochlog.coordinator.proto.ReplicaSet;
+import io.epochlog.coordinator.proto.SnapshotHeader;
+import io.epochlog.coordinator.proto.StartGeneration;
+import io.epochlog.coordinator.proto.Truncate;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.AddSplitsRequest;
+import io.epochlog.rpc.proto.ErrorCode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Applies replicated commands to the {@link ClusterState}. A command is applied whole or refused
+ * with no change, and the result depends on nothing but the state and the command.
+ */
+public final class MetadataStateMachine {
+  /** The version of {@link CommandBatch} that this release writes and reads. */
+  public static final int COMMAND_FORMAT_VERSION = 1;
+
+  private ClusterState state = new ClusterState(SnapshotHeader.getDefaultInstance());
+
+  /** Returns the current state, which {@link #restoreSnapshot} replaces. */
+  public ClusterState getState() {
+    return state;
+  }
+
+  /** Applies a serialized {@link CommandBatch} and returns its {@link CommandResults}. */
+  public byte[] applyBatch(byte[] bytes) {
+    CommandBatch batch;
+    try {
+      batch = CommandBatch.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException malformed) {
+      throw new IllegalStateException(
+          "a log entry of " + bytes.length + " bytes is malformed", malformed);
+    }
+    if (batch.getFormatVersion() != COMMAND_FORMAT_VERSION) {
+      // Skipping the entry would make this member diverge from the one that wrote it.
+      throw new IllegalStateException(
+          "a log entry has format version "
+              + batch.getFormatVersion()
+              + " and this release reads version "
+              + COMMAND_FORMAT_VERSION);
+    }
+    CommandResults.Builder results = CommandResults.newBuilder();
+    batch.getCommandsList().forEach(command -> results.addResults(applyCommand(command)));
+    return results.build().toByteArray();
+  }
+
+  /** Applies one command. */
+  public CommandResult applyCommand(Command command) {
+    CommandResult.Builder result = CommandResult.newBuilder();
+    try {
+      dispatchCommand(command, result);
+    } catch (RpcException refusal) {
+      result.setError(refusal.getError());
+    }
+    return result.build();
+  }
+
+  /** Returns an immutable copy of the state. */
+  public ReplicatedStateMachine.Snapshot captureSnapshot() {
+    return SnapshotCodec.captureSnapshot(state);
+  }
+
+  /** Replaces the state with that of a snapshot. */
+  public void restoreSnapshot(InputStream input) throws IOException {
+    state = SnapshotCodec.readSnapshot(input);
+  }
+
+  private void dispatchCommand(Command command, CommandResult.Builder result) {
+    JobCommands jobs = new JobCommands(state);
+    switch (command.getBodyCase()) {
+      case INITIALIZE_METADATA_ID -> state.initializeMetadataId(command.getInitializeMetadataId());
+      case SUBMIT_JOB -> jobs.submitJob(command.getSubmitJob());
+      case UPDATE_JOB -> jobs.updateJob(command.getUpdateJob());
+      case UPDATE_SINK -> jobs.updateSink(command.getUpdateSink());
+      case ADD_SINK -> jobs.addSink(command.getAddSink());
+      case REMOVE_SINK -> jobs.removeSink(command.getRemoveSink());
+      case DROP_JOB -> jobs.dropJob(command.getDropJob());
+      case DRAIN_NODE -> state.setDraining(command.getDrainNode());
+      case REMOVE_NODE -> state.removeNode(command.getRemoveNode().getNodeId());
+      case REGISTER_BLOB_NODE -> state.putBlobNode(command.getRegisterBlobNode());
+      case START_GENERATION -> startGeneration(command.getStartGeneration());
+      case ADD_SPLITS -> addSplits(command.getAddSplits());
+      case COMMIT_CHECKPOINT -> commitCheckpoint(command.getCommitCheckpoint());
+      case RECORD_COMPLETION ->
+          getLog(command.getRecordCompletion().getLogId())
+              .getHistory()
+              .recordCompletion(command.getRecordCompletion());
+      case TRUNCATE -> truncateLog(command.getTruncate());
+      case ALLOCATE_BLOBS -> result.addAllBlobIds(allocateBlobs(command.getAllocateBlobs()));
+      case DELETE_BLOBS -> deleteBlobs(command.getDeleteBlobs());
+      case REPLACE_REPLICA -> replaceReplica(command.getReplaceReplica());
+      case BODY_NOT_SET ->
+          throw new IllegalStateException(
+              "a log entry has a command of a later release; upgrade this coordinator");
+    }
+  }
+
+  private void startGeneration(StartGeneration command) {
+    LogState log = getLog(command.getLogId());
+    if (command.getSinkId().isEmpty()) {
+      log.startWriterGeneration(command);
+      state.getBlobs().closeBlobs(log);
+    } else {
+      getSink(log, command.getSinkId())
+          .getReaders()
+          .startGeneration(command.getGeneration(), command.getPlan());
+    }
+  }
+
+  private void addSplits(AddSplitsRequest command) {
+    LogState log = getLog(command.getWriter().getLogId());
+    log.getWriters().requireCurrent(command.getWriter().getGeneration());
+    log.getSplits().addSplits(command.getSplitIdsList());
+  }
+
+  private void commitCheckpoint(CommitCheckpoint command) {
+    new CheckpointCommitter(getLog(command.getPhase().getLogId()), state.getBlobs(), command)
+        .commitCheckpoint();
+  }
+
+  private void truncateLog(Truncate command) {
+    LogState log = getLog(command.getLogId());
+    getSink(log, command.getSinkId()).applyTruncation(command, log);
+  }
+
+  private List<Long> allocateBlobs(AllocateBlobs command) {
+    getLog(command.getLogId()).getWriters().requireCurrent(command.getGeneration());
+    command
+        .getReplicaSetsList()
+        .forEach(replicas -> replicas.getNodeIdsList().forEach(this::requireBlobNode));
+    List<Long> blobIds = new ArrayList<>();
+    for (ReplicaSet replicas : command.getReplicaSetsList()) {
+      blobIds.add(state.getBlobs().allocateBlob(command, replicas));
+    }
+    return blobIds;
+  }
+
+  /** The proposer's view may be stale, so each blob is checked again here. */
+  private void deleteBlobs(DeleteBlobs command) {
+    for (long blobId : command.getBlobIdsList()) {
+      BlobRecord blob = state.getBlobs().findBlob(blobId);
+      if (blob != null
+          && BlobTable.isReclaimable(blob, getLog(blob.getLogId())::getTruncatedEpoch)) {
+        state.getBlobs().deleteBlob(blob);
+      }
+    }
+  }
+
+  private void replaceReplica(ReplaceReplica command) {
+    requireBlobNode(command.getNewNodeId());
+    state.getBlobs().replaceReplica(command);
+  }
+
+  private void requireBlobNode(String nodeId) {
+    require(
+        state.getBlobNodes().containsKey(nodeId),
+        ErrorCode.UNAVAILABLE,
+        "blob node %s was removed",
+        nodeId);
+  }
+
+  private LogState getLog(String logId) {
+    LogState log = state.findLog(logId);
+    if (log == null) {
+      throw createError(ErrorCode.FENCED, "log %s was dropped", logId);
+    }
+    return log;
+  }
+
+  private static SinkState getSink(LogState log, String sinkId) {
+    SinkState sink = log.findSink(sinkId);
+    if (sink == null) {
+      throw createError(ErrorCode.FENCED, "sink %s was removed", sinkId);
+    }
+    return sink;
+  }
+}

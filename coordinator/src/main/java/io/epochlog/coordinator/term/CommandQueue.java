@@ -1,0 +1,125 @@
+package io.epochlog.coordinator.term;
+
+import static io.epochlog.coordinator.state.Refusals.createError;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.CommandBatch;
+import io.epochlog.coordinator.proto.CommandResult;
+import io.epochlog.coordinator.proto.CommandResults;
+import io.epochlog.coordinator.state.MetadataStateMachine;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.ErrorCode;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replicates commands in order, with one log entry in flight and the waiting commands batched into
+ * the next. Separate queues do not wait for each other.
+ */
+public final class CommandQueue {
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+  private static final int MAX_WAITING_COUNT = 100_000;
+
+  private record Submission(Command command, CompletableFuture<CommandResult> result) {}
+
+  private final Term term;
+  private final Deque<Submission> waiting = new ArrayDeque<>();
+  private boolean entryInFlight;
+  private boolean flushRequested;
+
+  /** Creates an empty queue. */
+  public CommandQueue(Term term) {
+    this.term = term;
+  }
+
+  /**
+   * Replicates {@code command} as soon as possible.
+   *
+   * @return the result once the command is applied. It fails with the state machine's refusal, or
+   *     with {@code NOT_LEADER} if the outcome is unknown.
+   */
+  public CompletableFuture<CommandResult> submitCommand(Command.Builder command) {
+    CompletableFuture<CommandResult> result = deferCommand(command);
+    flushCommands();
+    return result;
+  }
+
+  /** Like {@link #submitCommand}, but waits for the next {@link #flushCommands}. */
+  public CompletableFuture<CommandResult> deferCommand(Command.Builder command) {
+    CompletableFuture<CommandResult> result = new CompletableFuture<>();
+    if (term.isStopped()) {
+      failLater(result, Term.createNotLeaderError());
+    } else if (waiting.size() >= MAX_WAITING_COUNT) {
+      failLater(
+          result,
+          createError(
+              ErrorCode.OVERLOADED, "%d commands are waiting for replication", waiting.size()));
+    } else {
+      waiting.add(new Submission(command.build(), result));
+    }
+    return result;
+  }
+
+  /** Replicates the waiting commands, after the entry in flight if there is one. */
+  public void flushCommands() {
+    flushRequested = !waiting.isEmpty();
+    if (entryInFlight || waiting.isEmpty()) {
+      return;
+    }
+    List<Submission> batch = new ArrayList<>();
+    CommandBatch.Builder entry =
+        CommandBatch.newBuilder().setFormatVersion(MetadataStateMachine.COMMAND_FORMAT_VERSION);
+    for (int bytes = 0; bytes < MAX_BATCH_BYTES && !waiting.isEmpty(); ) {
+      Submission next = waiting.remove();
+      bytes += next.command().getSerializedSize();
+      batch.add(next);
+      entry.addCommands(next.command());
+    }
+    flushRequested = !waiting.isEmpty();
+    entryInFlight = true;
+    CompletableFuture<byte[]> applied =
+        term.isStopped()
+            ? CompletableFuture.failedFuture(Term.createNotLeaderError())
+            : term.getLog().appendCommand(entry.build().toByteArray());
+    applied.whenComplete(
+        (results, failure) -> completeBatch(batch, failure == null ? results : null));
+  }
+
+  private void completeBatch(List<Submission> batch, byte @Nullable [] serializedResults) {
+    entryInFlight = false;
+    List<CommandResult> results =
+        serializedResults == null || term.isStopped() ? null : parseResults(serializedResults);
+    for (int i = 0; i < batch.size(); i++) {
+      CompletableFuture<CommandResult> future = batch.get(i).result();
+      if (results == null) {
+        failLater(future, Term.createNotLeaderError());
+      } else if (results.get(i).hasError()) {
+        future.completeExceptionally(new RpcException(results.get(i).getError()));
+      } else {
+        future.complete(results.get(i));
+      }
+    }
+    if (flushRequested) {
+      flushCommands();
+    }
+  }
+
+  /** The delay keeps a caller that retries at once from spinning while the log refuses entries. */
+  private void failLater(CompletableFuture<CommandResult> future, RpcException failure) {
+    term.getLoop()
+        .schedule(term.getOptions().tickInterval(), () -> future.completeExceptionally(failure));
+  }
+
+  private static List<CommandResult> parseResults(byte[] bytes) {
+    try {
+      return CommandResults.parseFrom(bytes).getResultsList();
+    } catch (InvalidProtocolBufferException malformed) {
+      throw new IllegalStateException("the state machine returned malformed results", malformed);
+    }
+  }
+}

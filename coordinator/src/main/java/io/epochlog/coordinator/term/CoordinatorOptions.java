@@ -1,0 +1,44 @@
+package io.epochlog.coordinator.term;
+
+import java.time.Duration;
+
+/**
+ * The leader's timeouts. None of them affects safety.
+ *
+ * @param tickInterval the period of timeout checks and of batched truncations
+ * @param heartbeatPollTimeout how long a worker's or a writer's poll is held
+ * @param readerPollTimeout how long a lane's poll or budget request is held
+ * @param workerTimeout the silence after which a worker's actors move
+ * @param blobNodeTimeout the silence after which a blob node gets no new blobs
+ * @param sessionTimeout the silence after which a writer or a lane on a live worker is replaced
+ * @param phaseTimeout how long a writers' phase may stay open before its generation is replaced
+ * @param rebalanceDelay how long the set of workers must be stable before actors move to new ones
+ * @param repairDelay how long a blob node may be down before its replicas are copied elsewhere
+ * @param tailWindow the age up to which an epoch is read without budget
+ */
+public record CoordinatorOptions(
+    Duration tickInterval,
+    Duration heartbeatPollTimeout,
+    Duration readerPollTimeout,
+    Duration workerTimeout,
+    Duration blobNodeTimeout,
+    Duration sessionTimeout,
+    Duration phaseTimeout,
+    Duration rebalanceDelay,
+    Duration repairDelay,
+    Duration tailWindow) {
+
+  /** With a 1 s checkpoint interval, these keep a checkpoint under 3 s when a worker fails. */
+  public static final CoordinatorOptions DEFAULTS =
+      new CoordinatorOptions(
+          Duration.ofMillis(50),
+          Duration.ofMillis(150),
+          Duration.ofMillis(450),
+          Duration.ofMillis(1200),
+          Duration.ofMillis(1500),
+          Duration.ofSeconds(5),
+          Duration.ofSeconds(10),
+          Duration.ofSeconds(1),
+          Duration.ofSeconds(10),
+          Duration.ofSeconds(10));
+}

@@ -1,0 +1,58 @@
+package io.epochlog.coordinator.term;
+
+import io.epochlog.core.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Requests that are held until there is news or their timeout has passed. */
+public final class LongPolls {
+  private record Poll(long deadlineNanos, CompletableFuture<Void> released) {}
+
+  private final EventLoop loop;
+  private final Duration timeout;
+  private final Deque<Poll> polls = new ArrayDeque<>();
+
+  /** Creates a set whose polls all have the same {@code timeout}. */
+  public LongPolls(EventLoop loop, Duration timeout) {
+    this.loop = loop;
+    this.timeout = timeout;
+  }
+
+  /**
+   * Answers with what {@code response} returns or throws: now if {@code hasNews}, else on release.
+   */
+  public <T> CompletableFuture<T> answerPoll(boolean hasNews, Supplier<T> response) {
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    if (hasNews) {
+      released.complete(null);
+    } else {
+      polls.add(new Poll(loop.getNanoTime() + timeout.toNanos(), released));
+    }
+    return released.thenApply(_ -> response.get());
+  }
+
+  /** Answers every poll. */
+  public void releaseAll() {
+    for (int remaining = polls.size(); remaining > 0 && !polls.isEmpty(); remaining--) {
+      polls.remove().released().complete(null);
+    }
+  }
+
+  /** Answers the polls whose timeout has passed. */
+  public void releaseExpired() {
+    long nowNanos = loop.getNanoTime();
+    while (!polls.isEmpty() && polls.element().deadlineNanos() - nowNanos <= 0) {
+      polls.remove().released().complete(null);
+    }
+  }
+
+  /** Fails every poll, because the term has ended. */
+  public void failAll() {
+    while (!polls.isEmpty()) {
+      polls.remove().released().completeExceptionally(Term.createNotLeaderError());
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package io.epochlog.coordinator.term;
+
+import static io.epochlog.coordinator.state.Refusals.createError;
+
+import com.google.common.collect.EvictingQueue;
+import io.epochlog.coordinator.consensus.ReplicatedLog;
+import io.epochlog.coordinator.state.ClusterState;
+import io.epochlog.core.id.Generation;
+import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.ClusterEvent;
+import io.epochlog.rpc.proto.ErrorCode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The resources that the leader's components share until leadership is lost. */
+public final class Term {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Term.class);
+  private static final int MAX_EVENT_COUNT = 100;
+
+  /** A gap between ticks counts for at most this many tick intervals. */
+  private static final int MAX_TICKS_PER_GAP = 4;
+
+  private final EventLoop loop;
+  private final RandomGenerator random;
+  private final ReplicatedLog log;
+  private final CoordinatorOptions options;
+  private final ClusterState state;
+  private final Queue<ClusterEvent> events = EvictingQueue.create(MAX_EVENT_COUNT);
+  private long lastTickNanos;
+  private long activeNanos;
+  private long assignmentVersion;
+  private Runnable assignmentListener = () -> {};
+  private boolean stopped;
+
+  /** Starts the term's clock. */
+  public Term(
+      EventLoop loop,
+      RandomGenerator random,
+      ReplicatedLog log,
+      CoordinatorOptions options,
+      ClusterState state) {
+    this.loop = loop;
+    this.random = random;
+    this.log = log;
+    this.options = options;
+    this.state = state;
+    lastTickNanos = loop.getNanoTime();
+    // A random origin keeps a worker from mistaking another term's version for this one's.
+    assignmentVersion = random.nextLong(1, Long.MAX_VALUE / 2);
+  }
+
+  /** Creates the failure of a request that this term can no longer answer. */
+  public static RpcException createNotLeaderError() {
+    return new RpcException(ErrorCode.NOT_LEADER, "the coordinator lost its leadership");
+  }
+
+  /**
+   * Refuses a caller that is not in the current generation. A caller that is ahead proves that this
+   * leader is deposed, and must not be told to stop.
+   */
+  public static RpcException createStaleCallerError(long callerGeneration, Generation current) {
+    return callerGeneration > current.value()
+        ? createNotLeaderError()
+        : createError(
+            ErrorCode.FENCED,
+            "the caller, of generation %d, is not running in the current generation %s",
+            callerGeneration,
+            current);
+  }
+
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  public ReplicatedLog getLog() {
+    return log;
+  }
+
+  public CoordinatorOptions getOptions() {
+    return options;
+  }
+
+  public ClusterState getState() {
+    return state;
+  }
+
+  /**
+   * Returns the time for which this term has been running, less the leader's own pauses. Failure
+   * detection uses it, so that a frozen leader does not wake to declare every node dead.
+   */
+  public long getActiveNanos() {
+    return activeNanos;
+  }
+
+  /** Returns whether {@code duration} of active time has passed since {@code startActiveNanos}. */
+  public boolean hasElapsed(long startActiveNanos, Duration duration) {
+    return activeNanos - startActiveNanos > duration.toNanos();
+  }
+
+  /** Advances the active time. Called once for each tick. */
+  public void advanceClock() {
+    long nowNanos = loop.getNanoTime();
+    activeNanos +=
+        Math.min(nowNanos - lastTickNanos, MAX_TICKS_PER_GAP * options.tickInterval().toNanos());
+    lastTickNanos = nowNanos;
+  }
+
+  /** Returns a value that changes whenever any worker's assignments do. */
+  public long getAssignmentVersion() {
+    return assignmentVersion;
+  }
+
+  /** Makes workers fetch their assignments again. */
+  public void invalidateAssignments() {
+    assignmentVersion++;
+    assignmentListener.run();
+  }
+
+  /** Sets what runs after each {@link #invalidateAssignments}. */
+  public void setAssignmentListener(Runnable listener) {
+    assignmentListener = listener;
+  }
+
+  /** Logs {@code message} and keeps it for the status. */
+  public void recordEvent(String message) {
+    LOGGER.info("{}", message);
+    events.add(
+        ClusterEvent.newBuilder().setTimeMs(loop.getWallTimeMillis()).setMessage(message).build());
+  }
+
+  /** Returns the most recent events, oldest first. */
+  public List<ClusterEvent> getEvents() {
+    return List.copyOf(events);
+  }
+
+  public boolean isStopped() {
+    return stopped;
+  }
+
+  /** Ends the term. No command is submitted afterwards. */
+  public void stop() {
+    stopped = true;
+  }
+}

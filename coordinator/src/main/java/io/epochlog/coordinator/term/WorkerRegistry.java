@@ -1,0 +1,179 @@
+package io.epochlog.coordinator.term;
+
+import static io.epochlog.coordinator.state.Refusals.require;
+
+import io.epochlog.coordinator.plan.AvailableWorker;
+import io.epochlog.coordinator.proto.ActorGroup;
+import io.epochlog.coordinator.proto.Plan;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.NodeStatus;
+import io.epochlog.rpc.proto.PollAssignmentsRequest;
+import io.epochlog.rpc.proto.WorkerIdentity;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Which workers are alive, from their polls. */
+public final class WorkerRegistry {
+  /** How long a worker that held up a phase gets no actors, if there are others. */
+  private static final Duration QUARANTINE_DURATION = Duration.ofSeconds(30);
+
+  private static final class Session {
+    private final PollAssignmentsRequest firstPoll;
+    private final @Nullable WorkerIdentity predecessor;
+    private long lastPollActiveNanos;
+    private long quarantineEndActiveNanos;
+    private boolean up;
+    private boolean left;
+
+    Session(PollAssignmentsRequest firstPoll, @Nullable WorkerIdentity predecessor) {
+      this.firstPoll = firstPoll;
+      this.predecessor = predecessor;
+    }
+  }
+
+  private final Term term;
+  private final SortedMap<String, Session> sessions = new TreeMap<>();
+  private List<AvailableWorker> availableWorkers = List.of();
+  private Set<WorkerIdentity> availableIdentities = Set.of();
+  private long lastChangeActiveNanos;
+
+  /** Creates a registry that has heard from no worker. */
+  public WorkerRegistry(Term term) {
+    this.term = term;
+  }
+
+  /** Records a heartbeat. A new incarnation replaces the old one at once. */
+  public void recordPoll(PollAssignmentsRequest poll) {
+    WorkerIdentity worker = poll.getWorker();
+    Session session = sessions.get(worker.getNodeId());
+    if (session == null || !session.firstPoll.getWorker().equals(worker)) {
+      // Incarnations have no order. Refusing the predecessor only while its successor is up means
+      // that a delayed poll of a dead process cannot lock out the live one.
+      require(
+          session == null || !session.up || !worker.equals(session.predecessor),
+          ErrorCode.FAILED_PRECONDITION,
+          "another process runs as %s; give each worker its own node id",
+          worker.getNodeId());
+      session = new Session(poll, session == null ? null : session.firstPoll.getWorker());
+      sessions.put(worker.getNodeId(), session);
+    }
+    session.lastPollActiveNanos = term.getActiveNanos();
+    session.left |= poll.getLeaving();
+    if (session.up == session.left) {
+      session.up = !session.left;
+      term.recordEvent(worker.getNodeId() + (session.up ? " is up" : " has left"));
+    }
+  }
+
+  /** Marks silent workers as down and recomputes the available ones. */
+  public void updateWorkers() {
+    List<AvailableWorker> up = new ArrayList<>();
+    List<AvailableWorker> preferred = new ArrayList<>();
+    sessions.forEach(
+        (nodeId, session) -> {
+          if (session.up
+              && term.hasElapsed(session.lastPollActiveNanos, term.getOptions().workerTimeout())) {
+            session.up = false;
+            term.recordEvent(
+                nodeId
+                    + " is down: no heartbeat for "
+                    + term.getOptions().workerTimeout().toMillis()
+                    + " ms");
+          }
+          if (session.up) {
+            up.add(
+                new AvailableWorker(
+                    session.firstPoll.getWorker(), session.firstPoll.getProcessorCount()));
+            if (!term.getState().isDraining(nodeId)
+                && term.getActiveNanos() >= session.quarantineEndActiveNanos) {
+              preferred.add(up.getLast());
+            }
+          }
+        });
+    List<AvailableWorker> next = preferred.isEmpty() ? up : preferred;
+    if (!next.equals(availableWorkers)) {
+      availableWorkers = next;
+      availableIdentities =
+          next.stream().map(AvailableWorker::identity).collect(Collectors.toSet());
+      lastChangeActiveNanos = term.getActiveNanos();
+    }
+  }
+
+  /** Returns the workers for a new plan, in node id order. */
+  public List<AvailableWorker> getAvailableWorkers() {
+    return availableWorkers;
+  }
+
+  /** Returns whether a worker of {@code plan} may be alive without having found this leader yet. */
+  public boolean isWaitingForWorkers(Plan plan) {
+    return !term.hasElapsed(0, term.getOptions().workerTimeout())
+        && plan.getGroupsList().stream()
+            .anyMatch(group -> !sessions.containsKey(group.getWorker().getNodeId()));
+  }
+
+  /** Returns a worker of {@code plan} that is down or has restarted. */
+  public Optional<String> findFailedWorker(Plan plan) {
+    for (ActorGroup group : plan.getGroupsList()) {
+      Session session = sessions.get(group.getWorker().getNodeId());
+      if (session == null
+          || !session.up
+          || session.firstPoll.getWorker().getIncarnation() != group.getWorker().getIncarnation()) {
+        return Optional.of(group.getWorker().getNodeId());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Returns whether {@code plan} uses a worker that is out of service, or fewer workers than a new
+   * plan would once the set of workers is stable.
+   */
+  public boolean needsRebalance(Plan plan, int expectedWorkerCount) {
+    Set<WorkerIdentity> planned =
+        plan.getGroupsList().stream().map(ActorGroup::getWorker).collect(Collectors.toSet());
+    return !availableIdentities.containsAll(planned)
+        || (planned.size() < expectedWorkerCount
+            && term.hasElapsed(lastChangeActiveNanos, term.getOptions().rebalanceDelay()));
+  }
+
+  /** Keeps actors off a worker that sends heartbeats but does not finish its phases. */
+  public void quarantineWorker(String nodeId) {
+    Session session = sessions.get(nodeId);
+    if (session != null) {
+      session.quarantineEndActiveNanos = term.getActiveNanos() + QUARANTINE_DURATION.toNanos();
+      term.recordEvent(nodeId + " gets no actors for " + QUARANTINE_DURATION.toSeconds() + " s");
+    }
+  }
+
+  /** Returns whether a worker named {@code nodeId} is up. */
+  public boolean isUp(String nodeId) {
+    Session session = sessions.get(nodeId);
+    return session != null && session.up;
+  }
+
+  /** Forgets a worker. */
+  public void removeWorker(String nodeId) {
+    sessions.remove(nodeId);
+  }
+
+  /** Describes each worker that has polled in this term. */
+  public List<NodeStatus.Builder> describeWorkers() {
+    List<NodeStatus.Builder> statuses = new ArrayList<>();
+    sessions.forEach(
+        (nodeId, session) ->
+            statuses.add(
+                NodeStatus.newBuilder()
+                    .setId(nodeId)
+                    .setRole("worker")
+                    .setState(session.up ? "up" : "down")
+                    .setFailureDomain(session.firstPoll.getFailureDomain())));
+    return statuses;
+  }
+}

@@ -1,0 +1,84 @@
+package io.epochlog.coordinator.write;
+
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.core.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
+
+/** When a log's barriers are due. A late barrier covers the ones that it overtook. */
+final class BarrierSchedule {
+  private final EventLoop loop;
+  private final long intervalNanos;
+  private boolean started;
+
+  /** When the oldest barrier that no checkpoint covers was or will be due. */
+  private long oldestDueNanos;
+
+  /** When the first barrier after the last issued one is due. */
+  private long nextDueNanos;
+
+  /** Continues the schedule of the previous leader, so that time lost in a failover shows. */
+  BarrierSchedule(EventLoop loop, LogState log) {
+    this.loop = loop;
+    long intervalMillis = log.getSpec().getCheckpointIntervalMs();
+    intervalNanos = TimeUnit.MILLISECONDS.toNanos(intervalMillis);
+    if (log.getNextDueAtMillis() != 0) {
+      startAfter(
+          TimeUnit.MILLISECONDS.toNanos(
+              Math.min(log.getNextDueAtMillis() - loop.getWallTimeMillis(), intervalMillis)));
+    }
+  }
+
+  /** Makes the first barrier of a new job due one interval from now. */
+  void startIfNew() {
+    if (!started) {
+      startAfter(intervalNanos);
+    }
+  }
+
+  /** Returns the time until a barrier should be issued, which is not positive if one is due. */
+  long getNanosUntilDue() {
+    return started ? nextDueNanos - loop.getNanoTime() : intervalNanos;
+  }
+
+  /** Records a barrier. One that is ahead of schedule does not move the scheduled ones. */
+  void recordBarrier() {
+    long nowNanos = loop.getNanoTime();
+    if (nowNanos - nextDueNanos >= 0) {
+      nextDueNanos += ((nowNanos - nextDueNanos) / intervalNanos + 1) * intervalNanos;
+    }
+    if (nowNanos - oldestDueNanos < 0) {
+      oldestDueNanos = nowNanos;
+    }
+  }
+
+  /** Makes an aborted barrier due again. */
+  void recordAbort() {
+    if (nextDueNanos - oldestDueNanos > 0 && loop.getNanoTime() - oldestDueNanos >= 0) {
+      nextDueNanos -=
+          Math.ceilDiv(nextDueNanos - loop.getNanoTime(), intervalNanos) * intervalNanos;
+    }
+  }
+
+  /** Records that a checkpoint covers every barrier up to the last issued one. */
+  void recordCheckpoint() {
+    oldestDueNanos = nextDueNanos;
+  }
+
+  long getOldestDueAtMillis() {
+    return convertToWallTime(oldestDueNanos);
+  }
+
+  long getNextDueAtMillis() {
+    return convertToWallTime(nextDueNanos);
+  }
+
+  private void startAfter(long delayNanos) {
+    started = true;
+    nextDueNanos = loop.getNanoTime() + delayNanos;
+    oldestDueNanos = nextDueNanos;
+  }
+
+  private long convertToWallTime(long nanos) {
+    return loop.getWallTimeMillis() + Math.round((nanos - loop.getNanoTime()) / 1e6);
+  }
+}

@@ -1,0 +1,415 @@
+package io.epochlog.coordinator.write;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochlog.coordinator.blobs.BlobNodeRegistry;
+import io.epochlog.coordinator.phase.RejectionReason;
+import io.epochlog.coordinator.phase.ReportResult;
+import io.epochlog.coordinator.plan.Planner;
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.CommitCheckpoint;
+import io.epochlog.coordinator.proto.Plan;
+import io.epochlog.coordinator.proto.RecordCompletion;
+import io.epochlog.coordinator.proto.StartGeneration;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.term.CommandQueue;
+import io.epochlog.coordinator.term.LongPolls;
+import io.epochlog.coordinator.term.PhaseReports;
+import io.epochlog.coordinator.term.Term;
+import io.epochlog.coordinator.term.WorkerRegistry;
+import io.epochlog.core.runtime.ScheduledTask;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.CheckpointRecord;
+import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.PhaseKind;
+import io.epochlog.rpc.proto.PollWriterRequest;
+import io.epochlog.rpc.proto.PollWriterResponse;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.WorkerIdentity;
+import io.epochlog.rpc.proto.WriterAssignment;
+import io.epochlog.rpc.proto.WriterId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives the writers of one log. With no generation it starts one; with a generation it issues
+ * barriers and commits checkpoints. A failure drops the generation, which aborts its open epochs; a
+ * rescale drops it just after a checkpoint. One command is in flight at a time.
+ *
+ * <p>A controller never adopts a generation that it did not start, because it cannot know which
+ * barriers that generation has seen.
+ */
+public final class WriterController {
+  private final Term term;
+  private final LogState log;
+  private final WorkerRegistry workers;
+  private final BlobNodeRegistry blobNodes;
+  private final CheckpointListener listener;
+  private final CommandQueue commands;
+  private final CommandQueue backgroundCommands;
+  private final LongPolls polls;
+  private final BarrierSchedule schedule;
+  private final VnodeLoadMeter loads;
+  private @Nullable WriterGeneration generation;
+  private @Nullable ScheduledTask barrierTimer;
+  private RecordCompletion lastCompletion = RecordCompletion.getDefaultInstance();
+  private boolean commandInFlight;
+  private boolean finalBarrierIssued;
+  private long barrierIssuedNanos;
+
+  /** Creates a controller that starts a generation on a later {@link #advance}. */
+  public WriterController(
+      Term term,
+      LogState log,
+      WorkerRegistry workers,
+      BlobNodeRegistry blobNodes,
+      CommandQueue backgroundCommands,
+      CheckpointListener listener) {
+    this.term = term;
+    this.log = log;
+    this.workers = workers;
+    this.blobNodes = blobNodes;
+    this.backgroundCommands = backgroundCommands;
+    this.listener = listener;
+    commands = new CommandQueue(term);
+    polls = new LongPolls(term.getLoop(), term.getOptions().heartbeatPollTimeout());
+    schedule = new BarrierSchedule(term.getLoop(), log);
+    loads = new VnodeLoadMeter(term, log);
+  }
+
+  /**
+   * Checks timeouts and takes the next step. Called on each tick and after a change of settings.
+   */
+  public void advance() {
+    polls.releaseExpired();
+    loads.sampleLoads();
+    if (term.isStopped() || commandInFlight) {
+      return;
+    }
+    if (generation != null) {
+      findFailure(generation).ifPresent(this::abortGeneration);
+    }
+    if (generation == null) {
+      startGeneration(PhaseKind.RECOVERY);
+    } else if (!generation.hasStarted()) {
+      if (needsRescale()) {
+        startGeneration(PhaseKind.RESCALE);
+      }
+    } else if (generation.areReportsComplete()) {
+      commitCheckpoint(generation);
+    } else if (generation.findOpenPhase() == null) {
+      issueBarrierWhenDue(generation);
+    }
+  }
+
+  /** Ends the controller, because its term or its log has ended. */
+  public void stop() {
+    generation = null;
+    commandInFlight = true;
+    cancelBarrierTimer();
+    polls.failAll();
+  }
+
+  /** Returns the writer that {@code worker} should run, if any. */
+  public Optional<WriterAssignment> findAssignment(WorkerIdentity worker) {
+    return Optional.ofNullable(generation)
+        .map(current -> current.getSessions().findSession(worker))
+        .map(WriterSessions.Session::getAssignment);
+  }
+
+  /** Returns the assignment of a running writer, and refuses any other caller. */
+  public WriterAssignment getAssignment(WriterId writer) {
+    return getSession(writer).getAssignment();
+  }
+
+  /** Answers a writer's poll with the last barrier and its credit. */
+  public CompletableFuture<PollWriterResponse> pollWriter(PollWriterRequest poll) {
+    WriterSessions.Session session = getSession(poll.getWriter());
+    WriterGeneration current = requireNonNull(generation);
+    current.getSessions().recordPoll(session, poll);
+    boolean isFirstPoll = poll.getPollNumber() <= 1;
+    return polls.answerPoll(
+        isFirstPoll || current.getBarrierEpoch() > poll.getBarrierEpoch(),
+        () -> createPollResponse(poll.getWriter()));
+  }
+
+  /** Counts a report of this log's writers. */
+  public ReportResult recordReport(ReportPhaseRequest report) {
+    WriterGeneration current = generation;
+    if (current == null) {
+      return new ReportResult.Rejected(RejectionReason.NO_OPEN_PHASE);
+    }
+    ReportResult result = current.recordReport(report);
+    if (result instanceof ReportResult.Accepted
+        && (current.findOpenPhase() == null || current.areReportsComplete())) {
+      advance();
+    }
+    return result;
+  }
+
+  /** Returns whether a checkpoint is between its barrier and its commit. */
+  public boolean isCheckpointOpen() {
+    return generation != null && generation.hasStarted() && generation.findOpenPhase() != null;
+  }
+
+  /** Adds the completion time of the last checkpoint, whose replication may still be in flight. */
+  public CheckpointRecord addCompletion(CheckpointRecord checkpoint) {
+    return checkpoint.getEpoch() == lastCompletion.getEpoch()
+        ? checkpoint.toBuilder().setCompletedAtMs(lastCompletion.getCompletedAtMs()).build()
+        : checkpoint;
+  }
+
+  /** Returns whether the writers of a generation have all started. */
+  public boolean isRunning() {
+    return generation != null && generation.hasStarted();
+  }
+
+  /** Adds the missing actors and the writers' conditions to {@code status}. */
+  public void describeWriters(JobStatus.Builder status) {
+    if (generation != null) {
+      status.addAllWaitingFor(
+          PhaseReports.describeMissingActors(generation.findOpenPhase(), "writer"));
+      generation.getSessions().describeWriters(status);
+    }
+  }
+
+  private WriterSessions.Session getSession(WriterId writer) {
+    WriterSessions.Session session =
+        generation != null && generation.getNumber() == writer.getGeneration()
+            ? generation.getSessions().findSession(writer.getWorker())
+            : null;
+    if (session == null) {
+      throw Term.createStaleCallerError(writer.getGeneration(), log.getWriters().getGeneration());
+    }
+    return session;
+  }
+
+  private PollWriterResponse createPollResponse(WriterId writer) {
+    WriterSessions.Session session = getSession(writer);
+    WriterGeneration current = requireNonNull(generation);
+    long availableBytes =
+        log.isPaused()
+            ? 0
+            : Math.min(
+                log.getSpec().getBacklogCapBytes() - log.getBacklogBytes(),
+                blobNodes.getAvailableBytesPerLog());
+    return PollWriterResponse.newBuilder()
+        .setBarrierEpoch(current.getBarrierEpoch())
+        .setNextBarrierInMs(Math.max(0, TimeUnit.NANOSECONDS.toMillis(schedule.getNanosUntilDue())))
+        .setCreditLimitBytes(current.getSessions().grantCredit(session, availableBytes))
+        .addAllUnusableNodeIds(blobNodes.getUnusableNodeIds())
+        .setRowsPerSecond(
+            log.getSpec().getSource().getRowsPerSecond()
+                * current.getSessions().getSourceShare(session))
+        .build();
+  }
+
+  private Optional<String> findFailure(WriterGeneration current) {
+    if (current.getNumber() != log.getWriters().getGeneration().value()) {
+      return Optional.of("a delayed command replaced the generation");
+    }
+    if (current.areReportsComplete()) {
+      return Optional.empty();
+    }
+    return workers
+        .findFailedWorker(log.getWriters().getPlan())
+        .map(nodeId -> nodeId + " failed")
+        .or(
+            () ->
+                current
+                    .getSessions()
+                    .findSilentWriter()
+                    .map(nodeId -> "the writer on " + nodeId + " stopped polling"))
+        .or(() -> quarantineLateWorkers(current));
+  }
+
+  /**
+   * Without enough blob nodes a new generation would wait just as long, so the phase stays open.
+   */
+  private Optional<String> quarantineLateWorkers(WriterGeneration current) {
+    if (!current.hasPhaseLasted(term.getOptions().phaseTimeout()) || !blobNodes.canPlaceBlobs()) {
+      return Optional.empty();
+    }
+    List<String> lateNodeIds =
+        requireNonNull(current.findOpenPhase()).getMissingActors().values().stream()
+            .map(WorkerIdentity::getNodeId)
+            .distinct()
+            .toList();
+    if (lateNodeIds.size() * 2 <= current.getSessions().getWriterCount()) {
+      lateNodeIds.forEach(workers::quarantineWorker);
+      workers.updateWorkers();
+    }
+    return Optional.of(
+        lateNodeIds
+            + " did not report within "
+            + term.getOptions().phaseTimeout().toMillis()
+            + " ms");
+  }
+
+  private void abortGeneration(String cause) {
+    term.recordEvent(
+        "job "
+            + log.getSpec().getName()
+            + ": recovering from epoch "
+            + log.getCommittedEpoch()
+            + ": "
+            + cause);
+    schedule.recordAbort();
+    dropGeneration();
+  }
+
+  private void dropGeneration() {
+    generation = null;
+    cancelBarrierTimer();
+    polls.releaseAll();
+  }
+
+  private boolean needsRescale() {
+    Plan plan = log.getWriters().getPlan();
+    return plan.getParallelism() != log.getSpec().getParallelism()
+        || plan.getColumnCount() != log.getSpec().getSchema().getColumnsCount()
+        || plan.getSplitCount() != log.getSplits().getSplits().size()
+        || workers.needsRebalance(
+            plan,
+            createPlanner()
+                .countWriterWorkers(plan.getParallelism(), log.getSplits().getRangeCount()));
+  }
+
+  private Planner createPlanner() {
+    return new Planner(
+        workers.getAvailableWorkers(), log.getSpec().getVnodeCount(), log.getId().toString());
+  }
+
+  private void startGeneration(PhaseKind kind) {
+    if (log.hasInputEnded()
+        || !log.getSpec().hasSource()
+        || workers.getAvailableWorkers().isEmpty()
+        || workers.isWaitingForWorkers(log.getWriters().getPlan())) {
+      return;
+    }
+    dropGeneration();
+    Plan.Builder plan =
+        createPlanner()
+            .planWriters(
+                log.getSpec().getParallelism(), log.getSplits().getRangeCount(), loads.getLoads())
+            .setColumnCount(log.getSpec().getSchema().getColumnsCount())
+            .setSplitCount(log.getSplits().getSplits().size());
+    long number = log.getWriters().getGeneration().value() + 1;
+    submitCommand(
+        Command.newBuilder()
+            .setStartGeneration(
+                StartGeneration.newBuilder()
+                    .setLogId(log.getId().toString())
+                    .setGeneration(number)
+                    .setPlan(plan)),
+        () -> {
+          generation = new WriterGeneration(term, log, kind);
+          finalBarrierIssued = false;
+          term.invalidateAssignments();
+          term.recordEvent(
+              "job "
+                  + log.getSpec().getName()
+                  + ": generation "
+                  + number
+                  + " has "
+                  + plan.getParallelism()
+                  + " writers on "
+                  + plan.getGroupsCount()
+                  + " workers");
+        });
+  }
+
+  /** A rescale and the end of the input do not wait for the rest of the interval. */
+  private void issueBarrierWhenDue(WriterGeneration current) {
+    schedule.startIfNew();
+    boolean isFinal = !finalBarrierIssued && current.getSessions().haveSplitsEnded();
+    if (isFinal || schedule.getNanosUntilDue() <= 0 || needsRescale()) {
+      cancelBarrierTimer();
+      finalBarrierIssued |= isFinal;
+      schedule.recordBarrier();
+      barrierIssuedNanos = term.getLoop().getNanoTime();
+      current.openCheckpoint();
+      polls.releaseAll();
+    } else if (barrierTimer == null) {
+      barrierTimer =
+          term.getLoop()
+              .schedule(
+                  Duration.ofNanos(Math.max(1, schedule.getNanosUntilDue())),
+                  () -> {
+                    barrierTimer = null;
+                    advance();
+                  });
+    }
+  }
+
+  private void cancelBarrierTimer() {
+    if (barrierTimer != null) {
+      barrierTimer.cancel();
+      barrierTimer = null;
+    }
+  }
+
+  private void commitCheckpoint(WriterGeneration current) {
+    CommitCheckpoint commit =
+        current
+            .createCommit()
+            .setDueAtMs(schedule.getOldestDueAtMillis())
+            .setNextDueAtMs(schedule.getNextDueAtMillis())
+            .build();
+    // Before the commit, so that no sweep sees the new lengths without knowing that they are new.
+    commit
+        .getReportsList()
+        .forEach(report -> blobNodes.recordGrowth(report.getCut().getExtentsList()));
+    submitCommand(
+        Command.newBuilder().setCommitCheckpoint(commit), () -> completeCheckpoint(current));
+  }
+
+  private void completeCheckpoint(WriterGeneration current) {
+    current.closeCheckpoint();
+    schedule.recordCheckpoint();
+    lastCompletion =
+        RecordCompletion.newBuilder()
+            .setLogId(log.getId().toString())
+            .setEpoch(current.getBarrierEpoch())
+            .setCompletedAtMs(term.getLoop().getWallTimeMillis())
+            .build();
+    backgroundCommands.deferCommand(Command.newBuilder().setRecordCompletion(lastCompletion));
+    listener.recordCheckpoint(
+        log, Duration.ofNanos(term.getLoop().getNanoTime() - barrierIssuedNanos));
+    if (log.hasInputEnded()) {
+      term.recordEvent(
+          "job "
+              + log.getSpec().getName()
+              + ": the input ended in epoch "
+              + log.getCommittedEpoch());
+      dropGeneration();
+      term.invalidateAssignments();
+    } else if (needsRescale()) {
+      startGeneration(PhaseKind.RESCALE);
+    }
+  }
+
+  private void submitCommand(Command.Builder command, Runnable onApplied) {
+    commandInFlight = true;
+    commands
+        .submitCommand(command)
+        .whenComplete(
+            (_, failure) -> {
+              if (term.isStopped() || term.getState().findLog(log.getId().toString()) != log) {
+                return;
+              }
+              commandInFlight = false;
+              if (failure == null) {
+                onApplied.run();
+                advance();
+              } else {
+                abortGeneration(RpcException.convertFailure(failure).getError().getMessage());
+                term.invalidateAssignments();
+              }
+            });
+  }
+}

@@ -1,0 +1,120 @@
+package io.epochlog.coordinator.write;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochlog.coordinator.phase.PhaseTracker;
+import io.epochlog.coordinator.phase.ReportResult;
+import io.epochlog.coordinator.proto.CommitCheckpoint;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.term.PhaseReports;
+import io.epochlog.coordinator.term.Term;
+import io.epochlog.rpc.proto.PhaseId;
+import io.epochlog.rpc.proto.PhaseKind;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The phases of one writer generation. It starts with a recovery or rescale phase, and then opens
+ * one checkpoint at a time: barrier issued, all reports in, checkpoint committed.
+ */
+final class WriterGeneration {
+  private final Term term;
+  private final LogState log;
+  private final WriterSessions sessions;
+  private final PhaseTracker startTracker;
+  private final List<ReportPhaseRequest> reports = new ArrayList<>();
+  private @Nullable PhaseTracker openCheckpoint;
+  private @Nullable PhaseTracker lastCheckpoint;
+  private long barrierEpoch;
+  private long phaseStartActiveNanos;
+
+  /** Opens the start phase of the log's current generation. */
+  WriterGeneration(Term term, LogState log, PhaseKind kind) {
+    this.term = term;
+    this.log = log;
+    PhaseId startPhase =
+        PhaseId.newBuilder()
+            .setLogId(log.getId().toString())
+            .setKind(kind)
+            .setGeneration(log.getWriters().getGeneration().value())
+            .setEpoch(log.getNextEpoch().value())
+            .build();
+    sessions = new WriterSessions(term, log, startPhase);
+    startTracker = log.getWriters().createTracker(startPhase);
+    phaseStartActiveNanos = term.getActiveNanos();
+  }
+
+  long getNumber() {
+    return startTracker.getPhase().getGeneration();
+  }
+
+  WriterSessions getSessions() {
+    return sessions;
+  }
+
+  /** Returns the last barrier that was issued, or 0. */
+  long getBarrierEpoch() {
+    return barrierEpoch;
+  }
+
+  boolean hasStarted() {
+    return startTracker.isComplete();
+  }
+
+  /** Returns the start phase or the checkpoint that is not committed yet, if there is one. */
+  @Nullable PhaseTracker findOpenPhase() {
+    return hasStarted() ? openCheckpoint : startTracker;
+  }
+
+  boolean hasPhaseLasted(Duration duration) {
+    return findOpenPhase() != null && term.hasElapsed(phaseStartActiveNanos, duration);
+  }
+
+  boolean areReportsComplete() {
+    return openCheckpoint != null && openCheckpoint.isComplete();
+  }
+
+  void openCheckpoint() {
+    barrierEpoch = log.getNextEpoch().value();
+    openCheckpoint =
+        log.getWriters()
+            .createTracker(
+                startTracker.getPhase().toBuilder()
+                    .setKind(PhaseKind.CHECKPOINT)
+                    .setEpoch(barrierEpoch)
+                    .build());
+    phaseStartActiveNanos = term.getActiveNanos();
+  }
+
+  ReportResult recordReport(ReportPhaseRequest report) {
+    if (report.getPhase().getKind() != PhaseKind.CHECKPOINT) {
+      return startTracker.recordReport(report);
+    }
+    // A writer repeats a report whose reply was lost, even after the checkpoint has committed.
+    if (lastCheckpoint != null && lastCheckpoint.getPhase().equals(report.getPhase())) {
+      return lastCheckpoint.recordReport(report);
+    }
+    ReportResult result = PhaseReports.recordReport(openCheckpoint, report);
+    if (result instanceof ReportResult.Accepted) {
+      reports.add(report);
+    }
+    return result;
+  }
+
+  CommitCheckpoint.Builder createCommit() {
+    return CommitCheckpoint.newBuilder()
+        .setPhase(requireNonNull(openCheckpoint).getPhase())
+        .setPreviousEpoch(log.getCommittedEpoch().value())
+        .addAllReports(reports);
+  }
+
+  void closeCheckpoint() {
+    reports.forEach(sessions::recordCommit);
+    reports.clear();
+    lastCheckpoint = openCheckpoint;
+    openCheckpoint = null;
+  }
+}
