@@ -1,0 +1,93 @@
+package io.epochlog.connector.generator;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.function.DoubleUnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * Samples non-negative integers in constant time: an alias table picks one of up to 512 weighted
+ * buckets, and values are uniform within a bucket. Tables use {@link StrictMath}, so that they are
+ * the same on every machine. Immutable.
+ */
+final class BucketSampler {
+  private static final int SLOT_BITS = 9;
+  private static final int SLOT_COUNT = 1 << SLOT_BITS;
+  private static final int THRESHOLD_BITS = Integer.SIZE - SLOT_BITS;
+
+  private final int[] thresholds = new int[SLOT_COUNT];
+
+  /** Element {@code 2 * slot} is the slot's own bucket and the next its alias: start, then size. */
+  private final long[] buckets = new long[2 * SLOT_COUNT];
+
+  /**
+   * Bucket {@code i} is {@code [boundaries[i], boundaries[i + 1])} with weight {@code weights[i]}.
+   */
+  private BucketSampler(int[] boundaries, double[] weights) {
+    double totalWeight = sumWeights(weights);
+    double[] loads = new double[SLOT_COUNT];
+    for (int slot = 0; slot < weights.length; slot++) {
+      loads[slot] = weights[slot] * SLOT_COUNT / totalWeight;
+      buckets[2 * slot] =
+          ((long) boundaries[slot] << 32) | (boundaries[slot + 1] - boundaries[slot]);
+    }
+    Deque<Integer> underfull = new ArrayDeque<>();
+    Deque<Integer> overfull = new ArrayDeque<>();
+    for (int slot = 0; slot < SLOT_COUNT; slot++) {
+      thresholds[slot] = 1 << THRESHOLD_BITS;
+      (loads[slot] < 1 ? underfull : overfull).push(slot);
+    }
+    while (!underfull.isEmpty() && !overfull.isEmpty()) {
+      int slot = underfull.pop();
+      int donor = overfull.pop();
+      thresholds[slot] = (int) (loads[slot] * (1 << THRESHOLD_BITS));
+      buckets[2 * slot + 1] = buckets[2 * donor];
+      loads[donor] -= 1 - loads[slot];
+      (loads[donor] < 1 ? underfull : overfull).push(donor);
+    }
+  }
+
+  /**
+   * Returns a sampler of ranks below {@code rankCount} with weight {@code (rank + offset) ^
+   * -exponent}. The first 64 ranks are exact, and each later one is within 2%.
+   */
+  static BucketSampler createZipf(int rankCount, double exponent, double offset) {
+    int[] boundaries =
+        IntStream.concat(
+                IntStream.iterate(
+                    0, rank -> rank < rankCount, rank -> rank + Math.max(1, rank / 32)),
+                IntStream.of(rankCount))
+            .toArray();
+    return createFromDensity(boundaries, rank -> StrictMath.pow(rank + offset, -exponent));
+  }
+
+  /** Returns a sampler that weights each bucket by its size and the density at its midpoint. */
+  static BucketSampler createFromDensity(int[] boundaries, DoubleUnaryOperator density) {
+    double[] weights = new double[boundaries.length - 1];
+    Arrays.setAll(
+        weights,
+        bucket -> {
+          int size = boundaries[bucket + 1] - boundaries[bucket];
+          return size * density.applyAsDouble(boundaries[bucket] + (size - 1) / 2.0);
+        });
+    return new BucketSampler(boundaries, weights);
+  }
+
+  /** Adds in index order. A stream's compensated sum may differ between JDK versions. */
+  static double sumWeights(double[] weights) {
+    double total = 0;
+    for (double weight : weights) {
+      total += weight;
+    }
+    return total;
+  }
+
+  /** Maps 64 random bits to a value. The lowest bit has practically no influence. */
+  int sampleValue(long random) {
+    int slot = (int) (random >>> (Long.SIZE - SLOT_BITS));
+    int fraction = (int) (random >>> Integer.SIZE) & ((1 << THRESHOLD_BITS) - 1);
+    long bucket = buckets[2 * slot + ((thresholds[slot] - 1 - fraction) >>> 31)];
+    return (int) (bucket >>> 32) + (int) (((random & 0xFFFFFFFFL) * (int) bucket) >>> 32);
+  }
+}
