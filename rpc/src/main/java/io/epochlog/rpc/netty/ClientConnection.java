@@ -82,11 +82,18 @@ final class ClientConnection extends Connection {
   @Override
   void handleTransportReady() {
     transportReady = true;
+    if (context.tls() == null) {
+      // A TLS server would otherwise wait for this side until the handshake times out.
+      sendMessage(createHello());
+    }
   }
 
   @Override
   void handleHello() {
-    sendMessage(createHello());
+    if (context.tls() != null) {
+      // Sent earlier, it could turn the alert that rejects this certificate into a reset.
+      sendMessage(createHello());
+    }
     for (Map.Entry<Long, OpenCall> entry : List.copyOf(openCalls.entrySet())) {
       Request.BodyCase requestType = entry.getValue().requestType();
       if (!mayServe(requestType)) {

@@ -1,0 +1,181 @@
+package io.epochlog.rpc;
+
+import static io.epochlog.rpc.LoopbackNetwork.PLAINTEXT;
+import static io.epochlog.rpc.LoopbackNetwork.TIMEOUT;
+import static io.epochlog.rpc.LoopbackNetwork.awaitFailure;
+import static io.epochlog.rpc.LoopbackNetwork.runOnLoop;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.epochlog.core.id.NodeId;
+import io.epochlog.rpc.config.ClusterConfig;
+import io.epochlog.rpc.config.CoordinatorAddress;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.GetStatusRequest;
+import io.epochlog.rpc.proto.GetStatusResponse;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.RpcError;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CoordinatorClientTest {
+  private static final Request STATUS =
+      Request.newBuilder().setGetStatus(GetStatusRequest.getDefaultInstance()).build();
+
+  /** No attempt times out during a test, so only probes can find a new leader. */
+  private static final CoordinatorClient.Options OPTIONS =
+      new CoordinatorClient.Options(
+          Duration.ofMinutes(5),
+          Duration.ofMillis(50),
+          Duration.ofMillis(10),
+          Duration.ofMillis(1),
+          Duration.ofMillis(10));
+
+  @AutoClose private final LoopbackNetwork network = new LoopbackNetwork();
+  private final Endpoint endpoint = network.createEndpoint(PLAINTEXT);
+  private final List<Endpoint> servers = new ArrayList<>();
+  private final Queue<ErrorCode> leaderErrors = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger statusCount = new AtomicInteger();
+  private final AtomicInteger probeCount = new AtomicInteger();
+  private volatile String leaderId = "c2";
+  private volatile String frozenId = "";
+  private volatile CompletableFuture<Void> longPoll = CompletableFuture.completedFuture(null);
+  private CoordinatorClient client;
+
+  @BeforeEach
+  void startCoordinators() throws IOException {
+    List<CoordinatorAddress> addresses = new ArrayList<>();
+    for (String id : List.of("c0", "c1", "c2")) {
+      Endpoint server = network.createEndpoint(PLAINTEXT);
+      servers.add(server);
+      String address =
+          LoopbackNetwork.startServer(server, (request, payload) -> serve(id, request));
+      addresses.add(new CoordinatorAddress(new NodeId(id), address, address));
+    }
+    ClusterConfig cluster = new ClusterConfig("cluster-a", addresses, null);
+    client = new CoordinatorClient(endpoint, cluster, new SplittableRandom(1), OPTIONS);
+  }
+
+  @Test
+  void followsHintAndThenStaysWithLeader() {
+    assertThat(callForLeader(TIMEOUT).join()).isEqualTo("c2");
+    statusCount.set(0);
+
+    assertThat(callForLeader(TIMEOUT).join()).isEqualTo("c2");
+    assertThat(statusCount).hasValue(1);
+  }
+
+  @Test
+  void movesEveryOpenCallFromFrozenLeader() {
+    callForLeader(TIMEOUT).join();
+    frozenId = "c2";
+    List<CompletableFuture<String>> calls = List.of(callForLeader(TIMEOUT), callForLeader(TIMEOUT));
+    awaitProbes();
+
+    leaderId = "c1";
+
+    assertThat(calls).allSatisfy(call -> assertThat(call.join()).isEqualTo("c1"));
+  }
+
+  @Test
+  void passesFrozenFollowerOnFirstCall() {
+    frozenId = "c0";
+
+    assertThat(callForLeader(TIMEOUT).join()).isEqualTo("c2");
+  }
+
+  @Test
+  void waitsOutElectionAfterLeaderStops() {
+    callForLeader(TIMEOUT).join();
+    servers.get(2).close();
+    CompletableFuture<String> call = callForLeader(TIMEOUT);
+    awaitProbes();
+
+    leaderId = "c0";
+
+    assertThat(call.join()).isEqualTo("c0");
+  }
+
+  @Test
+  void doesNotRepeatLongPollToHealthyLeader() {
+    callForLeader(TIMEOUT).join();
+    statusCount.set(0);
+    longPoll = new CompletableFuture<>();
+    CompletableFuture<String> call = callForLeader(TIMEOUT);
+    awaitProbes();
+
+    longPoll.complete(null);
+
+    assertThat(call.join()).isEqualTo("c2");
+    assertThat(statusCount).hasValue(1);
+  }
+
+  @Test
+  void retriesOverloadButNotLeaderVerdict() {
+    leaderErrors.addAll(List.of(ErrorCode.OVERLOADED, ErrorCode.FENCED));
+
+    assertThat(awaitFailure(callForLeader(TIMEOUT)).getCode()).isEqualTo(ErrorCode.FENCED);
+  }
+
+  @Test
+  void namesAddressesAtDeadline() {
+    leaderId = "";
+
+    RpcException failure = awaitFailure(callForLeader(Duration.ofMillis(300)));
+
+    assertThat(failure.getCode()).isEqualTo(ErrorCode.TIMEOUT);
+    assertThat(failure).hasMessageContainingAll("within 300 ms", "127.0.0.1:", "last error");
+  }
+
+  @Test
+  void failsOpenCallsOnClose() {
+    leaderId = "";
+    CompletableFuture<String> call = callForLeader(TIMEOUT);
+
+    endpoint.getLoop().execute(client::close);
+
+    assertThat(awaitFailure(call).getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  private void awaitProbes() {
+    probeCount.set(0);
+    await().until(() -> probeCount.get() >= 6);
+  }
+
+  private CompletableFuture<String> callForLeader(Duration timeout) {
+    return runOnLoop(endpoint, () -> client.call(STATUS, timeout))
+        .thenApply(response -> response.getGetStatus().getLeader());
+  }
+
+  private CompletableFuture<Reply> serve(String id, Request request) {
+    (request.hasProbeLeader() ? probeCount : statusCount).incrementAndGet();
+    if (id.equals(frozenId)) {
+      return new CompletableFuture<>();
+    }
+    if (!id.equals(leaderId)) {
+      throw new RpcException(
+          RpcError.newBuilder().setCode(ErrorCode.NOT_LEADER).setLeaderId(leaderId).build());
+    }
+    if (request.hasProbeLeader()) {
+      return CompletableFuture.completedFuture(new Reply(LoopbackNetwork.EMPTY));
+    }
+    ErrorCode error = leaderErrors.poll();
+    if (error != null) {
+      throw new RpcException(error, "scripted");
+    }
+    GetStatusResponse status = GetStatusResponse.newBuilder().setLeader(id).build();
+    return longPoll.thenApply(
+        done -> new Reply(Response.newBuilder().setGetStatus(status).build()));
+  }
+}
