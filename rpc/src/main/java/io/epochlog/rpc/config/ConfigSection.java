@@ -64,9 +64,13 @@ final class ConfigSection {
     Files.write(file, MAPPER.writeValueAsBytes(document));
   }
 
-  /** Returns {@code target} relative to the directory of {@code file}. */
+  /** Returns {@code target} relative to the directory of {@code file}, or absolute if outside. */
   static String formatPath(Path file, Path target) {
-    String path = getDirectory(file).relativize(target.toAbsolutePath().normalize()).toString();
+    Path absoluteTarget = target.toAbsolutePath().normalize();
+    if (!absoluteTarget.startsWith(getDirectory(file))) {
+      return absoluteTarget.toString();
+    }
+    String path = getDirectory(file).relativize(absoluteTarget).toString();
     return path.isEmpty() ? "." : path;
   }
 

@@ -1,0 +1,119 @@
+package io.epochlog.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.epochlog.cli.admin.JobCommand;
+import io.epochlog.cli.admin.NodeCommand;
+import io.epochlog.cli.admin.SinkCommand;
+import io.epochlog.cli.cluster.ClusterCommand;
+import io.epochlog.cli.cluster.ServerCommand;
+import io.epochlog.cli.common.ErrorMessages;
+import io.epochlog.cli.status.StatusCommand;
+import io.epochlog.core.text.Quantities;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.ErrorCode;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code epochlog} command. It exits with 1 for a failure and 2 for wrong usage. */
+@Command(
+    name = "epochlog",
+    description = "A replicated log between a streaming job and its sinks.",
+    versionProvider = Main.class,
+    subcommands = {
+      ClusterCommand.class,
+      JobCommand.class,
+      SinkCommand.class,
+      NodeCommand.class,
+      StatusCommand.class,
+      ServerCommand.Blob.class,
+      CompletionCommand.class,
+    })
+public final class Main implements IVersionProvider {
+  // picocli reads these three options; commands get --config through BaseCommand.
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      scope = ScopeType.INHERIT,
+      description = "client.yaml (default: EPOCHLOG_CONFIG), or node.yaml to run a node.")
+  @Nullable Path configFile;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean helpRequested;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean versionRequested;
+
+  /** Runs a command and exits. */
+  public static void main(String[] arguments) {
+    System.exit(
+        runCommand(
+            new PrintWriter(System.out, true, UTF_8),
+            new PrintWriter(System.err, true, UTF_8),
+            arguments));
+  }
+
+  /** Runs a command in this JVM and returns its exit code. */
+  public static int runCommand(PrintWriter output, PrintWriter errors, String... arguments) {
+    return new CommandLine(new Main())
+        .setOut(output)
+        .setErr(errors)
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(Duration.class, Main::convertDuration)
+        .setParameterExceptionHandler((failure, _) -> reportUsageError(failure, errors))
+        .setExecutionExceptionHandler((failure, _, _) -> reportFailure(failure, errors))
+        .execute(arguments);
+  }
+
+  @Override
+  public String[] getVersion() {
+    String version = Main.class.getPackage().getImplementationVersion();
+    return new String[] {"epochlog " + Objects.requireNonNullElse(version, "(unpackaged)")};
+  }
+
+  private static Duration convertDuration(String text) {
+    try {
+      return Quantities.parseDuration(text);
+    } catch (IllegalArgumentException e) {
+      throw new TypeConversionException(e.getMessage());
+    }
+  }
+
+  private static int reportUsageError(ParameterException failure, PrintWriter errors) {
+    CommandLine command = failure.getCommandLine();
+    errors.println("epochlog: " + failure.getMessage());
+    if (!UnmatchedArgumentException.printSuggestions(failure, errors)) {
+      command.usage(errors);
+    }
+    errors.flush();
+    return ExitCode.USAGE;
+  }
+
+  private static int reportFailure(Exception failure, PrintWriter errors) {
+    LoggerFactory.getLogger(Main.class).debug("The command failed", failure);
+    boolean isTimeout = failure instanceof RpcException e && e.getCode() == ErrorCode.TIMEOUT;
+    errors.println(
+        "epochlog: "
+            + ErrorMessages.describeFailure(failure)
+            + (isTimeout ? "; check that a majority of the coordinators is running" : ""));
+    return ExitCode.SOFTWARE;
+  }
+}

@@ -1,0 +1,193 @@
+package io.epochlog.cli.admin;
+
+import static io.epochlog.cli.common.Formats.formatBytes;
+import static io.epochlog.cli.common.Formats.formatCount;
+
+import io.epochlog.cli.common.CommandException;
+import io.epochlog.cli.common.Formats;
+import io.epochlog.cli.common.Limits;
+import io.epochlog.cli.common.TextTable;
+import io.epochlog.cli.jobfile.JobFileParser;
+import io.epochlog.cli.status.StatusJson;
+import io.epochlog.cli.status.StatusText;
+import io.epochlog.client.admin.AdminClient;
+import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.rpc.proto.CheckpointRecord;
+import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.SubmitJobRequest;
+import io.epochlog.rpc.proto.UpdateJobRequest;
+import io.epochlog.rpc.proto.UpdateSinkRequest;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code epochlog job}. */
+@Command(name = "job", description = "Submit, inspect and change jobs.")
+public final class JobCommand extends AdminCommand {
+  private static final long REMOVE_READ_LIMIT = -1;
+
+  @Command(name = "submit", description = "Create a job from a job file.")
+  void submitJob(
+      @Parameters(paramLabel = "FILE") Path file,
+      @Option(names = "--dry-run", description = "Only validate the file; needs no cluster.")
+          boolean dryRun) {
+    SubmitJobRequest request = new JobFileParser(ConnectorRegistry.load()).parseJobFile(file);
+    String summary =
+        "job %s (splits: %s, sinks: %s)."
+            .formatted(
+                request.getJob().getName(), request.getSplitIdsCount(), request.getSinksCount());
+    if (dryRun) {
+      printLine("Validated " + summary);
+    } else {
+      changeCluster(admin -> admin.submitJob(request), "Submitted " + summary);
+    }
+  }
+
+  @Command(
+      name = "wait",
+      description = {
+        "Wait until the source has ended and every sink has committed all rows.",
+        "Fails once a split or a sink has been stopped by an error for 5 s."
+      })
+  void waitForJob(
+      @Parameters(paramLabel = "NAME") String jobName,
+      @Option(
+              names = "--timeout",
+              paramLabel = "DURATION",
+              defaultValue = DEFAULT_TIMEOUT,
+              description = TIMEOUT_DESCRIPTION)
+          Duration timeout) {
+    waitForGoal(admin -> JobProgress.measureCompletion(admin.getJobStatus(jobName)), timeout);
+  }
+
+  @Command(name = "rescale", description = "Change the number of writers and readers.")
+  void rescaleJob(
+      @Parameters(paramLabel = "NAME") String jobName,
+      @Option(
+              names = "--parallelism",
+              paramLabel = "N",
+              required = true,
+              description = "The new number of actors.")
+          int parallelism,
+      @Option(
+              names = "--sink",
+              paramLabel = "SINK",
+              description = "Change only this sink's readers.")
+          @Nullable String sinkName) {
+    if (sinkName == null) {
+      updateJob(
+          createUpdate(jobName).setParallelism(parallelism),
+          "Job %s has parallelism %s.".formatted(jobName, parallelism));
+      return;
+    }
+    UpdateSinkRequest request =
+        SinkCommand.createUpdate(jobName, sinkName).setParallelism(parallelism).build();
+    changeCluster(
+        admin -> admin.updateSink(request),
+        "Sink %s has parallelism %s.".formatted(sinkName, parallelism));
+  }
+
+  @Command(name = "history", description = "Print the recent checkpoints, oldest first.")
+  void printHistory(
+      @Parameters(paramLabel = "NAME") String jobName,
+      @Option(names = "--json", description = "Print one JSON object a line.") boolean json,
+      @Option(
+              names = "--after-epoch",
+              paramLabel = "EPOCH",
+              description = "Skip this epoch and earlier ones.")
+          long afterEpoch) {
+    List<CheckpointRecord> checkpoints =
+        queryCluster(admin -> admin.getHistory(jobName, afterEpoch));
+    if (json) {
+      printText(
+          checkpoints.stream()
+              .map(checkpoint -> StatusJson.formatCheckpoint(checkpoint) + "\n")
+              .collect(Collectors.joining()));
+      return;
+    }
+    TextTable table =
+        new TextTable().addRow("EPOCH", "GENERATION", "DUE", "LATENCY", "ROWS", "STORED");
+    for (CheckpointRecord checkpoint : checkpoints) {
+      table.addRow(
+          checkpoint.getEpoch(),
+          checkpoint.getGeneration(),
+          Formats.formatTime(checkpoint.getDueAtMs()),
+          StatusText.formatLatency(checkpoint),
+          formatCount(checkpoint.getRowCount()),
+          formatBytes(checkpoint.getStoredBytes()));
+    }
+    printText(table.formatRows(""));
+  }
+
+  @Command(name = "list", description = "List the jobs.")
+  void listJobs() {
+    TextTable table =
+        new TextTable().addRow("JOB", "STATE", "PARALLELISM", "EPOCH", "SAVED", "BACKLOG", "SINKS");
+    for (JobStatus job : queryCluster(AdminClient::getStatus).getJobsList()) {
+      table.addRow(
+          job.getName(),
+          job.getState(),
+          job.getParallelism(),
+          job.getCommittedEpoch(),
+          formatCount(job.getSavedRows()),
+          formatCount(job.getBacklogRows()),
+          job.getSinksCount());
+    }
+    printText(table.formatRows(""));
+  }
+
+  @Command(name = "pause", description = "Stop taking rows from the source. The sinks continue.")
+  void pauseJob(@Parameters(paramLabel = "NAME") String jobName) {
+    updateJob(createUpdate(jobName).setPaused(true), "Paused job " + jobName + ".");
+  }
+
+  @Command(name = "resume", description = "Take rows from the source again.")
+  void resumeJob(@Parameters(paramLabel = "NAME") String jobName) {
+    updateJob(createUpdate(jobName).setPaused(false), "Resumed job " + jobName + ".");
+  }
+
+  @Command(name = "set", description = "Change the limits of a running job.")
+  void setLimits(
+      @Parameters(paramLabel = "NAME") String jobName,
+      @Option(names = "--backlog-cap", paramLabel = "SIZE", description = "Such as 200GiB.")
+          @Nullable String backlogCap,
+      @Option(
+              names = "--historical-read-limit",
+              paramLabel = "SIZE|none",
+              description = "Bytes per second, for the whole cluster.")
+          @Nullable String readLimit) {
+    if (backlogCap == null && readLimit == null) {
+      throw new CommandException("pass --backlog-cap, --historical-read-limit or both");
+    }
+    UpdateJobRequest.Builder update = createUpdate(jobName);
+    if (backlogCap != null) {
+      update.setBacklogCapBytes(parseOption("--backlog-cap", backlogCap, Limits::parseBacklogCap));
+    }
+    if (readLimit != null) {
+      update.setHistoricalReadLimit(
+          parseOption("--historical-read-limit", readLimit, Limits::parseReadLimit)
+              .orElse(REMOVE_READ_LIMIT));
+    }
+    updateJob(update, "Updated job " + jobName + ".");
+  }
+
+  @Command(name = "drop", description = "Delete a job and its log. Sinks keep their rows.")
+  void dropJob(
+      @Parameters(paramLabel = "NAME") String jobName,
+      @Option(names = DISCARD_OPTION, description = DISCARD_DESCRIPTION) boolean discard) {
+    removeFromCluster(admin -> admin.dropJob(jobName, discard), "Dropped job " + jobName + ".");
+  }
+
+  private static UpdateJobRequest.Builder createUpdate(String jobName) {
+    return UpdateJobRequest.newBuilder().setJobName(jobName);
+  }
+
+  private void updateJob(UpdateJobRequest.Builder update, String confirmation) {
+    changeCluster(admin -> admin.updateJob(update.build()), confirmation);
+  }
+}

@@ -1,0 +1,79 @@
+package io.epochlog.cli.admin;
+
+import static io.epochlog.cli.common.Formats.formatCount;
+import static io.epochlog.cli.common.Formats.formatSingleLine;
+import static java.util.stream.Collectors.joining;
+
+import io.epochlog.cli.admin.StatusWaiter.Progress;
+import io.epochlog.cli.common.CommandException;
+import io.epochlog.core.text.Suggestions;
+import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.SinkStatus;
+import java.util.List;
+import java.util.Optional;
+
+/** Compares the status of a job with the goal of a command. */
+final class JobProgress {
+  private JobProgress() {}
+
+  /** The goal: the source has ended, and every sink has committed all rows. */
+  static Progress measureCompletion(JobStatus job) {
+    String description =
+        "job %s is %s, with %s rows saved%s%s"
+            .formatted(
+                job.getName(),
+                job.getState(),
+                formatCount(job.getSavedRows()),
+                formatLastError(job.getLastError()),
+                job.getSinksList().stream()
+                    .map(sink -> "; " + describeSink(sink))
+                    .collect(joining()));
+    Optional<String> stoppingError =
+        job.getInputRejected()
+            ? Optional.of(
+                "a split of job %s is stopped: %s"
+                    .formatted(job.getName(), formatSingleLine(job.getLastError())))
+            : job.getSinksList().stream()
+                .flatMap(sink -> findStoppingError(sink).stream())
+                .findFirst();
+    return new Progress(job.getState().equals("finished"), description, stoppingError);
+  }
+
+  /** The goal: one sink has committed every row up to and including {@code epoch}. */
+  static Progress measureDelivery(JobStatus job, String sinkName, long epoch) {
+    SinkStatus sink = selectSink(job, sinkName);
+    return new Progress(
+        sink.getTruncatedEpoch() >= epoch || job.getState().equals("finished"),
+        describeSink(sink) + ", through epoch " + sink.getTruncatedEpoch(),
+        findStoppingError(sink));
+  }
+
+  static SinkStatus selectSink(JobStatus job, String sinkName) {
+    List<String> sinkNames = job.getSinksList().stream().map(SinkStatus::getName).toList();
+    if (!sinkNames.contains(sinkName)) {
+      throw new CommandException(Suggestions.describeUnknown("sink", sinkName, sinkNames));
+    }
+    return job.getSinks(sinkNames.indexOf(sinkName));
+  }
+
+  private static Optional<String> findStoppingError(SinkStatus sink) {
+    return sink.getState().equals("stopped")
+        ? Optional.of(
+            "sink %s is stopped: %s"
+                .formatted(sink.getName(), formatSingleLine(sink.getLastError())))
+        : Optional.empty();
+  }
+
+  private static String describeSink(SinkStatus sink) {
+    return "sink %s is %s, with %s rows committed%s"
+        .formatted(
+            sink.getName(),
+            sink.getState(),
+            formatCount(sink.getCommittedRows()),
+            formatLastError(sink.getLastError()));
+  }
+
+  private static String formatLastError(String lastError) {
+    return lastError.isEmpty() ? "" : " (last error: " + formatSingleLine(lastError) + ")";
+  }
+}

@@ -1,0 +1,71 @@
+package io.epochlog.cli.admin;
+
+import io.epochlog.cli.admin.StatusWaiter.Progress;
+import io.epochlog.cli.common.CommandException;
+import io.epochlog.cli.common.Formats;
+import io.epochlog.cli.status.StatusText;
+import io.epochlog.client.admin.AdminClient;
+import io.epochlog.rpc.proto.GetStatusResponse;
+import io.epochlog.rpc.proto.NodeStatus;
+import java.time.Duration;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code epochlog node}. */
+@Command(name = "node", description = "List, drain and remove nodes.")
+public final class NodeCommand extends AdminCommand {
+  @Command(name = "list", description = "List the nodes.")
+  void listNodes() {
+    GetStatusResponse status = queryCluster(AdminClient::getStatus);
+    printText(StatusText.createNodeTable(status.getNodesList()).formatRows(""));
+  }
+
+  @Command(
+      name = "drain",
+      description =
+          "Move a worker's actors or a blob node's replicas elsewhere, and wait for that.")
+  void drainNode(
+      @Parameters(paramLabel = "NODE_ID") String nodeId,
+      @Option(names = "--cancel", description = "Return the node to service.") boolean cancel,
+      @Option(names = "--no-wait", description = "Return once the drain has started.")
+          boolean noWait,
+      @Option(
+              names = "--timeout",
+              paramLabel = "DURATION",
+              defaultValue = DEFAULT_TIMEOUT,
+              description = TIMEOUT_DESCRIPTION)
+          Duration timeout) {
+    changeCluster(
+        admin -> admin.setNodeDraining(nodeId, !cancel),
+        cancel ? "Returned " + nodeId + " to service." : "Draining " + nodeId + ".");
+    if (!cancel && !noWait) {
+      waitForGoal(admin -> measureDrain(admin.getStatus(), nodeId), timeout);
+    }
+  }
+
+  @Command(name = "remove", description = "Forget a node that is stopped and that no blob needs.")
+  void removeNode(@Parameters(paramLabel = "NODE_ID") String nodeId) {
+    changeCluster(admin -> admin.removeNode(nodeId), "Removed " + nodeId + ".");
+  }
+
+  private static Progress measureDrain(GetStatusResponse status, String nodeId) {
+    NodeStatus node =
+        status.getNodesList().stream()
+            .filter(candidate -> candidate.getId().equals(nodeId))
+            .findFirst()
+            .orElseThrow(() -> new CommandException(nodeId + " is no longer in the cluster"));
+    String load =
+        node.getRole().equals("blob")
+            ? Formats.formatBytes(node.getUsedBytes()) + " on disk"
+            : node.getActorCount() + " actors";
+    String description = "%s is %s, with %s".formatted(nodeId, node.getState(), load);
+    return new Progress(
+        node.getState().equals("drained"),
+        description,
+        node.getState().equals("down")
+            ? Optional.of(nodeId + " is down; start it to finish the drain, or run node remove")
+            : Optional.empty());
+  }
+}

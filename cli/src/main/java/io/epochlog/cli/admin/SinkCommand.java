@@ -1,0 +1,107 @@
+package io.epochlog.cli.admin;
+
+import io.epochlog.cli.common.Limits;
+import io.epochlog.cli.jobfile.JobFileParser;
+import io.epochlog.client.admin.AdminClient;
+import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.NewSink;
+import io.epochlog.rpc.proto.UpdateSinkRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code epochlog sink}. */
+@Command(name = "sink", description = "Change the sinks of a running job.")
+public final class SinkCommand extends AdminCommand {
+  @Command(name = "pause", description = "Stop delivery to a sink. Its backlog grows.")
+  void pauseSink(
+      @Parameters(paramLabel = "JOB") String jobName,
+      @Parameters(paramLabel = "SINK") String sinkName) {
+    updateSink(createUpdate(jobName, sinkName).setPaused(true), "Paused sink " + sinkName + ".");
+  }
+
+  @Command(name = "resume", description = "Continue delivery to a sink.")
+  void resumeSink(
+      @Parameters(paramLabel = "JOB") String jobName,
+      @Parameters(paramLabel = "SINK") String sinkName) {
+    updateSink(createUpdate(jobName, sinkName).setPaused(false), "Resumed sink " + sinkName + ".");
+  }
+
+  @Command(name = "set", description = "Change the rate limit of a sink.")
+  void setRateLimit(
+      @Parameters(paramLabel = "JOB") String jobName,
+      @Parameters(paramLabel = "SINK") String sinkName,
+      @Option(
+              names = "--rows-per-second",
+              paramLabel = "N|none",
+              required = true,
+              description = "The limit for the whole sink.")
+          String rate) {
+    long rowsPerSecond = parseOption("--rows-per-second", rate, Limits::parseRowRate);
+    updateSink(
+        createUpdate(jobName, sinkName).setRowsPerSecond(rowsPerSecond),
+        "Updated sink " + sinkName + ".");
+  }
+
+  @Command(
+      name = "add",
+      description = "Add a sink. It starts at the oldest rows that the log holds.")
+  void addSink(
+      @Parameters(paramLabel = "JOB") String jobName,
+      @Parameters(paramLabel = "FILE", description = "One entry of a job file's sinks list.")
+          Path file)
+      throws IOException {
+    try (AdminClient admin = createAdminClient(AdminClient.DEFAULT_TIMEOUT)) {
+      JobSpec job = admin.getJobStatus(jobName).getSpec();
+      NewSink sink = new JobFileParser(ConnectorRegistry.load()).parseSinkFile(file, job);
+      admin.addSink(jobName, sink);
+      printLine("Added sink " + sink.getSpec().getName() + ".");
+    }
+  }
+
+  @Command(name = "remove", description = "Remove a sink. It keeps the rows that it has committed.")
+  void removeSink(
+      @Parameters(paramLabel = "JOB") String jobName,
+      @Parameters(paramLabel = "SINK") String sinkName,
+      @Option(names = DISCARD_OPTION, description = DISCARD_DESCRIPTION) boolean discard) {
+    removeFromCluster(
+        admin -> admin.removeSink(jobName, sinkName, discard), "Removed sink " + sinkName + ".");
+  }
+
+  @Command(name = "wait", description = "Wait until a sink has committed an epoch.")
+  void waitForSink(
+      @Parameters(paramLabel = "JOB") String jobName,
+      @Parameters(paramLabel = "SINK") String sinkName,
+      @Option(
+              names = "--epoch",
+              paramLabel = "EPOCH",
+              description = "Default: the job's last checkpoint when the command starts.")
+          @Nullable Long epoch,
+      @Option(
+              names = "--timeout",
+              paramLabel = "DURATION",
+              defaultValue = DEFAULT_TIMEOUT,
+              description = TIMEOUT_DESCRIPTION)
+          Duration timeout) {
+    long targetEpoch =
+        epoch != null
+            ? epoch
+            : queryCluster(admin -> admin.getJobStatus(jobName)).getCommittedEpoch();
+    waitForGoal(
+        admin -> JobProgress.measureDelivery(admin.getJobStatus(jobName), sinkName, targetEpoch),
+        timeout);
+  }
+
+  static UpdateSinkRequest.Builder createUpdate(String jobName, String sinkName) {
+    return UpdateSinkRequest.newBuilder().setJobName(jobName).setSinkName(sinkName);
+  }
+
+  private void updateSink(UpdateSinkRequest.Builder update, String confirmation) {
+    changeCluster(admin -> admin.updateSink(update.build()), confirmation);
+  }
+}

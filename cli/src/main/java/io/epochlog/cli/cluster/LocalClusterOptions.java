@@ -1,0 +1,86 @@
+package io.epochlog.cli.cluster;
+
+import io.epochlog.rpc.tls.Role;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Settings of a {@link LocalCluster}. A layout setting that is left unset keeps its stored value. A
+ * new cluster has 3 coordinators, 4 blob nodes, 3 workers, TLS and a free range of ports.
+ */
+public final class LocalClusterOptions {
+  private final Map<Role, Integer> nodeCounts = new EnumMap<>(Role.class);
+  private final Map<Role, List<String>> jvmOptions = new EnumMap<>(Role.class);
+  private final Map<String, String> environment = new LinkedHashMap<>();
+  private @Nullable Integer basePort;
+  private boolean plaintext;
+  private boolean detached;
+
+  /** Sets the number of coordinators, blob nodes or workers. */
+  public LocalClusterOptions setNodeCount(Role role, int nodeCount) {
+    nodeCounts.put(role, nodeCount);
+    return this;
+  }
+
+  /** Sets the lowest port. Each node takes three consecutive ports. */
+  public LocalClusterOptions setBasePort(int basePort) {
+    this.basePort = basePort;
+    return this;
+  }
+
+  /** Turns TLS off for a new cluster. */
+  public LocalClusterOptions setPlaintext(boolean plaintext) {
+    this.plaintext = plaintext;
+    return this;
+  }
+
+  /**
+   * Lets the nodes outlive this process and its terminal. By default they are killed when this JVM
+   * shuts down.
+   */
+  public LocalClusterOptions setDetached(boolean detached) {
+    this.detached = detached;
+    return this;
+  }
+
+  /** Adds JVM options that override the defaults of 1 GiB of heap and 512 MiB of direct memory. */
+  public LocalClusterOptions addJvmOptions(Role role, String... options) {
+    jvmOptions.computeIfAbsent(role, _ -> new ArrayList<>()).addAll(List.of(options));
+    return this;
+  }
+
+  /** Adds a variable to the environment that the nodes inherit. */
+  public LocalClusterOptions setEnvironmentVariable(String name, String value) {
+    environment.put(name, value);
+    return this;
+  }
+
+  Optional<Integer> findNodeCount(Role role) {
+    return Optional.ofNullable(nodeCounts.get(role));
+  }
+
+  Optional<Integer> findBasePort() {
+    return Optional.ofNullable(basePort);
+  }
+
+  boolean isPlaintext() {
+    return plaintext;
+  }
+
+  boolean isDetached() {
+    return detached;
+  }
+
+  List<String> getJvmOptions(Role role) {
+    return jvmOptions.getOrDefault(role, List.of());
+  }
+
+  Map<String, String> getEnvironment() {
+    return environment;
+  }
+}

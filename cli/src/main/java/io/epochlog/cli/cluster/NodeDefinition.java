@@ -1,0 +1,47 @@
+package io.epochlog.cli.cluster;
+
+import com.google.common.net.HostAndPort;
+import io.epochlog.core.id.NodeId;
+import io.epochlog.rpc.tls.Role;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Where one node runs.
+ *
+ * @param host the name or address at which other nodes reach it
+ * @param listenHost the address that it binds
+ * @param firstPort the RPC port; the Raft and HTTP ports follow it
+ */
+record NodeDefinition(
+    NodeId id,
+    Role role,
+    String failureDomain,
+    String host,
+    String listenHost,
+    int firstPort,
+    Path dataDirectory) {
+  static final List<Role> NODE_ROLES = List.of(Role.COORDINATOR, Role.BLOB, Role.WORKER);
+  static final int PORT_COUNT = 3;
+  static final int MAX_PORT = 65_535;
+
+  String getRpcAddress() {
+    return formatAddress(host, firstPort);
+  }
+
+  String getListenAddress() {
+    return formatAddress(listenHost, firstPort);
+  }
+
+  String getRaftAddress() {
+    return formatAddress(host, firstPort + 1);
+  }
+
+  String getHttpAddress() {
+    return formatAddress(listenHost, firstPort + 2);
+  }
+
+  private static String formatAddress(String host, int port) {
+    return HostAndPort.fromParts(host, port).toString();
+  }
+}

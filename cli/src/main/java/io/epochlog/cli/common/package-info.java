@@ -1,0 +1,5 @@
+/** Options, errors and text formatting that the commands share. */
+@NullMarked
+package io.epochlog.cli.common;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,59 @@
+package io.epochlog.cli.status;
+
+import io.epochlog.cli.common.ClientCommand;
+import io.epochlog.cli.common.Formats;
+import io.epochlog.cli.common.Polling;
+import io.epochlog.client.admin.AdminClient;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.GetStatusResponse;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code epochlog status}. */
+@Command(name = "status", description = "Show replication health, backlogs, sinks and errors.")
+public final class StatusCommand extends ClientCommand implements Runnable {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
+  private static final String CLEAR_SCREEN = "\033[H\033[2J";
+
+  @Option(names = "--json", description = "Print one JSON object on one line.")
+  private boolean json;
+
+  @Option(names = "--watch", description = "Print the status every second until interrupted.")
+  private boolean watch;
+
+  @Override
+  public void run() {
+    try (AdminClient admin = createAdminClient(CALL_TIMEOUT)) {
+      if (!watch) {
+        printText(formatStatus(admin.getStatus()));
+        return;
+      }
+      while (printNextStatus(admin)) {
+        Polling.sleepFor(WATCH_INTERVAL);
+      }
+    }
+  }
+
+  /** Returns false once standard output is closed, as by {@code head}. */
+  private boolean printNextStatus(AdminClient admin) {
+    try {
+      String text = formatStatus(admin.getStatus());
+      String separator = isInteractive() ? CLEAR_SCREEN : "\n";
+      printText(
+          json ? text : separator + Formats.formatTime(System.currentTimeMillis()) + "\n" + text);
+    } catch (RpcException e) {
+      if (e.getCode() != ErrorCode.TIMEOUT) {
+        throw e;
+      }
+      printNotice("epochlog: " + e.getMessage());
+    }
+    return !System.out.checkError();
+  }
+
+  private String formatStatus(GetStatusResponse status) {
+    return json ? StatusJson.formatStatus(status) + "\n" : StatusText.formatStatus(status);
+  }
+}

@@ -1,0 +1,167 @@
+package io.epochlog.cli.status;
+
+import io.epochlog.rpc.proto.CheckpointRecord;
+import io.epochlog.rpc.proto.ClusterEvent;
+import io.epochlog.rpc.proto.GetStatusResponse;
+import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.NodeStatus;
+import io.epochlog.rpc.proto.SinkStatus;
+import java.io.StringWriter;
+import java.util.List;
+import java.util.function.Consumer;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * The JSON output of {@code status} and {@code job history}. Scripts depend on the property names,
+ * so they are listed here and not derived from the protocol messages.
+ */
+public final class StatusJson {
+  private static final JsonFactory FACTORY = new JsonFactory();
+
+  private final JsonGenerator json;
+
+  private StatusJson(JsonGenerator json) {
+    this.json = json;
+  }
+
+  /** Returns the status as one JSON object on one line. */
+  public static String formatStatus(GetStatusResponse status) {
+    return formatObject(writer -> writer.writeCluster(status));
+  }
+
+  /** Returns the checkpoint as one JSON object on one line. */
+  public static String formatCheckpoint(CheckpointRecord checkpoint) {
+    return formatObject(writer -> writer.writeCheckpoint(checkpoint));
+  }
+
+  private static String formatObject(Consumer<StatusJson> writeProperties) {
+    StringWriter text = new StringWriter();
+    try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), text)) {
+      json.writeStartObject();
+      writeProperties.accept(new StatusJson(json));
+      json.writeEndObject();
+    }
+    return text.toString();
+  }
+
+  private void writeCluster(GetStatusResponse status) {
+    writeOptionalString("leader", status.getLeader());
+    json.writeNumberProperty("under_replicated_blobs", status.getUnderReplicatedBlobs());
+    json.writeNumberProperty("unavailable_blobs", status.getUnavailableBlobs());
+    json.writeNumberProperty("blob_count", status.getBlobCount());
+    json.writeNumberProperty("historical_read_budget", status.getHistoricalReadBudget());
+    writeObjects("nodes", status.getNodesList(), this::writeNode);
+    writeObjects("jobs", status.getJobsList(), this::writeJob);
+    writeObjects("events", status.getEventsList(), this::writeEvent);
+  }
+
+  private void writeNode(NodeStatus node) {
+    json.writeStringProperty("id", node.getId());
+    json.writeStringProperty("role", node.getRole());
+    json.writeStringProperty("state", node.getState());
+    writeOptionalString("failure_domain", node.getFailureDomain());
+    writeOptionalString("address", node.getAddress());
+    json.writeNumberProperty("used_bytes", node.getUsedBytes());
+    json.writeNumberProperty("free_bytes", node.getFreeBytes());
+    json.writeNumberProperty("actor_count", node.getActorCount());
+    writeOptionalString("error", node.getError());
+  }
+
+  private void writeJob(JobStatus job) {
+    JobSpec spec = job.getSpec();
+    json.writeStringProperty("name", job.getName());
+    json.writeStringProperty("log_id", job.getLogId());
+    json.writeStringProperty("state", job.getState());
+    json.writeNumberProperty("generation", job.getGeneration());
+    json.writeNumberProperty("parallelism", job.getParallelism());
+    json.writeNumberProperty("idle_writer_count", job.getIdleWriterCount());
+    json.writeNumberProperty("committed_epoch", job.getCommittedEpoch());
+    json.writeNumberProperty("saved_rows", job.getSavedRows());
+    json.writeNumberProperty("saved_bytes", job.getSavedBytes());
+    json.writeNumberProperty("saved_rows_per_second", Math.round(job.getSavedRowsPerSecond()));
+    json.writeNumberProperty("backlog_rows", job.getBacklogRows());
+    json.writeNumberProperty("backlog_bytes", job.getBacklogBytes());
+    json.writeNumberProperty("backlog_cap_bytes", spec.getBacklogCapBytes());
+    writeOptionalNumber("seconds_to_cap", job.hasSecondsToCap(), job.getSecondsToCap());
+    writeOptionalNumber(
+        "historical_read_limit", spec.hasHistoricalReadLimit(), spec.getHistoricalReadLimit());
+    json.writeBooleanProperty("backpressured", job.getBackpressured());
+    json.writeNumberProperty("rejected_reports", job.getRejectedReports());
+    writeStrings("waiting_for", job.getWaitingForList());
+    writeOptionalString("last_error", job.getLastError());
+    json.writeBooleanProperty("input_rejected", job.getInputRejected());
+    writeStrings("warnings", job.getWarningsList());
+    writeObjects("sinks", job.getSinksList(), this::writeSink);
+  }
+
+  private void writeSink(SinkStatus sink) {
+    json.writeStringProperty("name", sink.getName());
+    json.writeStringProperty("sink_id", sink.getSinkId());
+    json.writeStringProperty("state", sink.getState());
+    json.writeNumberProperty("generation", sink.getGeneration());
+    json.writeNumberProperty("parallelism", sink.getParallelism());
+    json.writeNumberProperty("truncated_epoch", sink.getTruncatedEpoch());
+    json.writeNumberProperty("committed_rows", sink.getCommittedRows());
+    json.writeNumberProperty(
+        "committed_rows_per_second", Math.round(sink.getCommittedRowsPerSecond()));
+    json.writeNumberProperty("backlog_rows", sink.getBacklogRows());
+    json.writeNumberProperty("backlog_bytes", sink.getBacklogBytes());
+    json.writeNumberProperty("lag_ms", sink.getLagMs());
+    writeOptionalNumber(
+        "catch_up_estimate_seconds",
+        sink.hasCatchUpEstimateSeconds(),
+        sink.getCatchUpEstimateSeconds());
+    writeStrings("waiting_for", sink.getWaitingForList());
+    writeOptionalString("last_error", sink.getLastError());
+  }
+
+  private void writeEvent(ClusterEvent event) {
+    json.writeNumberProperty("time_ms", event.getTimeMs());
+    json.writeStringProperty("message", event.getMessage());
+  }
+
+  private void writeCheckpoint(CheckpointRecord checkpoint) {
+    json.writeNumberProperty("epoch", checkpoint.getEpoch());
+    json.writeNumberProperty("generation", checkpoint.getGeneration());
+    json.writeNumberProperty("due_at_ms", checkpoint.getDueAtMs());
+    writeOptionalNumber(
+        "completed_at_ms", checkpoint.hasCompletedAtMs(), checkpoint.getCompletedAtMs());
+    json.writeNumberProperty("row_count", checkpoint.getRowCount());
+    json.writeNumberProperty("stored_bytes", checkpoint.getStoredBytes());
+  }
+
+  private <T> void writeObjects(String name, List<T> values, Consumer<T> writeProperties) {
+    json.writeArrayPropertyStart(name);
+    for (T value : values) {
+      json.writeStartObject();
+      writeProperties.accept(value);
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  private void writeStrings(String name, List<String> values) {
+    json.writeArrayPropertyStart(name);
+    values.forEach(json::writeString);
+    json.writeEndArray();
+  }
+
+  private void writeOptionalString(String name, String value) {
+    if (value.isEmpty()) {
+      json.writeNullProperty(name);
+    } else {
+      json.writeStringProperty(name, value);
+    }
+  }
+
+  private void writeOptionalNumber(String name, boolean isPresent, long value) {
+    if (isPresent) {
+      json.writeNumberProperty(name, value);
+    } else {
+      json.writeNullProperty(name);
+    }
+  }
+}

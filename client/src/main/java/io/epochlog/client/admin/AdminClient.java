@@ -1,0 +1,200 @@
+package io.epochlog.client.admin;
+
+import io.epochlog.core.text.Suggestions;
+import io.epochlog.rpc.CoordinatorClient;
+import io.epochlog.rpc.Endpoint;
+import io.epochlog.rpc.NodeRuntime;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.config.ClusterConfig;
+import io.epochlog.rpc.netty.NettyRuntime;
+import io.epochlog.rpc.proto.AddSinkRequest;
+import io.epochlog.rpc.proto.CheckpointRecord;
+import io.epochlog.rpc.proto.DrainNodeRequest;
+import io.epochlog.rpc.proto.DropJobRequest;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.GetHistoryRequest;
+import io.epochlog.rpc.proto.GetStatusRequest;
+import io.epochlog.rpc.proto.GetStatusResponse;
+import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.NewSink;
+import io.epochlog.rpc.proto.RemoveNodeRequest;
+import io.epochlog.rpc.proto.RemoveSinkRequest;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.SubmitJobRequest;
+import io.epochlog.rpc.proto.UpdateJobRequest;
+import io.epochlog.rpc.proto.UpdateSinkRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+
+/**
+ * A blocking client for administration. Thread-safe.
+ *
+ * <p>Each call follows the coordinator leader and retries until the client's timeout. It throws
+ * {@link RpcException} if the leader refuses it, or with {@link ErrorCode#TIMEOUT} if no leader
+ * answers; after a timeout the request may or may not have been applied, and can be repeated.
+ */
+public final class AdminClient implements AutoCloseable {
+  /** Long enough for a leader election. */
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A call normally fails on the loop first, with its cause. This covers a closed loop. */
+  private static final Duration LOOP_TIMEOUT_MARGIN = Duration.ofSeconds(10);
+
+  private final NodeRuntime runtime;
+  private final Endpoint endpoint;
+  private final CoordinatorClient coordinator;
+  private final Duration timeout;
+
+  private AdminClient(NodeRuntime runtime, ClusterConfig cluster, Duration timeout) {
+    this.runtime = runtime;
+    this.endpoint = runtime.createEndpoint("admin");
+    this.coordinator = new CoordinatorClient(endpoint, cluster, runtime.createRandom());
+    this.timeout = timeout;
+  }
+
+  /** Creates a client with {@link #DEFAULT_TIMEOUT}. The first call opens the connections. */
+  public static AdminClient create(ClusterConfig cluster) {
+    return create(cluster, DEFAULT_TIMEOUT);
+  }
+
+  /** Creates a client whose calls each last at most {@code timeout}. */
+  public static AdminClient create(ClusterConfig cluster, Duration timeout) {
+    return new AdminClient(new NettyRuntime(cluster), cluster, timeout);
+  }
+
+  /** Returns the status of all nodes and jobs. */
+  public GetStatusResponse getStatus() {
+    return requestStatus(GetStatusRequest.getDefaultInstance());
+  }
+
+  /** Returns the status of one job, or throws with {@link ErrorCode#NOT_FOUND}. */
+  public JobStatus getJobStatus(String jobName) {
+    return selectJob(getStatus(), jobName);
+  }
+
+  /** Like {@link #getJobStatus}, with the per-vnode sequences and truncation points filled in. */
+  public JobStatus getDetailedJobStatus(String jobName) {
+    return selectJob(
+        requestStatus(GetStatusRequest.newBuilder().setDetailedJobName(jobName).build()), jobName);
+  }
+
+  /** Returns the retained checkpoints whose epoch is above {@code afterEpoch}, oldest first. */
+  public List<CheckpointRecord> getHistory(String jobName, long afterEpoch) {
+    List<CheckpointRecord> checkpoints = new ArrayList<>();
+    GetHistoryRequest.Builder request =
+        GetHistoryRequest.newBuilder().setJobName(jobName).setAfterEpoch(afterEpoch);
+    while (true) {
+      List<CheckpointRecord> page =
+          sendRequest(Request.newBuilder().setGetHistory(request))
+              .getGetHistory()
+              .getCheckpointsList();
+      if (page.isEmpty()) {
+        return checkpoints;
+      }
+      checkpoints.addAll(page);
+      request.setAfterEpoch(page.get(page.size() - 1).getEpoch());
+    }
+  }
+
+  /** Creates a job. It returns once the job is replicated, before its first checkpoint. */
+  public void submitJob(SubmitJobRequest request) {
+    sendRequest(Request.newBuilder().setSubmitJob(request));
+  }
+
+  /** Changes the settings of a job that are present in {@code request}. */
+  public void updateJob(UpdateJobRequest request) {
+    sendRequest(Request.newBuilder().setUpdateJob(request));
+  }
+
+  /** Deletes a job and its log. Fails if rows are undelivered, unless they are to be discarded. */
+  public void dropJob(String jobName, boolean discardUndelivered) {
+    sendRequest(
+        Request.newBuilder()
+            .setDropJob(
+                DropJobRequest.newBuilder()
+                    .setJobName(jobName)
+                    .setDiscardUndelivered(discardUndelivered)));
+  }
+
+  /** Changes the settings of a sink that are present in {@code request}. */
+  public void updateSink(UpdateSinkRequest request) {
+    sendRequest(Request.newBuilder().setUpdateSink(request));
+  }
+
+  /** Adds a sink, which starts at the oldest truncation points of the job's other sinks. */
+  public void addSink(String jobName, NewSink sink) {
+    sendRequest(
+        Request.newBuilder()
+            .setAddSink(AddSinkRequest.newBuilder().setJobName(jobName).setSink(sink)));
+  }
+
+  /** Removes a sink. Fails if it has undelivered rows, unless they are to be discarded. */
+  public void removeSink(String jobName, String sinkName, boolean discardUndelivered) {
+    sendRequest(
+        Request.newBuilder()
+            .setRemoveSink(
+                RemoveSinkRequest.newBuilder()
+                    .setJobName(jobName)
+                    .setSinkName(sinkName)
+                    .setDiscardUndelivered(discardUndelivered)));
+  }
+
+  /** Starts to move a node's actors or replicas elsewhere, or returns the node to service. */
+  public void setNodeDraining(String nodeId, boolean draining) {
+    sendRequest(
+        Request.newBuilder()
+            .setDrainNode(DrainNodeRequest.newBuilder().setNodeId(nodeId).setDraining(draining)));
+  }
+
+  /** Forgets a node that is down and that no blob needs. */
+  public void removeNode(String nodeId) {
+    sendRequest(
+        Request.newBuilder().setRemoveNode(RemoveNodeRequest.newBuilder().setNodeId(nodeId)));
+  }
+
+  @Override
+  public void close() {
+    runtime.close();
+  }
+
+  private static JobStatus selectJob(GetStatusResponse status, String jobName) {
+    List<String> jobNames = status.getJobsList().stream().map(JobStatus::getName).toList();
+    if (!jobNames.contains(jobName)) {
+      throw new RpcException(
+          ErrorCode.NOT_FOUND,
+          jobNames.isEmpty()
+              ? "unknown job \"" + jobName + "\"; the cluster has no jobs"
+              : Suggestions.describeUnknown("job", jobName, jobNames));
+    }
+    return status.getJobs(jobNames.indexOf(jobName));
+  }
+
+  private GetStatusResponse requestStatus(GetStatusRequest request) {
+    return sendRequest(Request.newBuilder().setGetStatus(request)).getGetStatus();
+  }
+
+  private Response sendRequest(Request.Builder builder) {
+    Request request = builder.build();
+    try {
+      return CompletableFuture.supplyAsync(
+              () -> coordinator.call(request, timeout), endpoint.getLoop())
+          .thenCompose(Function.identity())
+          .get(timeout.plus(LOOP_TIMEOUT_MARGIN).toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException e) {
+      throw RpcException.convertFailure(e);
+    } catch (TimeoutException e) {
+      throw new RpcException(
+          ErrorCode.TIMEOUT, "the client is closed, or its event loop is blocked");
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new RpcException(ErrorCode.INTERNAL, "interrupted while waiting for the coordinator");
+    }
+  }
+}
