@@ -2,6 +2,7 @@ package io.epochlog.fake;
 
 import io.epochlog.core.runtime.ScheduledTask;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -99,9 +100,10 @@ public final class FakeCluster {
     return currentTask.addBlocker();
   }
 
-  /** Like {@link #blockCurrentTask}, for a fixed {@code duration}. */
+  /** Like {@link #blockCurrentTask}, for a fixed {@code duration}. The delays of a task add up. */
   public void delayCurrentTask(Duration duration) {
-    schedule(duration, blockCurrentTask());
+    Runnable unblock = blockCurrentTask();
+    schedule(Objects.requireNonNull(currentTask).addDelay(duration), unblock);
   }
 
   FakeExecutor.@Nullable Task getCurrentTask() {

@@ -1,6 +1,7 @@
 package io.epochlog.fake;
 
 import io.epochlog.core.runtime.TaskExecutor;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +48,13 @@ final class FakeExecutor implements TaskExecutor {
     private final List<Runnable> withheldSubmissions = new ArrayList<>();
     private int blockerCount;
     private boolean bodyReturned;
+    private Duration totalDelay = Duration.ZERO;
+
+    /** Returns the sum of this task's delays, {@code delay} included. */
+    Duration addDelay(Duration delay) {
+      totalDelay = totalDelay.plus(delay);
+      return totalDelay;
+    }
 
     Runnable addBlocker() {
       blockerCount++;

@@ -1,0 +1,118 @@
+package io.epochlog.client.reader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.id.Epoch;
+import io.epochlog.core.id.NodeId;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.fake.FakeCluster;
+import io.epochlog.fake.FakeNode;
+import io.epochlog.rpc.CoordinatorClient;
+import io.epochlog.rpc.config.ClusterConfig;
+import io.epochlog.rpc.config.CoordinatorAddress;
+import io.epochlog.rpc.proto.LaneState;
+import io.epochlog.rpc.proto.PhaseId;
+import io.epochlog.rpc.proto.ReaderAssignment;
+import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.TruncationPoints;
+import io.epochlog.rpc.proto.WorkerIdentity;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+
+/** A worker with lanes, a scripted log and a scripted sink. Every test must leak nothing. */
+abstract class LaneFixture {
+  static final ReaderOptions SMALL_MEMORY = ReaderOptions.DEFAULT.withSizes(16_000, 1, 1 << 20);
+
+  final FakeCluster cluster = new FakeCluster(1);
+  final FakeNode worker = cluster.createNode("worker");
+  final ScriptedLog log = new ScriptedLog(getVnodeCount());
+  final ScriptedServer server =
+      new ScriptedServer(cluster.createNode("server").createEndpoint("server"), log);
+  final ScriptedSink sink = new ScriptedSink(cluster);
+  ReaderOptions options = ReaderOptions.DEFAULT;
+  long commitIntervalMs;
+
+  private final List<LogReader> readers = new ArrayList<>();
+  private final List<ScriptedSink> sinks = new ArrayList<>();
+  private ReaderContext context;
+
+  int getVnodeCount() {
+    return 8;
+  }
+
+  @AfterEach
+  void checkResourcesReleased() {
+    readers.forEach(LogReader::close);
+    runForSeconds(60);
+    assertThat(readers).allMatch(reader -> reader.getTermination().isDone());
+    assertThat(worker.getLiveBufferCount()).isZero();
+    assertThat(sink.violations).isEmpty();
+    assertThat(sinks).allMatch(each -> each.openConnectionCount == 0);
+  }
+
+  LogReader startLane() {
+    return startLane(sink, log.getPoints(log.vnodes, 0));
+  }
+
+  LogReader startLane(ScriptedSink target, TruncationPoints truncation) {
+    if (context == null) {
+      CoordinatorAddress coordinator =
+          new CoordinatorAddress(new NodeId("server"), ScriptedServer.ADDRESS, "server:2");
+      ClusterConfig config = new ClusterConfig("test", List.of(coordinator), null);
+      context =
+          new ReaderContext(
+              worker,
+              endpoint -> new CoordinatorClient(endpoint, config, worker.createRandom()),
+              WorkerIdentity.getDefaultInstance(),
+              options);
+    }
+    if (!sinks.contains(target)) {
+      sinks.add(target);
+    }
+    ReaderAssignment assignment =
+        ReaderAssignment.newBuilder()
+            .setStartPhase(
+                PhaseId.newBuilder()
+                    .setLogId(ScriptedLog.LOG_ID.toString())
+                    .setSinkId(new UUID(2, sinks.indexOf(target)).toString())
+                    .setGeneration(1))
+            .setSink(SinkSpec.newBuilder().setCommitIntervalMs(commitIntervalMs))
+            .setTruncation(truncation)
+            .addAllStartingSequences(Collections.nCopies(truncation.getEpochsCount(), 0L))
+            .build();
+    LogReader reader = LogReader.start(context, assignment, ScriptedLog.SCHEMA, () -> target);
+    readers.add(reader);
+    return reader;
+  }
+
+  void setSinkProgress(VnodeRange range, long epoch, long nextSequence) {
+    for (int vnode = range.start(); vnode < range.end(); vnode++) {
+      sink.progress.put(vnode, new VnodeProgress(vnode, new Epoch(epoch), nextSequence));
+    }
+  }
+
+  void runForSeconds(long seconds) {
+    cluster.runFor(Duration.ofSeconds(seconds));
+  }
+
+  /** Waits until the reported truncation points and the sink's sequences are at the head. */
+  void assertDeliveredWithin(long seconds) {
+    TruncationPoints expected = log.getPoints(log.vnodes, log.headEpoch);
+    cluster.runUntil(() -> server.truncation.equals(expected), Duration.ofSeconds(seconds));
+    assertThat(server.truncation).as(server.lastReport.getError()).isEqualTo(expected);
+    assertThat(sink.progress.values())
+        .allMatch(item -> item.nextSequence() == expected.getNextSequences(item.vnode()));
+  }
+
+  void assertReported(LaneState state, String... errorParts) {
+    assertThat(server.lastReport.getState()).as(server.lastReport.getError()).isEqualTo(state);
+    for (String part : errorParts) {
+      assertThat(server.lastReport.getError()).contains(part);
+    }
+  }
+}
