@@ -5,6 +5,8 @@
     </encoder>
   </appender>
   <logger name="io.epochlog" level="INFO"/>
+  <!-- Concurrent tests register equal JMX names. -->
+  <logger name="org.apache.ratis.util.JmxRegister" level="OFF"/>
   <root level="WARN">
     <appender-ref ref="console"/>
   </root>

@@ -108,7 +108,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
 
   /** Begins to join the group, and returns without waiting. Any thread may call this, once. */
   public void start(ReplicatedStateMachine consumer) {
-    getFailure().thenRunAsync(this::stopLeading, loop);
+    getFailure().thenRun(this::stopMember);
     loop.execute(
         () -> {
           stateMachine = consumer;
@@ -249,11 +249,12 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
   @Override
   public void close() {
     stopSignal.requestStop();
+    stopMember().completeOnTimeout(null, CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
+  }
+
+  private CompletableFuture<Void> stopMember() {
     loop.execute(this::stopLeading);
-    member
-        .closeServer()
-        .completeOnTimeout(null, CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-        .join();
+    return member.closeServer();
   }
 
   private final class LogListener implements RatisStateMachine.Listener {

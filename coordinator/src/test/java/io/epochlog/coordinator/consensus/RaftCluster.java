@@ -18,19 +18,18 @@ import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.RaftRequest;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -74,7 +73,7 @@ final class RaftCluster implements AutoCloseable {
   private final List<String> committedValues = new ArrayList<>();
   private volatile RequestFilter filter = (sender, receiver, kind) -> false;
 
-  RaftCluster(Path root, int memberCount, RaftOptions options) throws IOException {
+  RaftCluster(Path root, int memberCount, RaftOptions options) {
     this.root = root;
     this.options = options;
     this.memberCount = memberCount;
@@ -84,22 +83,8 @@ final class RaftCluster implements AutoCloseable {
   }
 
   /** Members see the address when they next start. */
-  void assignNewAddress(int index) throws IOException {
-    String address;
-    do {
-      // Below the ephemeral range, so that no outgoing connection takes a stopped member's port.
-      int port = new Random().nextInt(20_000, 30_000);
-      address = isPortFree(port) ? "127.0.0.1:" + port : null;
-    } while (address == null || addresses.containsValue(address));
-    addresses.put(new NodeId("c" + index), address);
-  }
-
-  private static boolean isPortFree(int port) {
-    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return socket.isBound();
-    } catch (IOException inUse) {
-      return false;
-    }
+  void assignNewAddress(int index) {
+    addresses.put(new NodeId("c" + index), FreeAddresses.findFreeAddress());
   }
 
   void startAll() throws IOException {
@@ -136,11 +121,10 @@ final class RaftCluster implements AutoCloseable {
   }
 
   void stopAll() {
-    // Isolation first, so that no election runs between the stops.
-    RequestFilter previous = filter;
-    filter = (sender, receiver, kind) -> true;
-    List.copyOf(members.keySet()).forEach(this::stopMember);
-    filter = previous;
+    // Ratis takes up to a second to close.
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      List.copyOf(members.keySet()).forEach(index -> executor.execute(() -> stopMember(index)));
+    }
   }
 
   Member getMember(int index) {
@@ -216,7 +200,12 @@ final class RaftCluster implements AutoCloseable {
   }
 
   static ConditionFactory createWait() {
-    return await().atMost(TIMEOUT).pollDelay(Duration.ZERO).pollInterval(Duration.ofMillis(10));
+    // Ratis threads of a stopping member may end with an exception.
+    return await()
+        .dontCatchUncaughtExceptions()
+        .atMost(TIMEOUT)
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(10));
   }
 
   Path getDirectory(int index) {

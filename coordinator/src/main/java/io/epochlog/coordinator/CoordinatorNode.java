@@ -1,0 +1,97 @@
+package io.epochlog.coordinator;
+
+import io.epochlog.coordinator.consensus.RaftOptions;
+import io.epochlog.coordinator.consensus.RatisLog;
+import io.epochlog.coordinator.term.CoordinatorOptions;
+import io.epochlog.core.id.NodeId;
+import io.epochlog.core.storage.DataDirectory;
+import io.epochlog.rpc.Endpoint;
+import io.epochlog.rpc.NodeRuntime;
+import io.epochlog.rpc.RequestHandler;
+import io.epochlog.rpc.config.CoordinatorAddress;
+import io.epochlog.rpc.config.NodeConfig;
+import io.epochlog.rpc.netty.NettyRuntime;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A coordinator on real sockets and files. */
+public final class CoordinatorNode implements AutoCloseable {
+  private final DataDirectory directory;
+  private final NodeRuntime runtime;
+  private final RatisLog log;
+  private boolean closed;
+
+  private CoordinatorNode(DataDirectory directory, NodeRuntime runtime, RatisLog log) {
+    this.directory = directory;
+    this.runtime = runtime;
+    this.log = log;
+  }
+
+  /** Starts a node with the default options, and returns once it listens. */
+  public static CoordinatorNode start(NodeConfig config) throws IOException {
+    return start(config, CoordinatorOptions.DEFAULTS, RaftOptions.DEFAULTS);
+  }
+
+  /** Starts a node, and returns once it listens. It joins the group in the background. */
+  public static CoordinatorNode start(
+      NodeConfig config, CoordinatorOptions options, RaftOptions raftOptions) throws IOException {
+    DataDirectory directory =
+        DataDirectory.open(config.dataDirectory(), config.cluster().clusterId(), config.nodeId());
+    NodeRuntime runtime = null;
+    RatisLog log = null;
+    try {
+      runtime = new NettyRuntime(config.cluster());
+      Endpoint endpoint = runtime.createEndpoint("coordinator");
+      Map<NodeId, String> addresses =
+          config.cluster().coordinators().stream()
+              .collect(Collectors.toMap(CoordinatorAddress::id, CoordinatorAddress::rpcAddress));
+      log =
+          new RatisLog(
+              config.nodeId(), addresses, directory.getPath(), runtime, endpoint, raftOptions);
+      Coordinator coordinator =
+          new Coordinator(
+              config.nodeId(), endpoint.getLoop(), runtime.createRandom(), log, options);
+      endpoint.listen(config.listenAddress(), routeRequests(log, coordinator));
+      log.start(coordinator);
+      return new CoordinatorNode(directory, runtime, log);
+    } catch (IOException | RuntimeException failure) {
+      closeResources(directory, runtime, log);
+      throw failure;
+    }
+  }
+
+  private static RequestHandler routeRequests(RatisLog log, Coordinator coordinator) {
+    return (request, payload) ->
+        (request.hasRaft() ? log : coordinator).handleRequest(request, payload);
+  }
+
+  /**
+   * Completes with the disk or state machine failure that has stopped this node. The process should
+   * then exit. Callbacks run on a thread of the node, where {@link #close} must not be called.
+   */
+  public CompletableFuture<Throwable> getFailure() {
+    return log.getFailure();
+  }
+
+  /** Closes the files and connections, and unlocks the data directory. */
+  @Override
+  public synchronized void close() {
+    if (!closed) {
+      closed = true;
+      closeResources(directory, runtime, log);
+    }
+  }
+
+  private static void closeResources(
+      DataDirectory directory, @Nullable NodeRuntime runtime, @Nullable RatisLog log) {
+    try (directory;
+        runtime) {
+      if (log != null) {
+        log.close();
+      }
+    }
+  }
+}
