@@ -19,5 +19,9 @@
       <groupId>io.epochlog</groupId>
       <artifactId>epochlog-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
   </dependencies>
 </project>

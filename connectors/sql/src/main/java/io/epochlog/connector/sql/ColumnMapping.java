@@ -1,0 +1,39 @@
+package io.epochlog.connector.sql;
+
+import static java.util.stream.Collectors.joining;
+
+import io.epochlog.core.schema.Column;
+import java.sql.SQLDataException;
+import java.util.List;
+
+/**
+ * Where the values of a log column or a metadata column go.
+ *
+ * @param bufferIndex the argument for {@link RowBuffer#getColumn}
+ */
+public record ColumnMapping(int bufferIndex, Column source, TableColumn target) {
+  /** Returns the quoted name of the target column. */
+  public String getSqlName() {
+    return TableName.quoteIdentifier(target.name());
+  }
+
+  /** Returns the error for a value that the target column would round, truncate or alter. */
+  public SQLDataException createMisfitError(Object value) {
+    return new SQLDataException(
+        "column %s (%s) cannot hold %s exactly".formatted(getSqlName(), target.typeName(), value),
+        "22000");
+  }
+
+  /** Returns the quoted target names of {@code columns}, separated by commas. */
+  public static String joinNames(List<ColumnMapping> columns) {
+    return joinColumns(columns, "%s", ", ");
+  }
+
+  /** Applies {@code format} to the quoted target name of each column, and joins the results. */
+  @SuppressWarnings("AnnotateFormatMethod") // The format's argument is not one of the caller's.
+  public static String joinColumns(List<ColumnMapping> columns, String format, String separator) {
+    return columns.stream()
+        .map(column -> format.formatted(column.getSqlName()))
+        .collect(joining(separator));
+  }
+}

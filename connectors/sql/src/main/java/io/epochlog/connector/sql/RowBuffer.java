@@ -1,0 +1,152 @@
+package io.epochlog.connector.sql;
+
+import io.epochlog.core.row.ColumnVector;
+import io.epochlog.core.row.Operation;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.ColumnType;
+import io.epochlog.core.schema.Schema;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Rows of any number of epochs that await one bulk write, with their log positions as columns. */
+public final class RowBuffer {
+  /** The columns that follow those of the log in {@link #getColumn}. */
+  public static final Schema METADATA_SCHEMA =
+      new Schema(
+          List.of(
+              new Column("_epoch", ColumnType.INT64),
+              new Column("_vnode", ColumnType.INT32),
+              new Column("_seq", ColumnType.INT64),
+              new Column("_op", ColumnType.STRING)),
+          List.of());
+
+  static final int OPERATION_INDEX = 3;
+
+  private static final int EPOCH_INDEX = 0;
+  private static final int VNODE_INDEX = 1;
+  private static final int SEQUENCE_INDEX = 2;
+  private static final byte[][] OPERATION_NAMES =
+      Arrays.stream(Operation.values())
+          .map(operation -> getOperationName(operation).getBytes(StandardCharsets.US_ASCII))
+          .toArray(byte[][]::new);
+
+  private final RowBatch rows;
+  private final RowBatch metadata = new RowBatch(METADATA_SCHEMA);
+  private final int[] keyIndexes;
+
+  RowBuffer(Schema schema) {
+    rows = new RowBatch(schema);
+    keyIndexes = schema.getKeyIndexes();
+  }
+
+  /** Returns the value of the column {@code _op} for {@code operation}. */
+  public static String getOperationName(Operation operation) {
+    return operation.name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns a column of the log or, after those, of {@link #METADATA_SCHEMA}. */
+  public ColumnVector getColumn(int bufferIndex) {
+    int columnCount = rows.getSchema().getColumnCount();
+    return bufferIndex < columnCount
+        ? rows.getColumn(bufferIndex)
+        : metadata.getColumn(bufferIndex - columnCount);
+  }
+
+  /** Returns whether {@code row} withdraws an earlier row. */
+  public boolean isRetraction(int row) {
+    Operation operation = rows.getOperation(row);
+    return operation == Operation.DELETE || operation == Operation.UPDATE_BEFORE;
+  }
+
+  RowBatch getRows() {
+    return rows;
+  }
+
+  long getEpoch(int row) {
+    return metadata.getColumn(EPOCH_INDEX).getLong(row);
+  }
+
+  long estimateMemoryBytes() {
+    return rows.estimateMemoryBytes() + metadata.estimateMemoryBytes();
+  }
+
+  void appendRows(RowBatch batch) {
+    rows.appendRows(batch);
+    int firstRow = metadata.reserveRows(batch.getRowCount());
+    long epoch = batch.getEpoch().value();
+    ColumnVector operations = metadata.getColumn(OPERATION_INDEX);
+    int[] offsets = operations.getOffsets();
+    for (int row = firstRow; row < rows.getRowCount(); row++) {
+      metadata.getColumn(EPOCH_INDEX).getLane(0)[row] = epoch;
+      metadata.getColumn(VNODE_INDEX).getLane(0)[row] = rows.getVnode(row);
+      metadata.getColumn(SEQUENCE_INDEX).getLane(0)[row] = rows.getSequence(row);
+      byte[] name = OPERATION_NAMES[rows.getOperation(row).ordinal()];
+      System.arraycopy(
+          name, 0, operations.reserveData(row, name.length), offsets[row], name.length);
+      offsets[row + 1] = offsets[row] + name.length;
+    }
+    metadata.commitRows(batch.getRowCount());
+  }
+
+  /**
+   * Removes each UPDATE_BEFORE whose successor in its vnode is the UPDATE_AFTER of the same key and
+   * epoch, so that an upsert updates the table's row and does not delete and insert it.
+   *
+   * @param holdOpenUpdates whether to also remove each UPDATE_BEFORE that has no successor yet
+   * @return the rows removed for {@code holdOpenUpdates}, which belong in the next write
+   */
+  RowBuffer collapseUpdates(boolean holdOpenUpdates) {
+    Map<Integer, Integer> openRowByVnode = new TreeMap<>();
+    BitSet removedRows = new BitSet();
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      Operation operation = rows.getOperation(row);
+      Integer openRow = openRowByVnode.isEmpty() ? null : openRowByVnode.remove(rows.getVnode(row));
+      if (operation == Operation.UPDATE_BEFORE) {
+        openRowByVnode.put(rows.getVnode(row), row);
+      } else if (openRow != null
+          && operation == Operation.UPDATE_AFTER
+          && getEpoch(openRow) == getEpoch(row)
+          && hasEqualKey(openRow, row)) {
+        removedRows.set(openRow);
+      }
+    }
+    RowBuffer heldRows = new RowBuffer(rows.getSchema());
+    if (holdOpenUpdates) {
+      for (int row : openRowByVnode.values()) {
+        heldRows.rows.appendRows(rows, row, row + 1);
+        heldRows.metadata.appendRows(metadata, row, row + 1);
+        removedRows.set(row);
+      }
+    }
+    rows.removeRowsIf(removedRows::get);
+    metadata.removeRowsIf(removedRows::get);
+    return heldRows;
+  }
+
+  void appendBuffer(RowBuffer other) {
+    rows.appendRows(other.rows);
+    metadata.appendRows(other.metadata);
+  }
+
+  void clear() {
+    rows.clear();
+    metadata.clear();
+  }
+
+  private boolean hasEqualKey(int firstRow, int secondRow) {
+    for (int index : keyIndexes) {
+      ColumnVector column = rows.getColumn(index);
+      if (!Objects.deepEquals(column.getObject(firstRow), column.getObject(secondRow))) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

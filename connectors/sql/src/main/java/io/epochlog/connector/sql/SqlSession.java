@@ -1,0 +1,46 @@
+package io.epochlog.connector.sql;
+
+import io.epochlog.client.connector.SinkConnection;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.core.schema.Column;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+
+/** One connection to a database, with everything that differs between databases. */
+public interface SqlSession {
+  /** Returns the database's location for messages. It holds no secret. */
+  String getLocation();
+
+  /** Opens the connection in auto-commit mode, and evicts the claim's predecessors if possible. */
+  Connection openConnection() throws SQLException, SinkException;
+
+  /** Returns the columns of {@code table} in order, or nothing if the table does not exist. */
+  List<TableColumn> describeTable(TableName table) throws SQLException;
+
+  /** Returns the SQL type with which {@code column} is created. */
+  String getTypeName(Column column);
+
+  /**
+   * Creates the writer of the sink's mode.
+   *
+   * @throws SinkException of kind {@code REJECTED} if the table does not suit the columns
+   */
+  RowWriter createRowWriter(TableName table, List<ColumnMapping> columns)
+      throws SQLException, SinkException;
+
+  /** Runs first in each transaction that writes rows to {@code table}. */
+  void prepareTransaction(TableName table) throws SQLException;
+
+  /** Runs after each commit, and throws if the commit may not be durable. */
+  default void verifyCommit() throws SQLException {}
+
+  /** Returns whether the values of a row caused {@code error}, so that a retry cannot succeed. */
+  boolean isRowError(SQLException error);
+
+  /** Returns the kind and the cause of {@code error}. */
+  SinkException translateError(SQLException error);
+
+  /** Implements {@link SinkConnection#abort}. */
+  void abort();
+}

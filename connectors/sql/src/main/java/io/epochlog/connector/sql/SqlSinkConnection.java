@@ -1,0 +1,148 @@
+package io.epochlog.connector.sql;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochlog.client.connector.ProgressUpdate;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkConnection;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.row.RowBatch;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A sink connection that commits rows and progress in one SQL transaction. Rows are buffered, and
+ * the transaction opens with the first bulk write, so that locks are held briefly.
+ */
+public final class SqlSinkConnection implements SinkConnection {
+  private static final Logger LOG = LoggerFactory.getLogger(SqlSinkConnection.class);
+
+  private final SqlSession session;
+  private final SqlSinkOptions options;
+  private final SinkClaim claim;
+  private final RowBuffer buffer;
+  private @Nullable Connection connection;
+  private @Nullable ProgressStore progress;
+  private @Nullable TargetTable target;
+
+  /** Creates an unopened connection. */
+  public SqlSinkConnection(SqlSession session, SqlSinkOptions options, SinkClaim claim) {
+    this.session = session;
+    this.options = options;
+    this.claim = claim;
+    this.buffer = new RowBuffer(options.schema());
+  }
+
+  @Override
+  public List<VnodeProgress> claimVnodes(List<VnodeProgress> initial) throws SinkException {
+    try {
+      connection = session.openConnection();
+      ProgressStore store = prepareTables(connection);
+      connection.setAutoCommit(false);
+      List<VnodeProgress> stored = store.claimVnodes(initial, options.schema().getColumnCount());
+      commitTransaction();
+      progress = store;
+      return stored;
+    } catch (SQLException | SinkException e) {
+      throw closeAfterError(e);
+    }
+  }
+
+  @Override
+  public void writeRows(RowBatch rows) throws SinkException {
+    try {
+      buffer.appendRows(rows);
+      if (buffer.estimateMemoryBytes() >= options.bufferBytes()) {
+        flushBuffer(/* beforeCommit= */ false);
+      }
+    } catch (SQLException | SinkException e) {
+      throw closeAfterError(e);
+    }
+  }
+
+  @Override
+  public void commitRows(List<ProgressUpdate> updates) throws SinkException {
+    if (updates.isEmpty() && buffer.getRows().isEmpty()) {
+      return;
+    }
+    try {
+      flushBuffer(/* beforeCommit= */ true);
+      requireNonNull(progress).updateProgress(updates);
+      commitTransaction();
+    } catch (SQLException | SinkException e) {
+      throw closeAfterError(e);
+    }
+  }
+
+  @Override
+  public void abort() {
+    session.abort();
+  }
+
+  @Override
+  public void close() {
+    try {
+      if (connection != null) {
+        connection.close();
+      }
+    } catch (SQLException e) {
+      LOG.debug("closing the connection to {} failed", session.getLocation(), e);
+    }
+  }
+
+  private ProgressStore prepareTables(Connection opened) throws SQLException, SinkException {
+    TableCatalog catalog = new TableCatalog(session, opened, options);
+    TableName table = catalog.resolveName(options.table());
+    TableName progressTable =
+        options.progressTable() == null
+            ? new TableName(table.schema(), ProgressStore.DEFAULT_TABLE_NAME)
+            : catalog.resolveName(options.progressTable());
+    ProgressStore store = new ProgressStore(opened, progressTable, claim);
+    catalog.createTableIfMissing(progressTable, store.getCreateTableSql());
+    catalog.prepareTarget(table, store.readHistory());
+    DeadLetterTable deadLetters = null;
+    if (options.deadLetterTable() != null) {
+      TableName deadLetterTable = catalog.resolveName(options.deadLetterTable());
+      deadLetters = new DeadLetterTable(opened, deadLetterTable, claim.sinkId());
+      catalog.createTableIfMissing(deadLetterTable, deadLetters.getCreateTableSql());
+    }
+    target = new TargetTable(session, opened, options, table, deadLetters);
+    return store;
+  }
+
+  private void flushBuffer(boolean beforeCommit) throws SQLException, SinkException {
+    TargetTable table = requireNonNull(target, "claimVnodes must be called first");
+    if (requireNonNull(connection).getAutoCommit()) {
+      table.beginTransaction();
+    }
+    RowBuffer heldRows =
+        options.mode() == WriteMode.UPSERT ? buffer.collapseUpdates(!beforeCommit) : null;
+    table.writeRows(buffer);
+    buffer.clear();
+    if (heldRows != null) {
+      buffer.appendBuffer(heldRows);
+    }
+  }
+
+  private void commitTransaction() throws SQLException {
+    // This commits. Connection.commit would make the SQLite driver take the write lock again.
+    requireNonNull(connection).setAutoCommit(true);
+    session.verifyCommit();
+  }
+
+  /** Rolls back at once, so that no later call can commit a part of the failed transaction. */
+  private SinkException closeAfterError(Exception cause) {
+    close();
+    SinkException error =
+        cause instanceof SQLException sqlError
+            ? session.translateError(sqlError)
+            : (SinkException) cause;
+    return new SinkException(
+        error.getKind(), session.getLocation() + ": " + error.getMessage(), error.getCause());
+  }
+}

@@ -1,0 +1,52 @@
+package io.epochlog.connector.sql;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+
+/** JDBC shorthands. */
+public final class Statements {
+  private Statements() {}
+
+  /** Executes SQL that has no parameters, and discards its results. */
+  public static void executeSql(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      statement.execute(sql);
+    }
+  }
+
+  /** Returns all rows of a query, each converted by {@code mapper}. */
+  public static <T> List<T> queryRows(
+      Connection connection, String sql, RowMapper<T> mapper, Object... parameters)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      bindParameters(statement, parameters);
+      try (ResultSet results = statement.executeQuery()) {
+        List<T> rows = new ArrayList<>();
+        while (results.next()) {
+          rows.add(mapper.mapRow(results));
+        }
+        return rows;
+      }
+    }
+  }
+
+  /** Binds {@code parameters} to the placeholders of {@code statement} in order. */
+  public static void bindParameters(PreparedStatement statement, Object... parameters)
+      throws SQLException {
+    for (int index = 0; index < parameters.length; index++) {
+      statement.setObject(index + 1, parameters[index]);
+    }
+  }
+
+  /** Converts the current row of a result set. */
+  public interface RowMapper<T> {
+    /** Returns the value of the current row. */
+    T mapRow(ResultSet results) throws SQLException;
+  }
+}

@@ -1,0 +1,143 @@
+package io.epochlog.connector.sqlite;
+
+import static java.util.stream.Collectors.joining;
+
+import io.epochlog.connector.sql.ColumnMapping;
+import io.epochlog.connector.sql.RowBuffer;
+import io.epochlog.connector.sql.RowWriter;
+import io.epochlog.connector.sql.SqlSinkOptions;
+import io.epochlog.connector.sql.TableName;
+import io.epochlog.connector.sql.WriteMode;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Applies rows one by one, in log order. Its statements close with the connection. */
+final class SqliteRowWriter implements RowWriter {
+  private final Connection connection;
+  private final TableName table;
+  private final List<ColumnMapping> columns;
+  private final List<ColumnMapping> keyColumns;
+  private final SqlSinkOptions options;
+  private final SqliteValues[] converters;
+  private final RowStatement insertion;
+
+  /** For increments, the update of an existing key; otherwise null. */
+  private final @Nullable RowStatement update;
+
+  /** For upserts, the deletion of a key; otherwise null. */
+  private final @Nullable RowStatement deletion;
+
+  /** A statement whose parameter N is the Nth column, and whose last one may be the row's sign. */
+  private record RowStatement(PreparedStatement statement, int parameterCount) {}
+
+  SqliteRowWriter(
+      Connection connection, TableName table, List<ColumnMapping> columns, SqlSinkOptions options)
+      throws SQLException {
+    this.connection = connection;
+    this.table = table;
+    this.columns = columns;
+    this.options = options;
+    keyColumns = columns.stream().filter(column -> options.isKey(column.source())).toList();
+    converters = columns.stream().map(SqliteValues::new).toArray(SqliteValues[]::new);
+    org.sqlite.Function.create(connection, ExactAddFunction.NAME, new ExactAddFunction());
+    insertion = prepareStatement(buildInsertSql());
+    update = options.mode() == WriteMode.INCREMENT ? prepareStatement(buildUpdateSql()) : null;
+    deletion =
+        options.mode() == WriteMode.UPSERT
+            ? prepareStatement("DELETE FROM " + table + buildKeyFilter())
+            : null;
+  }
+
+  @Override
+  public void writeRows(RowBuffer rows, int fromRow, int toRow) throws SQLException {
+    for (int row = fromRow; row < toRow; row++) {
+      if (deletion != null && rows.isRetraction(row)) {
+        executeRow(deletion, rows, row);
+      } else if (update == null || executeRow(update, rows, row) == 0) {
+        executeRow(insertion, rows, row);
+      }
+    }
+  }
+
+  private int executeRow(RowStatement prepared, RowBuffer rows, int row) throws SQLException {
+    PreparedStatement statement = prepared.statement();
+    for (int index = 0; index < prepared.parameterCount(); index++) {
+      if (index < converters.length) {
+        statement.setObject(index + 1, converters[index].convertValue(rows, row));
+      } else {
+        statement.setInt(index + 1, rows.isRetraction(row) ? -1 : 1);
+      }
+    }
+    return statement.executeUpdate();
+  }
+
+  private RowStatement prepareStatement(String sql) throws SQLException {
+    PreparedStatement statement = connection.prepareStatement(sql);
+    return new RowStatement(statement, statement.getParameterMetaData().getParameterCount());
+  }
+
+  /** In both keyed modes, the conflict clause makes SQLite demand a unique index on the key. */
+  private String buildInsertSql() {
+    String values =
+        columns.stream().map(column -> buildNewValue(column, "NULL")).collect(joining(", "));
+    String sql =
+        "INSERT INTO %s (%s) VALUES (%s)"
+            .formatted(table, ColumnMapping.joinNames(columns), values);
+    if (options.mode() == WriteMode.APPEND) {
+      return sql;
+    }
+    List<ColumnMapping> valueColumns =
+        columns.stream().filter(column -> !keyColumns.contains(column)).toList();
+    String action =
+        valueColumns.isEmpty()
+            ? "NOTHING"
+            : "UPDATE SET " + ColumnMapping.joinColumns(valueColumns, "%1$s = excluded.%1$s", ", ");
+    return "%s ON CONFLICT (%s) DO %s".formatted(sql, ColumnMapping.joinNames(keyColumns), action);
+  }
+
+  /** An upsert would check the table's constraints against the delta and not only the sum. */
+  private String buildUpdateSql() {
+    String assignments =
+        columns.stream()
+            .filter(column -> !keyColumns.contains(column))
+            .map(column -> column.getSqlName() + " = " + buildNewValue(column, column.getSqlName()))
+            .collect(joining(", "));
+    return "UPDATE " + table + " SET " + assignments + buildKeyFilter();
+  }
+
+  private String buildNewValue(ColumnMapping column, String storedValue) {
+    int index = columns.indexOf(column);
+    String value = "?" + (index + 1);
+    String sign = "?" + (columns.size() + 1);
+    if (options.mode() != WriteMode.INCREMENT
+        || keyColumns.contains(column)
+        || column.bufferIndex() >= options.schema().getColumnCount()) {
+      return value;
+    }
+    if (!options.isSummed(column.source())) {
+      return "iif(%s < 0, %s, %s)".formatted(sign, storedValue, value);
+    }
+    String sum =
+        switch (column.source().type().kind()) {
+          case FLOAT32, FLOAT64 -> "coalesce(%s, 0) + %s * %s".formatted(storedValue, value, sign);
+          default ->
+              "%s(%s, %s, %s, %b)"
+                  .formatted(
+                      ExactAddFunction.NAME,
+                      storedValue,
+                      value,
+                      sign,
+                      converters[index].hasTextAffinity());
+        };
+    return "CASE WHEN %s IS NULL THEN %s ELSE %s END".formatted(value, storedValue, sum);
+  }
+
+  private String buildKeyFilter() {
+    return keyColumns.stream()
+        .map(column -> column.getSqlName() + " = ?" + (columns.indexOf(column) + 1))
+        .collect(joining(" AND ", " WHERE ", ""));
+  }
+}

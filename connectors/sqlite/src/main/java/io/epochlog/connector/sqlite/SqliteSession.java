@@ -1,0 +1,187 @@
+package io.epochlog.connector.sqlite;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.connector.sql.ColumnMapping;
+import io.epochlog.connector.sql.RowWriter;
+import io.epochlog.connector.sql.SqlSession;
+import io.epochlog.connector.sql.SqlSinkOptions;
+import io.epochlog.connector.sql.Statements;
+import io.epochlog.connector.sql.TableColumn;
+import io.epochlog.connector.sql.TableName;
+import io.epochlog.core.schema.Column;
+import io.epochlog.core.storage.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.sql.Connection;
+import java.sql.SQLDataException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.sqlite.BusyHandler;
+import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteErrorCode;
+
+/** A connection to one SQLite file, in write-ahead mode with a sync on every commit. */
+final class SqliteSession implements SqlSession {
+  private static final long LOCK_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private final Path file;
+  private final SqlSinkOptions options;
+  private final Duration lockTimeout;
+  private volatile boolean aborted;
+  private @Nullable Connection connection;
+  private @Nullable Object fileKey;
+
+  SqliteSession(Path file, SqlSinkOptions options, Duration lockTimeout) {
+    this.file = file;
+    this.options = options;
+    this.lockTimeout = lockTimeout;
+  }
+
+  @Override
+  public String getLocation() {
+    return "SQLite database " + file;
+  }
+
+  @Override
+  public Connection openConnection() throws SQLException {
+    checkNotAborted();
+    try {
+      DurableFiles.createDirectories(requireNonNull(file.getParent()));
+    } catch (IOException e) {
+      throw new SQLException("cannot create its directory: " + e, e);
+    }
+    SQLiteConfig config = new SQLiteConfig();
+    config.setTransactionMode(SQLiteConfig.TransactionMode.IMMEDIATE);
+    config.setGetGeneratedKeys(false);
+    Connection opened = config.createConnection("jdbc:sqlite:" + file);
+    try {
+      BusyHandler.setHandler(opened, new LockWaiter());
+      Statements.executeSql(opened, "PRAGMA journal_mode = WAL");
+      Statements.executeSql(opened, "PRAGMA synchronous = FULL");
+      Statements.executeSql(opened, "PRAGMA fullfsync = ON");
+      fileKey = readFileKey();
+    } catch (SQLException e) {
+      opened.close();
+      throw e;
+    }
+    connection = opened;
+    return opened;
+  }
+
+  @Override
+  public List<TableColumn> describeTable(TableName table) throws SQLException {
+    return Statements.queryRows(
+        requireNonNull(connection),
+        "SELECT name, type FROM pragma_table_info(?) ORDER BY cid",
+        row -> new TableColumn(row.getString(1), row.getString(2)),
+        table.name());
+  }
+
+  @Override
+  public String getTypeName(Column column) {
+    return switch (column.type().kind()) {
+      case BOOLEAN, INT8, INT16, INT32, INT64 -> "INTEGER";
+      case FLOAT32, FLOAT64 -> "REAL";
+      case BYTES -> "BLOB";
+      // A numeric affinity would round a decimal to binary floating point.
+      case DECIMAL, STRING, UUID, DATE, TIMESTAMP, JSON -> "TEXT";
+    };
+  }
+
+  @Override
+  public RowWriter createRowWriter(TableName table, List<ColumnMapping> columns)
+      throws SQLException {
+    RowWriter writer = new SqliteRowWriter(requireNonNull(connection), table, columns, options);
+    return (rows, fromRow, toRow) -> {
+      checkNotAborted();
+      writer.writeRows(rows, fromRow, toRow);
+    };
+  }
+
+  @Override
+  public void prepareTransaction(TableName table) throws SQLException {
+    checkNotAborted();
+    verifyCommit();
+  }
+
+  /** SQLite goes on writing to a file that was deleted or replaced, where nobody finds the rows. */
+  @Override
+  public void verifyCommit() throws SQLException {
+    if (!Objects.equals(fileKey, readFileKey())) {
+      throw new SQLException("the file was replaced while it was open");
+    }
+  }
+
+  @Override
+  public boolean isRowError(SQLException error) {
+    return error instanceof SQLDataException
+        || switch (getPrimaryCode(error)) {
+          case SQLITE_CONSTRAINT, SQLITE_MISMATCH, SQLITE_TOOBIG -> true;
+          default -> error.toString().contains(ExactAddFunction.ERROR_PREFIX);
+        };
+  }
+
+  @Override
+  public SinkException translateError(SQLException error) {
+    SQLiteErrorCode code = getPrimaryCode(error);
+    if (code == SQLiteErrorCode.SQLITE_BUSY && !aborted) {
+      return new SinkException(
+          SinkException.Kind.RETRYABLE,
+          "database is locked by another connection; the sink resumes when that transaction ends",
+          error);
+    }
+    boolean permanent =
+        isRowError(error)
+            || code == SQLiteErrorCode.SQLITE_ERROR
+            || code == SQLiteErrorCode.SQLITE_NOTADB;
+    return new SinkException(
+        permanent ? SinkException.Kind.REJECTED : SinkException.Kind.RETRYABLE,
+        String.valueOf(error.getMessage()),
+        error);
+  }
+
+  @Override
+  public void abort() {
+    aborted = true;
+  }
+
+  private void checkNotAborted() throws SQLException {
+    if (aborted) {
+      throw new SQLException("the connection was aborted");
+    }
+  }
+
+  private @Nullable Object readFileKey() throws SQLException {
+    try {
+      return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
+    } catch (IOException e) {
+      throw new SQLException("the file is no longer accessible: " + e, e);
+    }
+  }
+
+  private static SQLiteErrorCode getPrimaryCode(SQLException error) {
+    return SQLiteErrorCode.getErrorCode(error.getErrorCode() & 0xff);
+  }
+
+  /** Waits for a lock until the timeout or an abort; SQLite's own timeout cannot be interrupted. */
+  private final class LockWaiter extends BusyHandler {
+    @Override
+    protected int callback(int attemptCount) {
+      if (aborted || attemptCount * LOCK_POLL_NANOS >= lockTimeout.toNanos()) {
+        return 0;
+      }
+      LockSupport.parkNanos(LOCK_POLL_NANOS);
+      return 1;
+    }
+  }
+}

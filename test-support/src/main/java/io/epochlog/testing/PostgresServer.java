@@ -1,0 +1,237 @@
+package io.epochlog.testing;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * A real PostgreSQL server on a free loopback port, with its data in a temporary directory. Under
+ * root, it runs as the user {@code nobody}, because PostgreSQL refuses to run as root.
+ */
+public final class PostgresServer implements AutoCloseable {
+  /** The superuser, who needs no password. Every other role needs one. */
+  public static final String USER = "postgres";
+
+  private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
+  private static final Path DEBIAN_DIRECTORY = Path.of("/usr/lib/postgresql");
+
+  private final Path binaryDirectory = findBinaryDirectory();
+  private final Path directory;
+  private final Path dataDirectory;
+  private final int port;
+  private final Thread shutdownHook = new Thread(this::deleteServer);
+
+  private PostgresServer(int port) throws IOException {
+    this.port = port;
+    directory = Files.createTempDirectory("epochlog-postgres");
+    dataDirectory = directory.resolve("data");
+    if (IS_ROOT) {
+      Files.setOwner(
+          directory,
+          FileSystems.getDefault().getUserPrincipalLookupService().lookupPrincipalByName("nobody"));
+    }
+  }
+
+  /** Creates and starts a server. Each of {@code settings} is a line of postgresql.conf. */
+  public static PostgresServer startNew(String... settings) throws IOException {
+    int port;
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = socket.getLocalPort();
+    }
+    PostgresServer server = new PostgresServer(port);
+    Runtime.getRuntime().addShutdownHook(server.shutdownHook);
+    server.initializeData(settings);
+    server.start();
+    return server;
+  }
+
+  /** Returns the JDBC URL of the database {@code postgres}. */
+  public String getUrl() {
+    return getUrl("postgres");
+  }
+
+  /** Returns the JDBC URL of {@code database}. */
+  public String getUrl(String database) {
+    return "jdbc:postgresql://127.0.0.1:" + port + "/" + database;
+  }
+
+  /** Returns the port, which stays the same across restarts. */
+  public int getPort() {
+    return port;
+  }
+
+  /** Opens a superuser connection to the database {@code postgres}. */
+  public Connection openConnection() throws SQLException {
+    return DriverManager.getConnection(getUrl(), USER, "");
+  }
+
+  /** Executes SQL as the superuser in the database {@code postgres}. */
+  public void executeSql(String sql) throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  /** Starts the stopped server, and returns when it accepts connections. */
+  public void start() throws IOException {
+    runControl("start", "--log", directory.resolve("server.log").toString());
+  }
+
+  /** Stops the server cleanly, ending its sessions. */
+  public void stop() throws IOException {
+    runControl("stop", "--mode", "fast");
+  }
+
+  /** Stops the server as a crash does: the next start replays the write-ahead log. */
+  public void stopImmediately() throws IOException {
+    runControl("stop", "--mode", "immediate");
+  }
+
+  /** Stops the server cleanly and starts it again. */
+  public void restart() throws IOException {
+    stop();
+    start();
+  }
+
+  /** Takes a physical backup of the running server, for {@link #restoreBackup}. */
+  public Path createBackup() throws IOException {
+    Path backup = directory.resolve("backup-" + UUID.randomUUID());
+    runProgram(
+        "pg_basebackup",
+        List.of(
+            "--host=127.0.0.1",
+            "--port=" + port,
+            "--username=" + USER,
+            "--checkpoint=fast",
+            "--no-sync",
+            "--pgdata=" + backup));
+    return backup;
+  }
+
+  /** Replaces the running server's data with {@code backup}, which this consumes, and restarts. */
+  public void restoreBackup(Path backup) throws IOException {
+    stopImmediately();
+    deleteDirectory(dataDirectory);
+    Files.move(backup, dataDirectory);
+    start();
+  }
+
+  /** Stops the server and deletes its data. */
+  @Override
+  public void close() {
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    deleteServer();
+  }
+
+  private void deleteServer() {
+    try {
+      if (Files.exists(dataDirectory.resolve("postmaster.pid"))) {
+        stopImmediately();
+      }
+      deleteDirectory(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void initializeData(String... settings) throws IOException {
+    runProgram(
+        "initdb",
+        List.of(
+            "--pgdata=" + dataDirectory,
+            "--username=" + USER,
+            "--auth=trust",
+            "--encoding=UTF8",
+            "--locale=C",
+            "--no-sync"));
+    List<String> lines =
+        new ArrayList<>(
+            List.of(
+                "port = " + port,
+                "listen_addresses = '127.0.0.1'",
+                "unix_socket_directories = ''"));
+    lines.addAll(List.of(settings));
+    Files.write(dataDirectory.resolve("postgresql.conf"), lines, StandardOpenOption.APPEND);
+    Files.write(
+        dataDirectory.resolve("pg_hba.conf"),
+        List.of(
+            "host all,replication " + USER + " 127.0.0.1/32 trust",
+            "host all all 127.0.0.1/32 scram-sha-256"));
+  }
+
+  private void runControl(String... arguments) throws IOException {
+    List<String> allArguments = new ArrayList<>(List.of("--wait", "--pgdata=" + dataDirectory));
+    allArguments.addAll(List.of(arguments));
+    runProgram("pg_ctl", allArguments);
+  }
+
+  private void runProgram(String program, List<String> arguments) throws IOException {
+    List<String> command = new ArrayList<>();
+    if (IS_ROOT) {
+      command.addAll(List.of("runuser", "-u", "nobody", "--"));
+    }
+    command.add(binaryDirectory.resolve(program).toString());
+    command.addAll(arguments);
+    Path output = directory.resolve("command.log");
+    Process process =
+        new ProcessBuilder(command)
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(output.toFile())
+            .start();
+    if (process.onExit().join().exitValue() != 0) {
+      Path serverLog = directory.resolve("server.log");
+      throw new IOException(
+          "%s failed: %s%s"
+              .formatted(
+                  String.join(" ", command),
+                  Files.readString(output),
+                  Files.exists(serverLog) ? Files.readString(serverLog) : ""));
+    }
+  }
+
+  private static void deleteDirectory(Path root) throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+  }
+
+  private static Path findBinaryDirectory() {
+    Stream<Path> pathDirectories =
+        Arrays.stream(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator, -1))
+            .map(Path::of);
+    Stream<Path> debianDirectories =
+        Arrays.stream(Objects.requireNonNullElse(DEBIAN_DIRECTORY.toFile().list(), new String[0]))
+            .sorted(Comparator.reverseOrder())
+            .map(version -> DEBIAN_DIRECTORY.resolve(version).resolve("bin"));
+    return Stream.concat(pathDirectories, debianDirectories)
+        .filter(candidate -> Files.isExecutable(candidate.resolve("initdb")))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalStateException(
+                    "initdb is neither on PATH nor under /usr/lib/postgresql. Install PostgreSQL"
+                        + " with 'apt-get install postgresql' or 'brew install postgresql', or add"
+                        + " its bin directory to PATH."));
+  }
+}

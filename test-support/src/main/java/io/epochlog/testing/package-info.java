@@ -1,0 +1,5 @@
+/** Fixtures that the tests of several modules, and of plug-ins, share. */
+@NullMarked
+package io.epochlog.testing;
+
+import org.jspecify.annotations.NullMarked;
