@@ -1,0 +1,91 @@
+package io.epochlog.client.assignment;
+
+import io.epochlog.core.runtime.GuardedLoop;
+import io.epochlog.rpc.CoordinatorClient;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.PollAssignmentsRequest;
+import io.epochlog.rpc.proto.PollAssignmentsResponse;
+import io.epochlog.rpc.proto.Request;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Polls a worker's assignments, which is also its heartbeat. Confined to its loop. */
+public final class AssignmentPoller {
+  private static final Logger LOG = LoggerFactory.getLogger(AssignmentPoller.class);
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration LEAVE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
+  private final GuardedLoop loop;
+  private final CoordinatorClient coordinator;
+  private final PollAssignmentsRequest.Builder request;
+  private final Consumer<PollAssignmentsResponse> listener;
+  private String lastError = "";
+
+  /**
+   * Creates a poller.
+   *
+   * @param registration the worker's identity, failure domain and processor count
+   * @param listener receives the complete assignments whenever they change; it must not block
+   */
+  public AssignmentPoller(
+      GuardedLoop loop,
+      CoordinatorClient coordinator,
+      PollAssignmentsRequest registration,
+      Consumer<PollAssignmentsResponse> listener) {
+    this.loop = loop;
+    this.coordinator = coordinator;
+    this.request = registration.toBuilder();
+    this.listener = listener;
+  }
+
+  /** Polls until {@link #leaveCluster} is called or the loop is closed. */
+  public void pollAssignments() {
+    if (!request.getLeaving()) {
+      loop.handleOutcome(
+          coordinator.call(buildRequest(), POLL_TIMEOUT),
+          response -> handleResponse(response.getPollAssignments()),
+          this::handleFailure);
+    }
+  }
+
+  /**
+   * Stops polling and asks the coordinator to move this worker's actors now.
+   *
+   * @return a future that completes normally even without a reply, because the missing heartbeats
+   *     have the same effect a little later
+   */
+  public CompletableFuture<?> leaveCluster() {
+    request.setLeaving(true);
+    return coordinator.call(buildRequest(), LEAVE_TIMEOUT).handle((response, failure) -> true);
+  }
+
+  private Request buildRequest() {
+    return Request.newBuilder().setPollAssignments(request).build();
+  }
+
+  private void handleResponse(PollAssignmentsResponse response) {
+    if (!lastError.isEmpty()) {
+      LOG.info("The coordinator answers heartbeats again");
+      lastError = "";
+    }
+    boolean changed = response.getVersion() != request.getVersion();
+    request.setVersion(response.getVersion());
+    pollAssignments();
+    if (changed && !request.getLeaving()) {
+      listener.accept(response);
+    }
+  }
+
+  private void handleFailure(Throwable failure) {
+    String error = RpcException.convertFailure(failure).getError().getMessage();
+    if (!error.equals(lastError)) {
+      LOG.warn("Heartbeat failed and is retried: {}", error);
+      lastError = error;
+    }
+    loop.schedule(RETRY_DELAY, this::pollAssignments);
+  }
+}

@@ -1,0 +1,362 @@
+package io.epochlog.client.writer;
+
+import io.epochlog.core.runtime.GuardedLoop;
+import io.epochlog.core.runtime.ScheduledTask;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.WriterId;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.CompositeByteBuf;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a sequence of frames durable, in order, through pipelined appends to every replica of one
+ * open blob. Confined to the writer's loop.
+ *
+ * <p>A frame is durable once all replicas have acknowledged it and every earlier frame is durable.
+ * A <em>rotation</em> ends the open blob and lets its appends finish. A <em>switch</em> ends every
+ * blob with an append in flight and queues those frames again. An ended blob gets no more appends.
+ */
+final class BlobUploader implements StandbyBlobs.Listener {
+  /** Receives the progress of an uploader. */
+  interface Listener {
+    /** Called in frame order, after the frames have released their {@code heldBytes}. */
+    void handleDurableFrames(List<Frame> frames, long heldBytes, long latencyNanos);
+
+    void handleFenced();
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(BlobUploader.class);
+
+  /** A timer that is this late means that this process was paused, and has replies to read. */
+  private static final Duration PAUSE_THRESHOLD = Duration.ofMillis(20);
+
+  private final WriterContext context;
+  private final UploadOptions options;
+  private final GuardedLoop loop;
+  private final Listener listener;
+  private final StandbyBlobs standbys;
+  private final HedgeDelay hedgeDelay;
+  private final Deque<Frame> queuedFrames = new ArrayDeque<>();
+  private final Deque<Append> inFlightAppends = new ArrayDeque<>();
+  private final List<TargetBlob> endedBlobs = new ArrayList<>();
+  private @Nullable TargetBlob openBlob;
+  private @Nullable ScheduledTask lingerTimer;
+  private @Nullable ScheduledTask hedgeTimer;
+  private long queuedBytes;
+  private long inFlightBytes;
+  private boolean flushRequested;
+  private boolean openedFirstBlob;
+  private boolean progressedSinceSwitch;
+  private String lastSwitchReason = "";
+
+  BlobUploader(WriterContext context, GuardedLoop loop, WriterId writer, Listener listener) {
+    this.context = context;
+    this.options = context.uploadOptions;
+    this.loop = loop;
+    this.listener = listener;
+    this.standbys = new StandbyBlobs(context, loop, writer, this);
+    this.hedgeDelay = new HedgeDelay(options);
+  }
+
+  /** Allocates the first blob and its standbys ahead of the first frame. */
+  void prepareBlobs() {
+    standbys.requestStandbys();
+  }
+
+  /** Takes ownership of {@code frame}, which waits for {@link #sendFrames}. */
+  void queueFrame(Frame frame) {
+    queuedFrames.add(frame);
+    queuedBytes += frame.getHeldBytes();
+  }
+
+  /** Sends all queued frames without waiting for a full append. */
+  void flushFrames() {
+    flushRequested = true;
+    sendFrames();
+  }
+
+  /** Sends the full appends that are queued, and the rest after the linger delay. */
+  void sendFrames() {
+    while (!queuedFrames.isEmpty() && (flushRequested || queuedBytes >= options.appendBytes())) {
+      TargetBlob blob = findOpenBlob();
+      standbys.requestStandbys();
+      if (blob == null) {
+        return;
+      }
+      sendAppend(blob);
+    }
+    flushRequested = false;
+    if (queuedFrames.isEmpty()) {
+      cancelTimer(lingerTimer);
+      lingerTimer = null;
+    } else if (lingerTimer == null) {
+      lingerTimer = loop.schedule(options.lingerDelay(), this::flushFrames);
+    }
+  }
+
+  /** Returns whether every frame is durable. */
+  boolean isIdle() {
+    return queuedFrames.isEmpty() && inFlightAppends.isEmpty();
+  }
+
+  /** Returns why uploads wait, or an empty string. */
+  String getError() {
+    String cause = standbys.getAllocationError();
+    if (openBlob != null || !standbys.isEmpty() || queuedFrames.isEmpty() || cause.isEmpty()) {
+      return "";
+    }
+    return "uploads wait for a blob: "
+        + cause
+        + (lastSwitchReason.isEmpty() ? "" : "; the last blob ended because " + lastSwitchReason);
+  }
+
+  void setUnusableNodes(List<String> nodeIds) {
+    standbys.setUnusableNodes(nodeIds);
+    if ((openBlob != null && openBlob.hasReplicaOn(nodeIds))
+        || inFlightAppends.stream().anyMatch(append -> append.blob.hasReplicaOn(nodeIds))) {
+      switchBlob("the coordinator lists " + nodeIds + " as unusable");
+      flushFrames();
+    }
+  }
+
+  /** Returns, once each, the blobs that hold no frame after {@code cutNumber} and never will. */
+  List<Long> takeClosedBlobIds(long cutNumber) {
+    List<TargetBlob> closed =
+        endedBlobs.stream()
+            .filter(blob -> blob.inFlightAppendCount == 0 && blob.lastCutNumber <= cutNumber)
+            .toList();
+    endedBlobs.removeAll(closed);
+    return closed.stream().map(blob -> blob.id.value()).toList();
+  }
+
+  /** Releases the frames that are not durable. The loop view must be closed first. */
+  void releaseFrames() {
+    requeueInFlightFrames();
+    queuedFrames.forEach(Frame::releaseBytes);
+    queuedFrames.clear();
+  }
+
+  @Override
+  public void handleStandbyChange() {
+    if (!openedFirstBlob) {
+      findOpenBlob();
+    }
+    sendFrames();
+    restartHedgeTimer();
+  }
+
+  @Override
+  public void handleDiscardedStandby(TargetBlob blob) {
+    endedBlobs.add(blob);
+  }
+
+  @Override
+  public void handleFenced() {
+    listener.handleFenced();
+  }
+
+  /** Without a standby, a blob that is due for rotation stays open, so that nothing stalls. */
+  private @Nullable TargetBlob findOpenBlob() {
+    if (openBlob != null && isRotationDue(openBlob) && !standbys.isEmpty()) {
+      endOpenBlob();
+    }
+    if (openBlob == null) {
+      openBlob = standbys.takeStandby(List.of());
+      openedFirstBlob |= openBlob != null;
+    }
+    return openBlob;
+  }
+
+  private boolean isRotationDue(TargetBlob blob) {
+    return blob.expired
+        || blob.sentLength >= options.maxBlobBytes()
+        || blob.indexes.size() >= options.maxCutsPerBlob();
+  }
+
+  private void expireBlob(TargetBlob blob) {
+    blob.expired = true;
+    if (blob == openBlob && (isIdle() || !standbys.isEmpty())) {
+      endOpenBlob();
+    }
+  }
+
+  private void endOpenBlob() {
+    if (openBlob != null) {
+      endedBlobs.add(openBlob);
+      openBlob = null;
+    }
+  }
+
+  private void sendAppend(TargetBlob blob) {
+    if (blob.sentLength == 0) {
+      loop.schedule(options.maxBlobAge(), () -> expireBlob(blob));
+    }
+    Append append = new Append(blob, loop.getNanoTime());
+    CompositeByteBuf payload = context.endpoint.getAllocator().compositeBuffer(Integer.MAX_VALUE);
+    // A short remainder joins this append, because each append costs every replica an fsync.
+    do {
+      Frame frame = queuedFrames.remove();
+      queuedBytes -= frame.getHeldBytes();
+      append.frames.add(frame);
+      payload.addComponent(true, frame.assignLocation(blob));
+    } while (!queuedFrames.isEmpty()
+        && payload.readableBytes() + queuedFrames.element().getHeldBytes()
+            <= 2L * options.appendBytes());
+    append.endOffset = blob.sentLength;
+    inFlightAppends.add(append);
+    inFlightBytes += append.getLength();
+    blob.inFlightAppendCount++;
+    Duration timeout = options.appendTimeout().plusSeconds(inFlightBytes >> 20);
+    for (int index = 0; index < blob.replicas.size(); index++) {
+      int replicaIndex = index;
+      ByteBuf bytes = payload.retainedDuplicate();
+      loop.handleOutcome(
+          context.blobClient.appendFrames(
+              blob.replicas.get(index), blob.id, append.offset, bytes, timeout),
+          ignored -> handleAcknowledgement(append, replicaIndex),
+          failure -> handleAppendFailure(append, replicaIndex, failure));
+    }
+    payload.release();
+  }
+
+  /** An acknowledgement covers every earlier append of its blob, whose reply may have been lost. */
+  private void handleAcknowledgement(Append acknowledged, int replicaIndex) {
+    if (!acknowledged.isAwaiting(replicaIndex)) {
+      return;
+    }
+    long nowNanos = loop.getNanoTime();
+    for (Append append : inFlightAppends) {
+      if (append.blob == acknowledged.blob
+          && append.endOffset <= acknowledged.endOffset
+          && append.isAwaiting(replicaIndex)) {
+        if (--append.missingReplicaCount == 0) {
+          hedgeDelay.recordLag(nowNanos - append.lastAcknowledgementNanos);
+        }
+        append.lastAcknowledgementNanos = nowNanos;
+      }
+    }
+    acknowledged.blob.acknowledgedLengths[replicaIndex] = acknowledged.endOffset;
+    while (!inFlightAppends.isEmpty() && inFlightAppends.element().missingReplicaCount == 0) {
+      completeAppend(inFlightAppends.remove(), nowNanos);
+    }
+    restartHedgeTimer();
+  }
+
+  private void completeAppend(Append append, long nowNanos) {
+    retireAppend(append);
+    progressedSinceSwitch = true;
+    long heldBytes = 0;
+    for (Frame frame : append.frames) {
+      append.blob.lastCutNumber = Math.max(append.blob.lastCutNumber, frame.cutNumber);
+      heldBytes += frame.getHeldBytes();
+      frame.releaseBytes();
+    }
+    listener.handleDurableFrames(append.frames, heldBytes, nowNanos - append.sentNanos);
+  }
+
+  private void retireAppend(Append append) {
+    append.retired = true;
+    append.blob.inFlightAppendCount--;
+    inFlightBytes -= append.getLength();
+  }
+
+  private void handleAppendFailure(Append append, int replicaIndex, Throwable failure) {
+    if (append.isAwaiting(replicaIndex)) {
+      List<String> failedNode = List.of(append.blob.nodeIds.get(replicaIndex));
+      standbys.suspectNodes(failedNode);
+      standbys.discardStandbysOn(failedNode);
+      switchBlob(
+          "an append to blob %s on %s failed: %s"
+              .formatted(
+                  append.blob.id,
+                  failedNode.get(0),
+                  RpcException.convertFailure(failure).getMessage()));
+      flushFrames();
+    }
+  }
+
+  /** Lag is relative to the other replicas: a writer whose own link is saturated gains nothing. */
+  private void restartHedgeTimer() {
+    cancelTimer(hedgeTimer);
+    hedgeTimer = null;
+    Append oldest = inFlightAppends.peek();
+    if (oldest != null && oldest.missingReplicaCount < oldest.blob.replicas.size()) {
+      long nowNanos = loop.getNanoTime();
+      long delayNanos =
+          hedgeDelay.getDelayNanos(oldest.getLength(), nowNanos) * oldest.missingReplicaCount;
+      scheduleHedge(oldest, Math.max(0, oldest.lastAcknowledgementNanos + delayNanos - nowNanos));
+    }
+  }
+
+  private void scheduleHedge(Append append, long delayNanos) {
+    long dueNanos = loop.getNanoTime() + delayNanos;
+    hedgeTimer =
+        loop.schedule(
+            Duration.ofNanos(delayNanos),
+            () -> {
+              if (loop.getNanoTime() - dueNanos > PAUSE_THRESHOLD.toNanos() && !append.deferred) {
+                append.deferred = true;
+                scheduleHedge(append, PAUSE_THRESHOLD.toNanos());
+              } else {
+                switchFromSlowReplicas(append);
+              }
+            });
+  }
+
+  /** Without a standby that avoids the slow replicas, waiting for them is the fastest option. */
+  private void switchFromSlowReplicas(Append append) {
+    List<String> slowNodes = append.blob.findLaggingNodes(append.endOffset);
+    standbys.suspectNodes(slowNodes);
+    TargetBlob standby = standbys.takeStandby(slowNodes);
+    if (standby == null) {
+      standbys.requestStandbyAvoiding(slowNodes);
+      return;
+    }
+    long nowNanos = loop.getNanoTime();
+    hedgeDelay.recordSwitch(nowNanos);
+    switchBlob(
+        "%s lagged %d ms behind the other replicas of blob %s"
+            .formatted(
+                slowNodes,
+                Duration.ofNanos(nowNanos - append.lastAcknowledgementNanos).toMillis(),
+                append.blob.id));
+    openBlob = standby;
+    flushFrames();
+  }
+
+  private void switchBlob(String reason) {
+    LOG.info("Switching blobs with {} bytes in flight, because {}", inFlightBytes, reason);
+    lastSwitchReason = reason;
+    endOpenBlob();
+    requeueInFlightFrames();
+    restartHedgeTimer();
+    if (progressedSinceSwitch) {
+      standbys.resetBackoff();
+      progressedSinceSwitch = false;
+    }
+  }
+
+  private void requeueInFlightFrames() {
+    while (!inFlightAppends.isEmpty()) {
+      Append append = inFlightAppends.removeLast();
+      retireAppend(append);
+      for (int index = append.frames.size() - 1; index >= 0; index--) {
+        queuedFrames.addFirst(append.frames.get(index));
+        queuedBytes += append.frames.get(index).getHeldBytes();
+      }
+    }
+  }
+
+  private static void cancelTimer(@Nullable ScheduledTask timer) {
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package io.epochlog.client.writer;
+
+import io.epochlog.core.block.BlockHeader;
+import io.epochlog.core.block.EncodedBlock;
+import io.epochlog.core.id.VnodeRange;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** An encoded block. A durable one keeps only what its cut's index needs. */
+final class BlockFrame extends Frame {
+  final int checksum;
+  final VnodeRange vnodes;
+  private ByteBuf bytes;
+  private @Nullable BlockHeader header;
+
+  BlockFrame(ByteBuf bytes, EncodedBlock block) {
+    super(block.header().tag().cutNumber());
+    this.bytes = bytes;
+    this.checksum = block.checksum();
+    this.vnodes = block.header().getVnodeRange();
+    this.header = block.header();
+  }
+
+  BlockHeader getHeader() {
+    return Objects.requireNonNull(header, "the frame has been released");
+  }
+
+  @Override
+  ByteBuf retainBytes(TargetBlob target) {
+    return bytes.retainedDuplicate();
+  }
+
+  @Override
+  int getHeldBytes() {
+    return bytes.readableBytes();
+  }
+
+  @Override
+  void releaseBytes() {
+    bytes.release();
+    bytes = Unpooled.EMPTY_BUFFER;
+    header = null;
+  }
+}

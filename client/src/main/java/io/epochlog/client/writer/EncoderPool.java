@@ -1,0 +1,63 @@
+package io.epochlog.client.writer;
+
+import io.epochlog.core.block.BlockEncoder;
+import io.epochlog.core.block.BlockTag;
+import io.epochlog.core.block.EncodedBlock;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.RowBatch;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+
+/**
+ * Encodes rows into pooled buffers. Scratch memory grows with the threads that encode at one time,
+ * and not with the actors. Thread-safe.
+ */
+final class EncoderPool {
+  private final ByteBufAllocator allocator;
+  private final int blockBytes;
+  private final long maxReusedBytes;
+
+  /** A stack, so that the encoder that is most likely in a cache is used next. */
+  private final Deque<Encoder> freeEncoders = new ConcurrentLinkedDeque<>();
+
+  EncoderPool(ByteBufAllocator allocator, BufferOptions options) {
+    this.allocator = allocator;
+    this.blockBytes = options.blockBytes();
+    this.maxReusedBytes = 2L * options.blockBytes() * options.maxBlocksPerFlush();
+  }
+
+  /** Returns frames that the caller releases, and advances {@code nextSequences}. */
+  List<BlockFrame> encodeRows(
+      RowBatch rows, BlockTag tag, VnodeRange vnodes, long[] nextSequences) {
+    Encoder free = freeEncoders.pollFirst();
+    Encoder encoder = free != null ? free : new Encoder();
+    List<BlockFrame> frames = new ArrayList<>();
+    for (EncodedBlock block :
+        encoder.codec.encodeBlocks(rows, tag, vnodes, nextSequences, blockBytes)) {
+      ByteBuf buffer = encoder.buffers.get(frames.size());
+      frames.add(new BlockFrame(buffer.setIndex(0, block.frame().remaining()), block));
+    }
+    encoder.buffers.clear();
+    // A large row leaves large scratch arrays behind.
+    if (rows.getValueBytes() <= maxReusedBytes) {
+      freeEncoders.addFirst(encoder);
+    }
+    return frames;
+  }
+
+  private final class Encoder {
+    final List<ByteBuf> buffers = new ArrayList<>();
+    final BlockEncoder codec = new BlockEncoder(this::allocateFrame);
+
+    private ByteBuffer allocateFrame(int frameBytes) {
+      ByteBuf buffer = allocator.buffer(frameBytes, frameBytes);
+      buffers.add(buffer);
+      return buffer.nioBuffer(0, frameBytes);
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.epochlog.client.writer;
+
+import java.time.Duration;
+
+/**
+ * How long a replica may lag behind the others before the writer switches blobs. The delay follows
+ * the observed lag as TCP's retransmission timeout follows the round trip, and doubles with each
+ * recent switch, because resending adds load to a cluster that is merely saturated.
+ */
+final class HedgeDelay {
+  /**
+   * A large append gets the time that it needs at 32 MB/s, a replica's share of a 1 Gbit/s link.
+   */
+  private static final long NANOS_PER_BYTE = 31;
+
+  private static final long SWITCH_DECAY_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** More recent switches than this raise the delay above its usual maximum. */
+  private static final int TOLERATED_SWITCH_COUNT = 4;
+
+  private static final int MAX_SWITCH_COUNT = 8;
+
+  private final long minNanos;
+  private final long maxNanos;
+  private long meanLagNanos;
+  private long lagDeviationNanos;
+  private int switchCount;
+  private long lastSwitchNanos;
+
+  HedgeDelay(UploadOptions options) {
+    minNanos = options.minHedgeDelay().toNanos();
+    maxNanos = options.maxHedgeDelay().toNanos();
+  }
+
+  /** Records the time between an append's last two acknowledgements. */
+  void recordLag(long lagNanos) {
+    long sampleNanos = Math.min(lagNanos, maxNanos);
+    lagDeviationNanos += (Math.abs(sampleNanos - meanLagNanos) - lagDeviationNanos) / 4;
+    meanLagNanos += (sampleNanos - meanLagNanos) / 8;
+  }
+
+  void recordSwitch(long nowNanos) {
+    switchCount = Math.min(MAX_SWITCH_COUNT, countRecentSwitches(nowNanos) + 1);
+    lastSwitchNanos = nowNanos;
+  }
+
+  long getDelayNanos(long appendBytes, long nowNanos) {
+    int recentCount = countRecentSwitches(nowNanos);
+    long baseNanos = Math.max(minNanos, meanLagNanos + 4 * lagDeviationNanos);
+    long limitNanos = maxNanos << Math.max(0, recentCount - TOLERATED_SWITCH_COUNT);
+    return Math.min(baseNanos << recentCount, limitNanos) + appendBytes * NANOS_PER_BYTE;
+  }
+
+  private int countRecentSwitches(long nowNanos) {
+    return switchCount == 0
+        ? 0
+        : (int) Math.max(0, switchCount - (nowNanos - lastSwitchNanos) / SWITCH_DECAY_NANOS);
+  }
+}

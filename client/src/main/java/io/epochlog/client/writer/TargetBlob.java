@@ -1,0 +1,53 @@
+package io.epochlog.client.writer;
+
+import io.epochlog.core.id.BlobId;
+import io.epochlog.rpc.proto.BlobPlacement;
+import io.epochlog.rpc.proto.IndexLocation;
+import io.epochlog.rpc.proto.Replica;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/** A writer's state for one of its blobs. Confined to the writer's loop. */
+final class TargetBlob {
+  final BlobId id;
+  final List<Replica> replicas;
+  final List<String> nodeIds;
+
+  /** By replica index, the length that the replica has fsynced. */
+  final long[] acknowledgedLengths;
+
+  final List<IndexLocation> indexes = new ArrayList<>();
+  long sentLength;
+  int inFlightAppendCount;
+
+  /** The highest cut that has a durable frame here. */
+  long lastCutNumber = Long.MIN_VALUE;
+
+  /** The greatest length in a cut report, which keeps reported lengths from falling. */
+  long reportedLength;
+
+  boolean expired;
+
+  TargetBlob(BlobPlacement placement) {
+    id = new BlobId(placement.getBlobId());
+    replicas = placement.getReplicasList();
+    nodeIds = replicas.stream().map(Replica::getNodeId).toList();
+    acknowledgedLengths = new long[replicas.size()];
+  }
+
+  boolean hasReplicaOn(Collection<String> otherNodeIds) {
+    return nodeIds.stream().anyMatch(otherNodeIds::contains);
+  }
+
+  /** Returns the nodes that have not acknowledged the first {@code length} bytes. */
+  List<String> findLaggingNodes(long length) {
+    List<String> lagging = new ArrayList<>();
+    for (int index = 0; index < acknowledgedLengths.length; index++) {
+      if (acknowledgedLengths[index] < length) {
+        lagging.add(nodeIds.get(index));
+      }
+    }
+    return lagging;
+  }
+}

@@ -1,0 +1,33 @@
+package io.epochlog.client.writer;
+
+import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.LogId;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.proto.Actor;
+import java.util.List;
+
+/**
+ * What one writer writes in one generation.
+ *
+ * @param vnodes the union of the actors' adjacent ranges
+ * @param nextSequences each vnode's next sequence in the log, indexed by vnode - vnodes.start(). If
+ *     it is empty, sequences count from the start of the generation.
+ */
+public record WriterPlan(
+    LogId logId,
+    Generation generation,
+    Schema schema,
+    VnodeRange vnodes,
+    List<Actor> actors,
+    long firstCutNumber,
+    List<Long> nextSequences) {
+  /** Rejects sequences that do not match the range. */
+  public WriterPlan {
+    if (!nextSequences.isEmpty() && nextSequences.size() != vnodes.getSize()) {
+      throw new IllegalArgumentException(
+          "nextSequences has %d entries; expected 0 or one for each vnode of %s"
+              .formatted(nextSequences.size(), vnodes));
+    }
+  }
+}
