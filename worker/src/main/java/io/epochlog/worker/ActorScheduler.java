@@ -1,0 +1,323 @@
+package io.epochlog.worker;
+
+import io.epochlog.client.connector.Source;
+import io.epochlog.client.writer.LogWriter;
+import io.epochlog.core.runtime.GuardedLoop;
+import io.epochlog.core.runtime.ScheduledTask;
+import io.epochlog.core.runtime.TaskExecutor;
+import io.epochlog.worker.ScheduledActor.PollState;
+import io.epochlog.worker.SourceActor.PollOutcome;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one writer's actors on a few threads, one <em>turn</em> at a time. A turn ends a cut, or
+ * polls about one buffer of rows, or flushes. Cuts and flushes go ahead of polls and need no
+ * capacity, so a barrier waits for at most the turns that are running. Without work no task runs.
+ * Thread-safe; the lock is never held during a turn.
+ */
+final class ActorScheduler {
+  /** Keeps tasks finite. A thread that goes on to the next turn keeps its cache. */
+  private static final int TURNS_PER_TASK = 64;
+
+  /** Wake-ups are rounded to about this part of their delay, so that actors share them. */
+  private static final int WAKE_PRECISION = 8;
+
+  private final GuardedLoop loop;
+  private final TaskExecutor executor;
+  private final int threadCount;
+  private final LogWriter writer;
+  private final SourceOptions options;
+  private final List<ScheduledActor> actors;
+  private final RowAllowance allowance;
+  private final long originNanos;
+
+  /** Actors with a cut or a flush due. None of them is running. */
+  private final Deque<ScheduledActor> urgentActors = new ArrayDeque<>();
+
+  private final Deque<ScheduledActor> readyActors = new ArrayDeque<>();
+  private final NavigableSet<ScheduledActor> sleepingActors =
+      new TreeSet<>(ScheduledActor.WAKE_ORDER);
+  private @Nullable Source source;
+  private long barrierEpoch;
+  private int taskCount;
+  private int runningTurnCount;
+  private int pollingTurnCount;
+  private int unflushedActorCount;
+  private @Nullable Runnable onFlushed;
+  private @Nullable ScheduledTask timer;
+  private long timerNanos;
+  private boolean closed;
+
+  /** Creates a scheduler that owns {@code executor}. It handles barriers at once. */
+  ActorScheduler(
+      GuardedLoop loop,
+      TaskExecutor executor,
+      int threadCount,
+      LogWriter writer,
+      List<SourceActor> actors,
+      SourceOptions options) {
+    this.loop = loop;
+    this.executor = executor;
+    this.threadCount = threadCount;
+    this.writer = writer;
+    this.options = options;
+    this.actors = actors.stream().map(ScheduledActor::new).toList();
+    this.allowance = new RowAllowance(options.maxPollRowCount());
+    this.originNanos = loop.getNanoTime();
+  }
+
+  synchronized void startPolling(Source newSource) {
+    source = newSource;
+    actors.forEach(this::makeReady);
+    dispatchTasks();
+  }
+
+  synchronized void limitRowRate(double rowsPerSecond) {
+    allowance.setRowsPerSecond(rowsPerSecond, getElapsedNanos());
+  }
+
+  synchronized boolean hasReadyActors() {
+    return !readyActors.isEmpty();
+  }
+
+  synchronized void requestCuts(long epoch) {
+    barrierEpoch = epoch;
+    onFlushed = null;
+    for (ScheduledActor actor : actors) {
+      actor.cutDue = true;
+      actor.flushDue = false;
+      queueIfUrgent(actor);
+    }
+    dispatchTasks();
+  }
+
+  /** Polls the sleeping actors once more, flushes every actor, and then runs {@code callback}. */
+  synchronized void requestFlushes(Runnable callback) {
+    onFlushed = callback;
+    unflushedActorCount = actors.size();
+    for (ScheduledActor actor : actors) {
+      actor.flushDue = true;
+      queueIfUrgent(actor);
+    }
+    dispatchTasks();
+  }
+
+  /** Starts as many tasks as there are turns to run, up to the thread count. */
+  synchronized void dispatchTasks() {
+    if (closed) {
+      return;
+    }
+    int pollCount = readyActors.isEmpty() ? 0 : Math.min(readyActors.size(), countAllowedPolls());
+    int requiredCount = Math.min(threadCount, runningTurnCount + urgentActors.size() + pollCount);
+    for (; taskCount < requiredCount; taskCount++) {
+      executor.execute(() -> loop.runGuarded(this::runTurns));
+    }
+  }
+
+  /** Stops without waiting: a running turn closes its own source reader when it returns. */
+  synchronized void closeScheduler() {
+    closed = true;
+    for (ScheduledActor actor : actors) {
+      if (!actor.running) {
+        executor.execute(actor.actor::closeReader);
+      }
+    }
+    executor.close();
+  }
+
+  private void runTurns() {
+    for (int count = 0; count < TURNS_PER_TASK; count++) {
+      Turn turn = startTurn();
+      if (turn == null) {
+        break;
+      }
+      if (!finishTurn(turn, runTurn(turn))) {
+        turn.actor.actor.closeReader();
+      }
+    }
+    finishTask();
+  }
+
+  private synchronized void finishTask() {
+    taskCount--;
+    dispatchTasks();
+  }
+
+  private @Nullable PollOutcome runTurn(Turn turn) {
+    SourceActor actor = turn.actor.actor;
+    actor.endCuts(turn.epoch);
+    PollOutcome outcome =
+        turn.source == null ? null : actor.pollSource(turn.source, turn.maxRowCount);
+    if (turn.flush) {
+      actor.getWriter().flushRows();
+    }
+    return outcome;
+  }
+
+  private synchronized @Nullable Turn startTurn() {
+    if (closed) {
+      return null;
+    }
+    ScheduledActor actor = urgentActors.poll();
+    boolean poll;
+    if (actor != null) {
+      actor.urgent = false;
+      boolean awoken = !actor.cutDue && actor.pollState == PollState.SLEEPING;
+      if (awoken) {
+        sleepingActors.remove(actor);
+        actor.pollState = PollState.DEFERRED;
+      }
+      poll = awoken && countAllowedPolls() > 0;
+    } else {
+      actor = takeReadyActor();
+      if (actor == null) {
+        return null;
+      }
+      poll = true;
+    }
+    boolean flush = actor.flushDue;
+    actor.running = true;
+    actor.cutDue = false;
+    actor.flushDue = false;
+    runningTurnCount++;
+    if (poll) {
+      actor.pollState = PollState.POLLING;
+      pollingTurnCount++;
+    }
+    int maxRowCount = poll ? allowance.takeRows() : 0;
+    dispatchTasks();
+    return new Turn(actor, barrierEpoch, poll ? source : null, maxRowCount, flush);
+  }
+
+  /** A ready actor that is running a cut or a flush leaves the queue until that turn ends. */
+  private @Nullable ScheduledActor takeReadyActor() {
+    while (!readyActors.isEmpty() && countAllowedPolls() > 0) {
+      ScheduledActor actor = readyActors.remove();
+      if (!actor.running) {
+        return actor;
+      }
+      actor.pollState = PollState.DEFERRED;
+    }
+    return null;
+  }
+
+  /** Returns false if the scheduler was closed during the turn. */
+  private synchronized boolean finishTurn(Turn turn, @Nullable PollOutcome outcome) {
+    ScheduledActor actor = turn.actor;
+    actor.running = false;
+    runningTurnCount--;
+    if (closed) {
+      return false;
+    }
+    if (outcome != null) {
+      pollingTurnCount--;
+      allowance.returnRows(turn.maxRowCount - actor.actor.getPolledRowCount());
+      scheduleNextPoll(actor, outcome);
+    } else if (actor.pollState == PollState.DEFERRED) {
+      makeReady(actor);
+    }
+    queueIfUrgent(actor);
+    if (turn.flush
+        && turn.epoch == barrierEpoch
+        && --unflushedActorCount == 0
+        && onFlushed != null) {
+      onFlushed.run();
+    }
+    return true;
+  }
+
+  private void scheduleNextPoll(ScheduledActor actor, PollOutcome outcome) {
+    actor.recordPolledBytes(actor.actor.getPolledBytes());
+    switch (outcome) {
+      case MORE_AVAILABLE -> makeReady(actor);
+      case TRICKLING ->
+          suspendActor(actor, PollState.SLEEPING, options.minPollInterval().toNanos());
+      case DRAINED ->
+          suspendActor(
+              actor, PollState.SLEEPING, actor.computeSleepNanos(getElapsedNanos(), options));
+      case FAILED -> suspendActor(actor, PollState.BACKING_OFF, options.retryDelay().toNanos());
+      case ENDED -> actor.pollState = PollState.ENDED;
+    }
+  }
+
+  /** Returns how many more polls may start now, and sets the timer if only the rate forbids one. */
+  private int countAllowedPolls() {
+    if (!writer.hasCapacity()) {
+      return 0;
+    }
+    long nowNanos = getElapsedNanos();
+    long delayNanos = allowance.computeDelayNanos(nowNanos);
+    if (delayNanos > 0) {
+      scheduleWakeUp(nowNanos + delayNanos);
+      return 0;
+    }
+    return Math.max(0, writer.getConcurrencyLimit() - pollingTurnCount);
+  }
+
+  private void queueIfUrgent(ScheduledActor actor) {
+    if ((actor.cutDue || actor.flushDue) && !actor.running && !actor.urgent) {
+      actor.urgent = true;
+      urgentActors.add(actor);
+    }
+  }
+
+  private void makeReady(ScheduledActor actor) {
+    actor.pollState = PollState.READY;
+    readyActors.add(actor);
+  }
+
+  private void suspendActor(ScheduledActor actor, PollState state, long delayNanos) {
+    long stepNanos = Long.highestOneBit(Math.max(1, delayNanos / WAKE_PRECISION));
+    actor.pollState = state;
+    actor.wakeNanos = Math.ceilDiv(getElapsedNanos() + delayNanos, stepNanos) * stepNanos;
+    sleepingActors.add(actor);
+    scheduleWakeUp(actor.wakeNanos);
+  }
+
+  private void scheduleWakeUp(long dueNanos) {
+    if (timer != null && timerNanos <= dueNanos) {
+      return;
+    }
+    if (timer != null) {
+      timer.cancel();
+    }
+    timerNanos = dueNanos;
+    timer =
+        loop.schedule(
+            Duration.ofNanos(Math.max(0, dueNanos - getElapsedNanos())), this::wakeActors);
+  }
+
+  private synchronized void wakeActors() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+    long nowNanos = getElapsedNanos();
+    while (!sleepingActors.isEmpty() && sleepingActors.getFirst().wakeNanos <= nowNanos) {
+      makeReady(sleepingActors.removeFirst());
+    }
+    if (!sleepingActors.isEmpty()) {
+      scheduleWakeUp(sleepingActors.getFirst().wakeNanos);
+    }
+    dispatchTasks();
+  }
+
+  private long getElapsedNanos() {
+    return loop.getNanoTime() - originNanos;
+  }
+
+  /**
+   * The work of one turn, in this order.
+   *
+   * @param epoch every cut up to this one is ended
+   * @param source the source to poll, or null for no poll
+   */
+  private record Turn(
+      ScheduledActor actor, long epoch, @Nullable Source source, int maxRowCount, boolean flush) {}
+}

@@ -1,0 +1,194 @@
+package io.epochlog.worker;
+
+import io.epochlog.client.connector.Source;
+import io.epochlog.client.connector.Split;
+import io.epochlog.client.connector.SplitError;
+import io.epochlog.client.writer.ActorWriter;
+import io.epochlog.client.writer.InputStatus;
+import io.epochlog.client.writer.LogWriter;
+import io.epochlog.client.writer.WriterContext;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.runtime.GuardedLoop;
+import io.epochlog.core.runtime.TaskExecutor;
+import io.epochlog.rpc.NodeRuntime;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.SplitState;
+import io.epochlog.rpc.proto.WriterAssignment;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One generation of one job's writer on this worker: its source, actors and {@link LogWriter}. It
+ * has its own threads, so a source that is stuck delays no other generation or job. Confined to the
+ * writers' loop.
+ */
+final class JobWriter implements LogWriter.Listener, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(JobWriter.class);
+
+  private final NodeRuntime runtime;
+  private final WriterAssignment assignment;
+  private final SourceOptions options;
+  private final GuardedLoop loop;
+  private final TaskExecutor executor;
+  private final LogWriter writer;
+  private final List<SourceActor> actors;
+  private final ActorScheduler scheduler;
+  private @Nullable Source source;
+  private @Nullable SplitDiscovery discovery;
+  private double rowsPerSecond;
+  private String creationError = "";
+  private boolean closed;
+
+  JobWriter(
+      NodeRuntime runtime,
+      WriterContext context,
+      WriterAssignment assignment,
+      SourceOptions options) {
+    this.runtime = runtime;
+    this.assignment = assignment;
+    this.options = options;
+    loop = context.createGuardedLoop();
+    writer = new LogWriter(context, assignment, this);
+    actors = createActors(writer.getActors(), assignment.getSplitsList());
+    int threadCount = Math.clamp(actors.size(), 1, runtime.getProcessorCount());
+    executor = runtime.createExecutor("write-" + assignment.getJob().getName(), threadCount);
+    scheduler = new ActorScheduler(loop, executor, threadCount, writer, actors, options);
+  }
+
+  WriterAssignment getAssignment() {
+    return assignment;
+  }
+
+  /** Returns the source if it has been created and {@code job} would create an equal one. */
+  @Nullable Source findReusableSource(JobSpec job) {
+    JobSpec ownJob = assignment.getJob();
+    boolean equal =
+        ownJob.getSource().getConnector().equals(job.getSource().getConnector())
+            && ownJob.getSchema().equals(job.getSchema());
+    return equal ? source : null;
+  }
+
+  /** Creates the source on an actor thread, with retries, and then starts to poll it. */
+  void startSource(Callable<Source> sourceCreator) {
+    loop.handleOutcome(
+        executor.submit(loop, sourceCreator),
+        this::startPolling,
+        failure -> {
+          String error = "the source cannot be created on this worker: " + failure;
+          if (!error.equals(creationError)) {
+            LOG.warn("Job {}: {}", assignment.getJob().getName(), error, failure);
+          }
+          creationError = error;
+          loop.schedule(options.retryDelay(), () -> startSource(sourceCreator));
+        });
+  }
+
+  @Override
+  public void handleBarrier(long epoch) {
+    scheduler.requestCuts(epoch);
+  }
+
+  @Override
+  public void prepareForBarrier(Runnable onFlushed) {
+    scheduler.requestFlushes(onFlushed);
+  }
+
+  @Override
+  public void handleCapacity() {
+    scheduler.dispatchTasks();
+  }
+
+  @Override
+  public void setRowRate(double newRowsPerSecond) {
+    rowsPerSecond = newRowsPerSecond;
+    if (source != null
+        && !source.isSelfPaced()
+        && assignment.getJob().getSource().getRowsPerSecond() > 0) {
+      scheduler.limitRowRate(rowsPerSecond);
+    }
+  }
+
+  @Override
+  public InputStatus getInputStatus() {
+    int unfinishedSplitCount = 0;
+    List<SplitError> errors = new ArrayList<>();
+    for (SourceActor actor : actors) {
+      unfinishedSplitCount += actor.getUnfinishedSplitCount();
+      if (!actor.getErrors().isEmpty()) {
+        errors.addAll(actor.getErrors());
+      }
+    }
+    String sourceError = discovery != null ? discovery.getError() : creationError;
+    if (!sourceError.isEmpty()) {
+      errors.add(new SplitError(sourceError, false));
+    }
+    // The sort is stable, and puts first an error that the user has to correct.
+    errors.sort(Comparator.comparing(error -> !error.inputRejected()));
+    String message = errors.isEmpty() ? "" : errors.getFirst().message();
+    return new InputStatus(
+        scheduler.hasReadyActors(),
+        unfinishedSplitCount,
+        errors.size() > 1 ? "%s (and %d more)".formatted(message, errors.size() - 1) : message,
+        !errors.isEmpty() && errors.getFirst().inputRejected());
+  }
+
+  @Override
+  public void handleFenced() {
+    close();
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      closed = true;
+      loop.close();
+      writer.close();
+      scheduler.closeScheduler();
+      if (discovery != null) {
+        discovery.close();
+      }
+    }
+  }
+
+  private void startPolling(Source newSource) {
+    source = newSource;
+    creationError = "";
+    setRowRate(rowsPerSecond);
+    scheduler.startPolling(newSource);
+    if (newSource.canAddSplits() && VnodeRanges.fromMessage(assignment.getVnodes()).contains(0)) {
+      TaskExecutor discoveryExecutor =
+          runtime.createExecutor("discover-" + assignment.getJob().getName(), 1);
+      discovery =
+          new SplitDiscovery(
+              loop, discoveryExecutor, newSource, writer, options.discoveryInterval());
+      discovery.scheduleSearch();
+    }
+  }
+
+  private static List<SourceActor> createActors(
+      List<ActorWriter> writers, List<SplitState> states) {
+    NavigableMap<Integer, List<Split>> splitsByVnode = new TreeMap<>();
+    for (SplitState state : states) {
+      VnodeRange vnodes = VnodeRanges.fromMessage(state.getVnodes());
+      splitsByVnode
+          .computeIfAbsent(vnodes.start(), start -> new ArrayList<>())
+          .add(new Split(state.getSplitId(), vnodes, state.getOffset()));
+    }
+    List<SourceActor> actors = new ArrayList<>();
+    for (ActorWriter writer : writers) {
+      VnodeRange vnodes = writer.getVnodes();
+      Collection<List<Split>> splits = splitsByVnode.subMap(vnodes.start(), vnodes.end()).values();
+      actors.add(new SourceActor(writer, splits.stream().flatMap(List::stream).toList()));
+    }
+    return actors;
+  }
+}

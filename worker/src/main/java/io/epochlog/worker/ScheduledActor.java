@@ -1,0 +1,72 @@
+package io.epochlog.worker;
+
+import java.util.Comparator;
+
+/** An actor's scheduling state, guarded by the lock of its {@link ActorScheduler}. */
+final class ScheduledActor {
+  /** When the actor's source is polled next. */
+  enum PollState {
+    /** Not before the source has been created. */
+    STARTING,
+    READY,
+    /** Ready once its running cut or flush has ended. */
+    DEFERRED,
+    POLLING,
+    SLEEPING,
+    /** Sleeping after an exception, which an approaching barrier does not shorten. */
+    BACKING_OFF,
+    ENDED
+  }
+
+  static final Comparator<ScheduledActor> WAKE_ORDER =
+      Comparator.<ScheduledActor>comparingLong(scheduled -> scheduled.wakeNanos)
+          .thenComparingInt(scheduled -> scheduled.actor.getWriter().getId().value());
+
+  /** A poll aims at this part of a buffer, so that ordinary variation does not overflow it. */
+  private static final double TARGET_FILL = 0.8;
+
+  final SourceActor actor;
+  PollState pollState = PollState.STARTING;
+  long wakeNanos;
+
+  /** Whether a thread is using the actor. */
+  boolean running;
+
+  boolean cutDue;
+  boolean flushDue;
+
+  /** Whether the actor is in the queue of those with a cut or a flush due. */
+  boolean urgent;
+
+  private long lastSleepNanos;
+  private long intervalNanos;
+  private long bytesSinceSleep;
+
+  ScheduledActor(SourceActor actor) {
+    this.actor = actor;
+  }
+
+  void recordPolledBytes(long byteCount) {
+    bytesSinceSleep += byteCount;
+  }
+
+  /**
+   * Returns the time in which a drained source is expected to fill most of a buffer. Such a poll is
+   * encoded at once, while its rows are in the cache, and leaves no buffer behind.
+   */
+  long computeSleepNanos(long nowNanos, SourceOptions options) {
+    double fillNanos =
+        TARGET_FILL
+            * (double) actor.getWriter().getFlushBytes()
+            * (double) (nowNanos - lastSleepNanos)
+            / (double) Math.max(1, bytesSinceSleep);
+    intervalNanos =
+        Math.clamp(
+            (long) Math.min(fillNanos, 2.0 * (double) intervalNanos),
+            options.minPollInterval().toNanos(),
+            options.maxPollInterval().toNanos());
+    lastSleepNanos = nowNanos;
+    bytesSinceSleep = 0;
+    return intervalNanos;
+  }
+}

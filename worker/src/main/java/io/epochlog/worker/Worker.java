@@ -1,0 +1,129 @@
+package io.epochlog.worker;
+
+import io.epochlog.client.assignment.AssignmentPoller;
+import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.reader.ReaderContext;
+import io.epochlog.client.writer.WriterContext;
+import io.epochlog.core.runtime.GuardedLoop;
+import io.epochlog.rpc.CoordinatorClient;
+import io.epochlog.rpc.Endpoint;
+import io.epochlog.rpc.NodeRuntime;
+import io.epochlog.rpc.config.NodeConfig;
+import io.epochlog.rpc.proto.PollAssignmentsRequest;
+import io.epochlog.rpc.proto.PollAssignmentsResponse;
+import io.epochlog.rpc.proto.WorkerIdentity;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the writers and lanes that the coordinator assigns to one process. Heartbeats, writers and
+ * readers each have their own endpoint, so none of them can delay another. Thread-safe.
+ */
+public final class Worker {
+  private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private final GuardedLoop controlLoop;
+  private final GuardedLoop writeLoop;
+  private final WriterHost writers;
+  private final ReaderHost readers;
+  private final AssignmentPoller poller;
+
+  private Worker(
+      NodeRuntime runtime, NodeConfig config, ConnectorRegistry connectors, WorkerOptions options) {
+    WorkerIdentity identity =
+        WorkerIdentity.newBuilder()
+            .setNodeId(config.nodeId().value())
+            .setIncarnation(runtime.createRandom().nextLong())
+            .build();
+    Function<Endpoint, CoordinatorClient> clientFactory =
+        endpoint -> new CoordinatorClient(endpoint, config.cluster(), runtime.createRandom());
+    Endpoint controlEndpoint = runtime.createEndpoint("control");
+    controlLoop = new GuardedLoop(controlEndpoint.getLoop(), this::handleFailure);
+    Endpoint writeEndpoint = runtime.createEndpoint("writer");
+    WriterContext writerContext =
+        new WriterContext(
+            writeEndpoint,
+            clientFactory.apply(writeEndpoint),
+            identity,
+            runtime.createRandom(),
+            options.buffers(),
+            options.uploads(),
+            this::handleFailure);
+    writeLoop = writerContext.createGuardedLoop();
+    writers = new WriterHost(runtime, writerContext, connectors, options.sources());
+    readers =
+        new ReaderHost(
+            new ReaderContext(runtime, clientFactory, identity, options.readers()), connectors);
+    PollAssignmentsRequest registration =
+        PollAssignmentsRequest.newBuilder()
+            .setWorker(identity)
+            .setFailureDomain(config.failureDomain())
+            .setProcessorCount(runtime.getProcessorCount())
+            .build();
+    poller =
+        new AssignmentPoller(
+            controlLoop,
+            clientFactory.apply(controlEndpoint),
+            registration,
+            this::applyAssignments);
+    // A worker that takes over after a failure should not also wait for TLS handshakes.
+    writeLoop.execute(
+        () ->
+            config
+                .cluster()
+                .coordinators()
+                .forEach(node -> writeEndpoint.connect(node.rpcAddress())));
+  }
+
+  /** Starts a worker on {@code runtime}, which the caller closes after {@link #stop}. */
+  public static Worker start(
+      NodeRuntime runtime, NodeConfig config, ConnectorRegistry connectors, WorkerOptions options) {
+    Worker worker = new Worker(runtime, config, connectors, options);
+    worker.controlLoop.execute(worker.poller::pollAssignments);
+    return worker;
+  }
+
+  /**
+   * Returns a future that completes with a bug or an {@link OutOfMemoryError} that has stopped this
+   * worker. Its heartbeats have ended by then, so its actors move, and the process should exit.
+   */
+  public CompletableFuture<Throwable> getFailure() {
+    return failure.copy();
+  }
+
+  /**
+   * Stops all actors and asks the coordinator to move them now.
+   *
+   * @return a future that completes once that is done and the sink connections are closed
+   */
+  public CompletableFuture<?> stop() {
+    CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+    failure.thenRun(() -> stopped.complete(false));
+    controlLoop.execute(
+        () -> {
+          writeLoop.execute(() -> writers.applyAssignments(List.of()));
+          CompletableFuture.allOf(poller.leaveCluster(), readers.stopReaders())
+              .thenRun(() -> stopped.complete(true));
+        });
+    return stopped;
+  }
+
+  private void applyAssignments(PollAssignmentsResponse assignments) {
+    writeLoop.execute(() -> writers.applyAssignments(assignments.getWritersList()));
+    readers.applyAssignments(assignments.getReadersList());
+  }
+
+  /** The heartbeat ends first, because the rest may fail for lack of memory. */
+  private void handleFailure(Throwable cause) {
+    controlLoop.close();
+    try {
+      LOG.error("The worker has failed and sends no more heartbeats", cause);
+    } finally {
+      failure.complete(cause);
+    }
+  }
+}

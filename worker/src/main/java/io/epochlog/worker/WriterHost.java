@@ -1,0 +1,82 @@
+package io.epochlog.worker;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.connector.Source;
+import io.epochlog.client.writer.WriterContext;
+import io.epochlog.rpc.NodeRuntime;
+import io.epochlog.rpc.Schemas;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.WriterAssignment;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the running writers equal to the assigned ones. Confined to the writers' loop. */
+final class WriterHost {
+  private static final Logger LOG = LoggerFactory.getLogger(WriterHost.class);
+
+  private final NodeRuntime runtime;
+  private final WriterContext context;
+  private final ConnectorRegistry connectors;
+  private final SourceOptions options;
+
+  /** A fenced writer stays here while it is assigned, so that its generation never starts twice. */
+  private Map<String, JobWriter> writersByLogId = new TreeMap<>();
+
+  WriterHost(
+      NodeRuntime runtime,
+      WriterContext context,
+      ConnectorRegistry connectors,
+      SourceOptions options) {
+    this.runtime = runtime;
+    this.context = context;
+    this.connectors = connectors;
+    this.options = options;
+  }
+
+  void applyAssignments(List<WriterAssignment> assignments) {
+    Map<String, JobWriter> previousWriters = writersByLogId;
+    writersByLogId = new TreeMap<>();
+    for (WriterAssignment assignment : assignments) {
+      String logId = assignment.getStartPhase().getLogId();
+      JobWriter previous = previousWriters.remove(logId);
+      boolean current =
+          previous != null && getGeneration(previous.getAssignment()) >= getGeneration(assignment);
+      writersByLogId.put(logId, current ? previous : replaceWriter(previous, assignment));
+    }
+    previousWriters.values().forEach(JobWriter::close);
+  }
+
+  private JobWriter replaceWriter(@Nullable JobWriter previous, WriterAssignment assignment) {
+    JobSpec job = assignment.getJob();
+    Source reusable = previous == null ? null : previous.findReusableSource(job);
+    if (previous != null) {
+      previous.close();
+    }
+    JobWriter writer = new JobWriter(runtime, context, assignment, options);
+    writer.startSource(() -> reusable != null ? reusable : createSource(job));
+    LOG.info(
+        "Job {}: started {} writer actors for vnodes {} in generation {}",
+        job.getName(),
+        assignment.getActorsCount(),
+        VnodeRanges.fromMessage(assignment.getVnodes()),
+        getGeneration(assignment));
+    return writer;
+  }
+
+  private Source createSource(JobSpec job) {
+    ConnectorOptions sourceOptions = new ConnectorOptions(job.getSource().getConnector());
+    return connectors
+        .getSourceFactory(sourceOptions.getType())
+        .createSource(sourceOptions, Schemas.fromMessage(job.getSchema()), job.getVnodeCount());
+  }
+
+  private static long getGeneration(WriterAssignment assignment) {
+    return assignment.getStartPhase().getGeneration();
+  }
+}
