@@ -140,7 +140,7 @@ public final class ReadBudgetScheduler {
     long nowNanos = term.getLoop().getNanoTime();
     TokenBucket bucket =
         ceilingBuckets.computeIfAbsent(log.getId(), _ -> new TokenBucket(nowNanos));
-    bucket.refill(nowNanos, log.getSpec().getHistoricalReadLimit());
+    bucket.refill(nowNanos, (double) log.getSpec().getHistoricalReadLimit());
     return Optional.of(bucket);
   }
 }

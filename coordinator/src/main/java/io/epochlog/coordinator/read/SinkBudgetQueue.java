@@ -70,7 +70,7 @@ final class SinkBudgetQueue {
             grantCount % GRANTS_PER_FAIR_GRANT == 0
                 ? leastRecentlyServed
                 : furthestBehind.thenComparing(leastRecentlyServed));
-    waiters.removeIf(waiter -> waiter.granted() == next.granted());
+    waiters.remove(next);
     lastGrantByLane.put(next.request().getLane().getLaneIndex(), grantCount);
     servedBytes += next.request().getBytes();
     next.granted().complete(next.request().getBytes());

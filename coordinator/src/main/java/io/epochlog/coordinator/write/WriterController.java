@@ -399,7 +399,8 @@ public final class WriterController {
         .submitCommand(command)
         .whenComplete(
             (_, failure) -> {
-              if (term.isStopped() || term.getState().findLog(log.getId().toString()) != log) {
+              if (term.isStopped()
+                  || !log.equals(term.getState().findLog(log.getId().toString()))) {
                 return;
               }
               commandInFlight = false;

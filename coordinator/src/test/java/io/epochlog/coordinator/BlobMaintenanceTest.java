@@ -1,0 +1,95 @@
+package io.epochlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import io.epochlog.rpc.proto.BlobPlacement;
+import io.epochlog.rpc.proto.DropJobRequest;
+import io.epochlog.rpc.proto.RepairTask;
+import io.epochlog.rpc.proto.Replica;
+import io.epochlog.rpc.proto.Request;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class BlobMaintenanceTest {
+  private final ScriptedCoordinator coordinator = new ScriptedCoordinator(job -> job);
+  private final BlobPlacement blob = coordinator.commitBlob(100);
+  private final List<String> holders = Lists.transform(blob.getReplicasList(), Replica::getNodeId);
+  private final String spareNodeId =
+      Stream.of("blob-0", "blob-1", "blob-2", "blob-3")
+          .filter(id -> !holders.contains(id))
+          .findFirst()
+          .orElseThrow();
+
+  @Test
+  void copiesTheReplicaOfANodeThatStaysDown() {
+    coordinator.stopNode(holders.getFirst());
+    coordinator.runFor(Duration.ofSeconds(3));
+    assertThat(coordinator.getStatus().getUnderReplicatedBlobs()).isEqualTo(1);
+    assertThat(coordinator.getBlobReply(spareNodeId).getRepairsList()).isEmpty();
+
+    coordinator.runFor(Duration.ofSeconds(8));
+    assertThat(coordinator.getBlobReply(spareNodeId).getRepairsList())
+        .map(RepairTask::getLength)
+        .containsExactly(100L);
+    coordinator
+        .getHeartbeat(spareNodeId)
+        .addReplicasBuilder()
+        .setBlobId(blob.getBlobId())
+        .setLength(100);
+    coordinator.runFor(Duration.ofSeconds(1));
+    assertThat(coordinator.getStatus().getUnderReplicatedBlobs()).isZero();
+  }
+
+  @Test
+  void repairsAShortReplicaInPlace() {
+    coordinator
+        .getHeartbeat(holders.getFirst())
+        .setIncarnation(2)
+        .getReplicasBuilder(0)
+        .setLength(40);
+    coordinator.runFor(Duration.ofSeconds(1));
+
+    assertThat(coordinator.getBlobReply(holders.getFirst()).getRepairsList())
+        .map(RepairTask::getBlobId)
+        .containsExactly(blob.getBlobId());
+  }
+
+  @Test
+  void deletesOnlyBlobsThatACommandDeleted() {
+    coordinator.runFor(Duration.ofSeconds(5));
+    assertThat(coordinator.getBlobReply(holders.getFirst()).getDeleteBlobIdsList()).isEmpty();
+
+    dropJob();
+    assertThat(coordinator.getBlobReply(holders.getFirst()).getDeleteBlobIdsList())
+        .containsExactly(blob.getBlobId());
+  }
+
+  @Test
+  void deletesNothingWhenADiskIsNewerThanTheMetadata() {
+    coordinator.getHeartbeat(spareNodeId).addReplicasBuilder().setBlobId(999).setLength(100);
+    coordinator.runFor(Duration.ofSeconds(1));
+    assertThat(coordinator.getJob().getLastError())
+        .contains("holds blob 999, which is newer than the metadata");
+
+    dropJob();
+    assertThat(coordinator.getBlobReply(holders.getFirst()).getDeleteBlobIdsList()).isEmpty();
+  }
+
+  @Test
+  void turnsFullDisksIntoBackpressure() {
+    holders.forEach(nodeId -> coordinator.getHeartbeat(nodeId).setFreeBytes(90).setUsedBytes(910));
+    coordinator.runFor(Duration.ofMillis(300));
+
+    assertThat(coordinator.pollWriter("worker-1").getCreditLimitBytes()).isZero();
+  }
+
+  private void dropJob() {
+    coordinator.call(
+        Request.newBuilder()
+            .setDropJob(DropJobRequest.newBuilder().setJobName("job").setDiscardUndelivered(true)));
+    coordinator.runFor(Duration.ofSeconds(1));
+  }
+}

@@ -1,0 +1,113 @@
+package io.epochlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.PhaseKind;
+import io.epochlog.rpc.proto.PollWriterResponse;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.UpdateJobRequest;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class CheckpointTest {
+  private final ScriptedCoordinator coordinator =
+      new ScriptedCoordinator(job -> job.setBacklogCapBytes(1000));
+
+  @Test
+  void commitsOnlyAfterTheLastPlannedWriterReports() {
+    ReportPhaseRequest.Builder first = coordinator.awaitBarrier("worker-0");
+    coordinator.sendReport(first);
+    coordinator.sendReport(first);
+
+    assertThat(coordinator.getJob().getCommittedEpoch()).isZero();
+    assertThat(coordinator.getJob().getWaitingForList())
+        .hasSize(2)
+        .allMatch(actor -> actor.endsWith(" on worker-1"));
+    coordinator.sendReport(coordinator.awaitBarrier("worker-1"));
+    assertThat(coordinator.getJob().getCommittedEpoch()).isEqualTo(1);
+    assertThat(coordinator.sendReport(first)).isEmpty();
+  }
+
+  @Test
+  void neverCountsADeadWorkerAndChargesTheRecoveryToTheNextCheckpoint() {
+    ReportPhaseRequest.Builder delayed = coordinator.awaitBarrier("worker-1");
+    coordinator.sendReport(coordinator.awaitBarrier("worker-0"));
+    coordinator.stopNode("worker-1");
+    coordinator.runFor(Duration.ofMillis(1600));
+    coordinator.reportStart();
+    ReportPhaseRequest.Builder replayed = coordinator.awaitBarrier("worker-0");
+
+    assertThat(coordinator.sendReport(delayed)).isEqualTo("WRONG_GENERATION");
+    assertThat(coordinator.getJob().getCommittedEpoch()).isZero();
+    coordinator.sendReport(replayed);
+    JobStatus job = coordinator.getJob();
+    assertThat(job.getRejectedReports()).isEqualTo(1);
+    assertThat(job.getCommittedEpoch()).isGreaterThan(delayed.getPhase().getEpoch() + 1);
+    assertThat(job.getLastCheckpoint().getCompletedAtMs() - job.getLastCheckpoint().getDueAtMs())
+        .isBetween(1600L, 1700L);
+  }
+
+  @Test
+  void newLeaderRestartsTheWritersAndKeepsTheReaders() {
+    coordinator.commitBlob(100);
+    ReportPhaseRequest.Builder stale = coordinator.awaitBarrier("worker-0");
+    coordinator.restartLeadership();
+    coordinator.runFor(Duration.ofMillis(400));
+
+    assertThat(coordinator.sendReport(stale)).isNotEmpty();
+    assertThat(coordinator.getJob().getGeneration()).isEqualTo(2);
+    assertThat(coordinator.getJob().getSinks(0).getGeneration()).isEqualTo(1);
+    assertThat(coordinator.getAssignments("worker-0").getWriters(0).getNextSequencesList())
+        .contains(1L);
+  }
+
+  @Test
+  void rescalesAtACheckpointThatItCutsEarly() {
+    coordinator.call(
+        Request.newBuilder()
+            .setUpdateJob(UpdateJobRequest.newBuilder().setJobName("job").setParallelism(2)));
+    assertThat(coordinator.pollWriter("worker-0").getBarrierEpoch()).isEqualTo(1);
+    assertThat(coordinator.getJob().getGeneration()).isEqualTo(1);
+
+    coordinator.commitBlob(100);
+    coordinator.runFor(Duration.ofMillis(200));
+
+    assertThat(coordinator.getJob().getSavedRows()).isEqualTo(1);
+    assertThat(coordinator.getAssignments("worker-0").getWriters(0).getStartPhase().getKind())
+        .isEqualTo(PhaseKind.RESCALE);
+    assertThat(coordinator.getJob().getParallelism()).isEqualTo(2);
+  }
+
+  @Test
+  void keepsIssuingBarriersAtTheCapAndGrantsCreditWithoutOne() {
+    coordinator.commitBlob(1000);
+    assertThat(coordinator.pollWriter("worker-1").getCreditLimitBytes()).isZero();
+    coordinator.sendReport(coordinator.awaitBarrier("worker-0"));
+    coordinator.sendReport(coordinator.awaitBarrier("worker-1"));
+    assertThat(coordinator.getJob().getCommittedEpoch()).isEqualTo(2);
+
+    coordinator.call(
+        Request.newBuilder()
+            .setUpdateJob(
+                UpdateJobRequest.newBuilder().setJobName("job").setBacklogCapBytes(3000)));
+
+    PollWriterResponse poll = coordinator.pollWriter("worker-1");
+    assertThat(poll.getBarrierEpoch()).isEqualTo(2);
+    assertThat(poll.getCreditLimitBytes()).isEqualTo(1000);
+  }
+
+  @Test
+  void movesActorsOffAWorkerThatSendsHeartbeatsButNeverReports() {
+    coordinator.sendReport(coordinator.awaitBarrier("worker-0"));
+    for (int second = 0; second < 10; second++) {
+      coordinator.pollWriter("worker-0");
+      coordinator.pollWriter("worker-1");
+      coordinator.runFor(Duration.ofMillis(1050));
+    }
+
+    assertThat(coordinator.getAssignments("worker-1").getWritersList()).isEmpty();
+    assertThat(coordinator.getAssignments("worker-0").getWriters(0).getActorsCount()).isEqualTo(4);
+  }
+}

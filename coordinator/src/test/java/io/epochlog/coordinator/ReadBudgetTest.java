@@ -1,0 +1,88 @@
+package io.epochlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
+import io.epochlog.rpc.proto.LaneId;
+import io.epochlog.rpc.proto.Request;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class ReadBudgetTest {
+  private static final long READ_BYTES = 100_000;
+
+  private final Map<Integer, Long> grantedBytesByLane = new TreeMap<>();
+
+  @Test
+  void keepsToTheCeilingAndFavoursTheLaneFurthestBehindWithoutStarvingOthers() {
+    ScriptedCoordinator coordinator =
+        new ScriptedCoordinator(job -> job.setHistoricalReadLimit(4_000_000));
+    startLanes(coordinator);
+    coordinator.runFor(Duration.ofSeconds(5));
+
+    assertThat(grantedBytesByLane.values().stream().mapToLong(Long::longValue).sum())
+        .isBetween(19_000_000L, 21_000_000L);
+    assertThat(grantedBytesByLane)
+        .hasSize(4)
+        .allSatisfy((_, bytes) -> assertThat(bytes).isGreaterThan(1_000_000L));
+    assertThat(grantedBytesByLane.get(0)).isGreaterThan(2 * grantedBytesByLane.get(3));
+  }
+
+  @Test
+  void grantsNothingAtACeilingOfZeroWhileCheckpointsComplete() {
+    ScriptedCoordinator coordinator = new ScriptedCoordinator(job -> job.setHistoricalReadLimit(0));
+    startLanes(coordinator);
+    coordinator.commitBlob(100);
+
+    assertThat(grantedBytesByLane.values()).containsOnly(0L);
+    assertThat(coordinator.getJob().getSavedRows()).isEqualTo(1);
+  }
+
+  @Test
+  void raisesTheDefaultBudgetUntilACheckpointIsSlow() {
+    ScriptedCoordinator coordinator = new ScriptedCoordinator(job -> job);
+    coordinator.commitBlob(100);
+    long initialBudget = coordinator.getStatus().getHistoricalReadBudget();
+    startLanes(coordinator);
+    coordinator.commitBlob(100);
+    coordinator.sendReport(coordinator.awaitBarrier("worker-0"));
+    coordinator.runFor(Duration.ofMillis(200));
+    long raisedBudget = coordinator.getStatus().getHistoricalReadBudget();
+    coordinator.sendReport(coordinator.awaitBarrier("worker-1"));
+
+    assertThat(raisedBudget).isGreaterThan(initialBudget);
+    assertThat(coordinator.getStatus().getHistoricalReadBudget()).isLessThan(raisedBudget);
+  }
+
+  private void startLanes(ScriptedCoordinator coordinator) {
+    for (String nodeId : List.of("worker-0", "worker-1")) {
+      coordinator
+          .getAssignments(nodeId)
+          .getReadersList()
+          .forEach(lane -> requestBudget(coordinator, ScriptedCoordinator.getLaneId(nodeId, lane)));
+    }
+  }
+
+  private void requestBudget(ScriptedCoordinator coordinator, LaneId lane) {
+    coordinator
+        .send(
+            Request.newBuilder()
+                .setAcquireReadBudget(
+                    AcquireReadBudgetRequest.newBuilder()
+                        .setLane(lane)
+                        .setBytes(READ_BYTES)
+                        .setEpoch(lane.getLaneIndex())))
+        .thenAcceptAsync(
+            response -> {
+              grantedBytesByLane.merge(
+                  lane.getLaneIndex(),
+                  response.getAcquireReadBudget().getGrantedBytes(),
+                  Long::sum);
+              requestBudget(coordinator, lane);
+            },
+            coordinator.getLoop());
+  }
+}

@@ -1,0 +1,312 @@
+package io.epochlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.coordinator.consensus.ReplicatedLog;
+import io.epochlog.coordinator.term.CoordinatorOptions;
+import io.epochlog.core.id.NodeId;
+import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.fake.FakeCluster;
+import io.epochlog.rpc.Reply;
+import io.epochlog.rpc.proto.AllocateBlobsRequest;
+import io.epochlog.rpc.proto.BlobConstraint;
+import io.epochlog.rpc.proto.BlobExtent;
+import io.epochlog.rpc.proto.BlobHeartbeatRequest;
+import io.epochlog.rpc.proto.BlobHeartbeatResponse;
+import io.epochlog.rpc.proto.BlobPlacement;
+import io.epochlog.rpc.proto.CutReport;
+import io.epochlog.rpc.proto.GetStatusRequest;
+import io.epochlog.rpc.proto.GetStatusResponse;
+import io.epochlog.rpc.proto.IndexLocation;
+import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.LaneId;
+import io.epochlog.rpc.proto.NewSink;
+import io.epochlog.rpc.proto.NodeStatus;
+import io.epochlog.rpc.proto.PhaseKind;
+import io.epochlog.rpc.proto.PollAssignmentsRequest;
+import io.epochlog.rpc.proto.PollAssignmentsResponse;
+import io.epochlog.rpc.proto.PollWriterRequest;
+import io.epochlog.rpc.proto.PollWriterResponse;
+import io.epochlog.rpc.proto.ReaderAssignment;
+import io.epochlog.rpc.proto.Replica;
+import io.epochlog.rpc.proto.ReportLaneRequest;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.SourceSpec;
+import io.epochlog.rpc.proto.SubmitJobRequest;
+import io.epochlog.rpc.proto.VnodeCounts;
+import io.epochlog.rpc.proto.WorkerIdentity;
+import io.epochlog.rpc.proto.WriterAssignment;
+import io.epochlog.rpc.proto.WriterId;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+
+/** A leader on a fake clock and a local log, with scripted heartbeats of workers and blob nodes. */
+final class ScriptedCoordinator implements ReplicatedLog {
+  static final String LOG_ID = new UUID(0, 1).toString();
+  static final String SINK_ID = new UUID(0, 2).toString();
+
+  private final FakeCluster cluster = new FakeCluster(1);
+  private final EventLoop loop =
+      cluster.createNode("coordinator-0").createEndpoint("main").getLoop();
+  private final Coordinator coordinator =
+      new Coordinator(
+          new NodeId("coordinator-0"),
+          loop,
+          cluster.createRandom(),
+          this,
+          CoordinatorOptions.DEFAULTS);
+  private final SortedSet<String> liveWorkers = new TreeSet<>(List.of("worker-0", "worker-1"));
+  private final Map<String, BlobHeartbeatRequest.Builder> liveBlobNodes = new TreeMap<>();
+  private final Map<String, BlobHeartbeatResponse> blobReplies = new TreeMap<>();
+  private final Map<String, PollAssignmentsResponse> assignments = new TreeMap<>();
+  private long pollNumber = 1;
+
+  /** Submits a job with 8 vnodes and 4 actors, and starts its writers. */
+  ScriptedCoordinator(UnaryOperator<JobSpec.Builder> customizeJob) {
+    for (int i = 0; i < 4; i++) {
+      String nodeId = "blob-" + i;
+      liveBlobNodes.put(
+          nodeId,
+          BlobHeartbeatRequest.newBuilder()
+              .setNode(Replica.newBuilder().setNodeId(nodeId))
+              .setFailureDomain(nodeId)
+              .setFreeBytes(1L << 40)
+              .setFullInventory(true));
+    }
+    coordinator.startLeading();
+    sendHeartbeats();
+    runFor(Duration.ofMillis(500));
+    JobSpec.Builder job =
+        JobSpec.newBuilder()
+            .setName("job")
+            .setParallelism(4)
+            .setVnodeCount(8)
+            .setCheckpointIntervalMs(1000)
+            .setBacklogCapBytes(1 << 30)
+            .setSource(SourceSpec.getDefaultInstance());
+    call(
+        Request.newBuilder()
+            .setSubmitJob(
+                SubmitJobRequest.newBuilder()
+                    .setLogId(LOG_ID)
+                    .setJob(customizeJob.apply(job))
+                    .addAllSplitIds(List.of("a", "b", "c", "d"))
+                    .addSinks(
+                        NewSink.newBuilder()
+                            .setSinkId(SINK_ID)
+                            .setSpec(
+                                SinkSpec.newBuilder()
+                                    .setName("sink")
+                                    .setShardCount(1)
+                                    .setMaxConnections(4)))));
+    runFor(Duration.ofMillis(200));
+    reportStart();
+  }
+
+  static WorkerIdentity getWorker(String nodeId) {
+    return WorkerIdentity.newBuilder().setNodeId(nodeId).setIncarnation(1).build();
+  }
+
+  void runFor(Duration duration) {
+    cluster.runFor(duration);
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  void restartLeadership() {
+    coordinator.stopLeading();
+    coordinator.startLeading();
+  }
+
+  void stopNode(String nodeId) {
+    liveWorkers.remove(nodeId);
+    liveBlobNodes.remove(nodeId);
+  }
+
+  BlobHeartbeatRequest.Builder getHeartbeat(String nodeId) {
+    return liveBlobNodes.get(nodeId);
+  }
+
+  BlobHeartbeatResponse getBlobReply(String nodeId) {
+    return blobReplies.get(nodeId);
+  }
+
+  PollAssignmentsResponse getAssignments(String nodeId) {
+    return assignments.get(nodeId);
+  }
+
+  WriterId getWriterId(String nodeId) {
+    return WriterId.newBuilder()
+        .setLogId(LOG_ID)
+        .setWorker(getWorker(nodeId))
+        .setGeneration(getAssignments(nodeId).getWriters(0).getStartPhase().getGeneration())
+        .build();
+  }
+
+  void reportStart() {
+    for (String nodeId : liveWorkers) {
+      WriterAssignment writer = getAssignments(nodeId).getWriters(0);
+      sendReport(
+          ReportPhaseRequest.newBuilder()
+              .setPhase(writer.getStartPhase())
+              .setWorker(getWorker(nodeId))
+              .addAllActors(writer.getActorsList()));
+    }
+  }
+
+  PollWriterResponse pollWriter(String nodeId) {
+    PollWriterRequest.Builder poll =
+        PollWriterRequest.newBuilder()
+            .setWriter(getWriterId(nodeId))
+            .setPollNumber(++pollNumber)
+            .setUnfinishedSplitCount(1)
+            .setBarrierEpoch(getJob().getCommittedEpoch());
+    return call(Request.newBuilder().setPollWriter(poll)).getPollWriter();
+  }
+
+  /** Waits for the next barrier, and returns a worker's report of an empty cut for it. */
+  ReportPhaseRequest.Builder awaitBarrier(String nodeId) {
+    long epoch = pollWriter(nodeId).getBarrierEpoch();
+    for (int attempt = 0; attempt < 20 && epoch <= getJob().getCommittedEpoch(); attempt++) {
+      epoch = pollWriter(nodeId).getBarrierEpoch();
+    }
+    WriterAssignment writer = getAssignments(nodeId).getWriters(0);
+    return ReportPhaseRequest.newBuilder()
+        .setPhase(writer.getStartPhase().toBuilder().setKind(PhaseKind.CHECKPOINT).setEpoch(epoch))
+        .setWorker(getWorker(nodeId))
+        .addAllActors(writer.getActorsList())
+        .setCut(CutReport.newBuilder().setCutNumber(epoch));
+  }
+
+  String sendReport(ReportPhaseRequest.Builder report) {
+    String rejection =
+        call(Request.newBuilder().setReportPhase(report)).getReportPhase().getRejectionReason();
+    runFor(Duration.ofMillis(5));
+    return rejection;
+  }
+
+  /** Commits one row of {@code bytes} from worker-0 in a new blob, and closes the blob. */
+  BlobPlacement commitBlob(int bytes) {
+    AllocateBlobsRequest.Builder request =
+        AllocateBlobsRequest.newBuilder()
+            .setWriter(getWriterId("worker-0"))
+            .addConstraints(BlobConstraint.getDefaultInstance());
+    BlobPlacement blob =
+        call(Request.newBuilder().setAllocateBlobs(request)).getAllocateBlobs().getBlobs(0);
+    blob.getReplicasList()
+        .forEach(
+            replica ->
+                getHeartbeat(replica.getNodeId())
+                    .addReplicasBuilder()
+                    .setBlobId(blob.getBlobId())
+                    .setLength(bytes));
+    ReportPhaseRequest.Builder report = awaitBarrier("worker-0");
+    int vnode = report.getActors(0).getVnodes().getStart();
+    report
+        .getCutBuilder()
+        .setCounts(
+            VnodeCounts.newBuilder()
+                .addVnodes(vnode)
+                .addFirstSequences(getJob().getSavedRows())
+                .addRowCounts(1)
+                .addStoredBytes(bytes))
+        .addExtents(
+            BlobExtent.newBuilder()
+                .setBlobId(blob.getBlobId())
+                .setLength(bytes)
+                .setIndex(IndexLocation.newBuilder().setLength(1)))
+        .addClosedBlobIds(blob.getBlobId());
+    sendReport(report);
+    sendReport(awaitBarrier("worker-1"));
+    return blob;
+  }
+
+  GetStatusResponse getStatus() {
+    return call(Request.newBuilder().setGetStatus(GetStatusRequest.getDefaultInstance()))
+        .getGetStatus();
+  }
+
+  JobStatus getJob() {
+    return getStatus().getJobs(0);
+  }
+
+  Response call(Request.Builder request) {
+    CompletableFuture<Response> response = send(request);
+    assertThat(cluster.runUntil(response::isDone, Duration.ofSeconds(2))).isTrue();
+    return response.join();
+  }
+
+  CompletableFuture<Response> send(Request.Builder request) {
+    return coordinator
+        .handleRequest(request.build(), Unpooled.EMPTY_BUFFER)
+        .thenApply(Reply::response);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> appendCommand(byte[] command) {
+    return CompletableFuture.supplyAsync(() -> coordinator.applyCommand(command), loop);
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmLeadership() {
+    return CompletableFuture.runAsync(() -> {}, loop);
+  }
+
+  @Override
+  public Optional<NodeId> findLeader() {
+    return Optional.empty();
+  }
+
+  @Override
+  public List<NodeStatus> getMemberStatuses() {
+    return List.of();
+  }
+
+  private void sendHeartbeats() {
+    loop.schedule(Duration.ofMillis(100), this::sendHeartbeats);
+    for (String nodeId : liveWorkers) {
+      send(Request.newBuilder()
+              .setPollAssignments(PollAssignmentsRequest.newBuilder().setWorker(getWorker(nodeId))))
+          .thenAccept(response -> assignments.put(nodeId, response.getPollAssignments()));
+      getAssignments(nodeId)
+          .getReadersList()
+          .forEach(
+              lane ->
+                  send(
+                      Request.newBuilder()
+                          .setReportLane(
+                              ReportLaneRequest.newBuilder().setLane(getLaneId(nodeId, lane)))));
+    }
+    liveBlobNodes.forEach(
+        (nodeId, heartbeat) ->
+            send(Request.newBuilder()
+                    .setBlobHeartbeat(
+                        heartbeat.setHeartbeatNumber(heartbeat.getHeartbeatNumber() + 1)))
+                .thenAccept(response -> blobReplies.put(nodeId, response.getBlobHeartbeat())));
+  }
+
+  static LaneId getLaneId(String nodeId, ReaderAssignment lane) {
+    return LaneId.newBuilder()
+        .setLogId(LOG_ID)
+        .setSinkId(SINK_ID)
+        .setGeneration(lane.getStartPhase().getGeneration())
+        .setLaneIndex(lane.getLaneIndex())
+        .setWorker(getWorker(nodeId))
+        .build();
+  }
+}

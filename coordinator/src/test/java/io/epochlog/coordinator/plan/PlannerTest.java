@@ -1,0 +1,116 @@
+package io.epochlog.coordinator.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import io.epochlog.coordinator.phase.PhasePlan;
+import io.epochlog.coordinator.proto.ActorGroup;
+import io.epochlog.coordinator.proto.Plan;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.WorkerIdentity;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PlannerTest {
+  private static final int VNODE_COUNT = 4096;
+
+  @Test
+  void balancesWorkersByMeasuredLoad() {
+    long[] loads = new long[VNODE_COUNT];
+    Arrays.setAll(loads, vnode -> vnode < 512 ? 10_000 : 1_000);
+
+    Plan plan = createPlanner(7).planWriters(400, VNODE_COUNT, loads).build();
+
+    assertThat(new PhasePlan(plan, VNODE_COUNT).getActorCount()).isEqualTo(400);
+    double meanLoad = Arrays.stream(loads).sum() / 7.0;
+    assertThat(plan.getGroupsList())
+        .hasSize(7)
+        .map(PhasePlan::getGroupRange)
+        .allSatisfy(
+            range ->
+                assertThat((double) Arrays.stream(loads, range.start(), range.end()).sum())
+                    .isBetween(0.85 * meanLoad, 1.15 * meanLoad));
+  }
+
+  @Test
+  void cutsWritersOnlyBetweenSplitsAndIdlesTheSurplus() {
+    Plan plan = createPlanner(2).planWriters(8, 3, new long[VNODE_COUNT]).build();
+
+    List<VnodeRange> ranges =
+        plan.getGroupsList().stream()
+            .flatMap(group -> group.getActorsList().stream())
+            .map(actor -> VnodeRanges.fromMessage(actor.getVnodes()))
+            .toList();
+    VnodeRange allVnodes = new VnodeRange(0, VNODE_COUNT);
+    assertThat(ranges)
+        .hasSize(8)
+        .filteredOn(range -> !range.isEmpty())
+        .containsExactly(allVnodes.getPart(0, 3), allVnodes.getPart(1, 3), allVnodes.getPart(2, 3));
+  }
+
+  @Test
+  void keepsLanesWithinTheirShardAndItsConnectionLimit() {
+    SinkSpec sink = SinkSpec.newBuilder().setShardCount(3).setMaxConnections(5).build();
+
+    Plan plan = createPlanner(60).planReaders(400, sink, new long[VNODE_COUNT]).build();
+
+    assertThat(new PhasePlan(plan, VNODE_COUNT).getActorCount()).isEqualTo(400);
+    assertThat(plan.getGroupsList())
+        .hasSize(15)
+        .allMatch(
+            lane ->
+                new VnodeRange(0, VNODE_COUNT)
+                    .getPart(lane.getShardIndex(), 3)
+                    .encloses(PhasePlan.getGroupRange(lane)));
+  }
+
+  @Test
+  void coversEveryVnodeAndUsesThePredictedWorkersForAnySizes() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int i = 0; i < 2_000; i++) {
+      int vnodeCount = random.nextInt(1, 40);
+      int parallelism = random.nextInt(1, 60);
+      int splitRangeCount = random.nextInt(1, vnodeCount + 1);
+      long[] loads = random.longs(vnodeCount, 0, 40).map(exponent -> 1L << exponent).toArray();
+      SinkSpec sink =
+          SinkSpec.newBuilder()
+              .setShardCount(random.nextInt(1, vnodeCount + 1))
+              .setMaxConnections(random.nextInt(1, 9))
+              .build();
+      Planner planner = new Planner(createWorkers(random.nextInt(1, 12)), vnodeCount, "log-" + i);
+
+      Plan writers = planner.planWriters(parallelism, splitRangeCount, loads).build();
+      Plan readers = planner.planReaders(parallelism, sink, loads).build();
+
+      assertThat(new PhasePlan(writers, vnodeCount).getActorCount()).isEqualTo(parallelism);
+      assertThat(new PhasePlan(readers, vnodeCount).getActorCount())
+          .isEqualTo(Math.max(parallelism, sink.getShardCount()));
+      assertThat(writers.getGroupsList())
+          .map(ActorGroup::getWorker)
+          .doesNotHaveDuplicates()
+          .hasSize(planner.countWriterWorkers(parallelism, splitRangeCount));
+      assertThat(readers.getGroupsList().stream().map(ActorGroup::getWorker).distinct())
+          .hasSize(planner.countReaderWorkers(parallelism, sink));
+      assertThat(Iterables.concat(writers.getGroupsList(), readers.getGroupsList()))
+          .noneMatch(group -> PhasePlan.getGroupRange(group).isEmpty());
+    }
+  }
+
+  private static Planner createPlanner(int workerCount) {
+    return new Planner(createWorkers(workerCount), VNODE_COUNT, "log");
+  }
+
+  private static List<AvailableWorker> createWorkers(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(
+            i ->
+                new AvailableWorker(
+                    WorkerIdentity.newBuilder().setNodeId("worker-" + i).build(), 1))
+        .toList();
+  }
+}
