@@ -1,0 +1,99 @@
+package io.epochlog.cli.cluster;
+
+import static io.epochlog.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.cli.CommandResult;
+import io.epochlog.rpc.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DeploymentTest {
+  private static final String INVENTORY =
+      """
+      nodes:
+        - {id: coordinator-0, role: coordinator, host: a.example}
+        - {id: blob-0, role: Blob, host: a.example, data_directory: /mnt/blobs}
+        - {id: blob-1, role: blob, host: b.example, listen_host: 0.0.0.0}
+        - {id: blob-2, role: blob, host: c.example, failure_domain: rack-c}
+      """;
+
+  @TempDir Path directory;
+
+  @Test
+  void writesNodeDirectoriesThatCanBeMoved() throws IOException {
+    assertThat(configureCluster(INVENTORY).exitCode()).isZero();
+    Path installed = Files.move(getNodeDirectory("blob-0"), directory.resolve("installed"));
+
+    NodeConfig config = NodeConfig.readFile(installed.resolve("node.yaml"));
+
+    assertThat(config.advertisedAddress()).isEqualTo("a.example:7403");
+    assertThat(config.failureDomain()).isEqualTo("a.example");
+    assertThat(config.dataDirectory()).isEqualTo(Path.of("/mnt/blobs"));
+    assertThat(config.cluster().tls().keyFile()).hasParent(installed);
+    assertThat(installed.resolve("authority.key")).doesNotExist();
+  }
+
+  @Test
+  void keepsClusterIdAndCredentialsWhenANodeIsAdded() throws IOException {
+    configureCluster(INVENTORY);
+    NodeConfig before = readConfig("blob-1");
+    byte[] key = Files.readAllBytes(before.cluster().tls().keyFile());
+
+    configureCluster(INVENTORY + "  - {id: worker-0, role: worker, host: a.example}\n");
+
+    assertThat(before.listenAddress()).isEqualTo("0.0.0.0:7403");
+    assertThat(readConfig("blob-1")).isEqualTo(before);
+    assertThat(before.cluster().tls().keyFile()).hasBinaryContent(key);
+    assertThat(readConfig("worker-0").cluster().clusterId())
+        .isEqualTo(before.cluster().clusterId());
+  }
+
+  @Test
+  void refusesToChangeTheCoordinators() throws IOException {
+    configureCluster(INVENTORY);
+
+    CommandResult result =
+        configureCluster(INVENTORY + "  - {id: second, role: coordinator, host: b.example}\n");
+
+    assertThat(result.errors()).contains("[coordinator-0], which cannot be changed");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          id: blob-1      | id: blob-0         | line 4: nodes[2].id: node blob-0 is listed twice
+          id: blob-1      | id: ../blob        | line 4: nodes[2].id: expected a name
+          role: Blob      | role: blobs        | line 3: nodes[1].role: unknown role "blobs"
+          host: b.example | host: a.example    | line 4: nodes[2]: the ports of blob-1 overlap
+          host: b.example | host: b.example:80 | line 4: nodes[2].host: expected a host name
+          rack-c          | a.example          | line 1: nodes: the blob nodes span 2 failure domains
+          /mnt/blobs      | blobs              | line 3: nodes[1].data_directory: expected an absolute
+          """)
+  void rejectsAnInvalidInventory(String original, String replacement, String expectedError)
+      throws IOException {
+    assertThat(configureCluster(INVENTORY.replace(original, replacement)).errors())
+        .contains(expectedError);
+    assertThat(directory.resolve("output")).doesNotExist();
+  }
+
+  private CommandResult configureCluster(String inventory) throws IOException {
+    Path file = Files.writeString(directory.resolve("inventory.yaml"), inventory);
+    return runCommand("cluster", "configure", file, "--output", directory.resolve("output"));
+  }
+
+  private Path getNodeDirectory(String nodeId) {
+    return directory.resolve("output/nodes").resolve(nodeId);
+  }
+
+  private NodeConfig readConfig(String nodeId) {
+    return NodeConfig.readFile(getNodeDirectory(nodeId).resolve("node.yaml"));
+  }
+}
