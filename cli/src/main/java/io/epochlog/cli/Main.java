@@ -39,7 +39,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
       SinkCommand.class,
       NodeCommand.class,
       StatusCommand.class,
+      ServerCommand.Coordinator.class,
       ServerCommand.Blob.class,
+      ServerCommand.Worker.class,
       CompletionCommand.class,
     })
 public final class Main implements IVersionProvider {

@@ -25,6 +25,7 @@ import java.util.Optional;
 public final class LocalCluster implements AutoCloseable {
   private static final String LAYOUT_FILE_NAME = "layout";
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration REAP_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration STATUS_INTERVAL = Duration.ofMillis(100);
 
   private final ClusterFiles files;
@@ -164,6 +165,8 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Stops all nodes with SIGTERM and keeps their data. Workers stop first, coordinators last. */
   public void stopNodes() throws IOException {
+    List<ProcessHandle> processes =
+        nodes.stream().flatMap(node -> node.findProcess().stream()).toList();
     for (Role role : NodeDefinition.NODE_ROLES.reversed()) {
       for (LocalNode node : getNodes(role)) {
         node.requestStop();
@@ -172,6 +175,12 @@ public final class LocalCluster implements AutoCloseable {
         node.waitUntilStopped();
       }
     }
+    // An exiting JVM stops counting as a node before its last thread ends. The wait is short,
+    // because a zombie counts as alive for as long as its parent does not reap it.
+    Polling.waitUntil(
+        REAP_TIMEOUT,
+        LocalNode.POLL_INTERVAL,
+        () -> processes.stream().noneMatch(ProcessHandle::isAlive));
   }
 
   /** Calls {@link #stopNodes}. The directory stays. */

@@ -5,23 +5,26 @@ import io.epochlog.blob.BlobNode;
 import io.epochlog.blob.BlobServerOptions;
 import io.epochlog.cli.common.BaseCommand;
 import io.epochlog.cli.common.CommandException;
+import io.epochlog.cli.common.ErrorMessages;
 import io.epochlog.cli.common.Logging;
+import io.epochlog.coordinator.CoordinatorNode;
 import io.epochlog.core.text.Quantities;
 import io.epochlog.rpc.config.NodeConfig;
+import io.epochlog.worker.WorkerNode;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
-/** Runs one node in the foreground until SIGTERM or SIGINT. */
-public abstract class ServerCommand extends BaseCommand implements Callable<Integer> {
+/** Runs one node in the foreground until SIGTERM, SIGINT or a fatal error. */
+public abstract class ServerCommand extends BaseCommand implements Callable<Void> {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   @Option(
@@ -29,6 +32,16 @@ public abstract class ServerCommand extends BaseCommand implements Callable<Inte
       paramLabel = "FILE",
       description = "Create this file once the node has started.")
   private @Nullable Path readyFile;
+
+  /** {@code epochlog coordinator}. */
+  @Command(name = "coordinator", description = "Run a coordinator in the foreground.")
+  public static final class Coordinator extends ServerCommand {
+    @Override
+    RunningNode startNode(NodeConfig config) throws IOException {
+      CoordinatorNode node = CoordinatorNode.start(config);
+      return new RunningNode(node, node.getFailure());
+    }
+  }
 
   /** {@code epochlog blob}. */
   @Command(name = "blob", description = "Run a blob node in the foreground.")
@@ -40,21 +53,35 @@ public abstract class ServerCommand extends BaseCommand implements Callable<Inte
     private @Nullable String capacity;
 
     @Override
-    AutoCloseable startNode(NodeConfig config) throws Exception {
+    RunningNode startNode(NodeConfig config) throws IOException {
       BlobServerOptions options = BlobServerOptions.DEFAULTS;
       if (capacity != null) {
         options =
             options.withCapacityBytes(
                 parseOption("--capacity", capacity, Quantities::parseByteSize));
       }
-      return BlobNode.start(config, options);
+      // A blob node reports a disk failure to the coordinator and keeps serving reads.
+      return new RunningNode(BlobNode.start(config, options), new CompletableFuture<>());
     }
   }
 
-  abstract AutoCloseable startNode(NodeConfig config) throws Exception;
+  /** {@code epochlog worker}. */
+  @Command(name = "worker", description = "Run a worker in the foreground.")
+  public static final class Worker extends ServerCommand {
+    @Override
+    RunningNode startNode(NodeConfig config) throws IOException {
+      WorkerNode node = WorkerNode.start(config);
+      return new RunningNode(node, node.getFailure());
+    }
+  }
+
+  /** A started node, and the fatal error that stops it, if one occurs. */
+  record RunningNode(AutoCloseable handle, CompletableFuture<Throwable> failure) {}
+
+  abstract RunningNode startNode(NodeConfig config) throws IOException;
 
   @Override
-  public final Integer call() throws Exception {
+  public final Void call() throws IOException {
     Logging.enableServerLog();
     Logger log = LoggerFactory.getLogger(ServerCommand.class);
     Thread.setDefaultUncaughtExceptionHandler(
@@ -67,20 +94,17 @@ public abstract class ServerCommand extends BaseCommand implements Callable<Inte
                     new CommandException(
                         "pass --config with the node's node.yaml, which 'cluster configure' writes"));
     NodeConfig config = NodeConfig.readFile(configFile);
-    AutoCloseable node = startNode(config);
-    CountDownLatch stopped = new CountDownLatch(1);
-    Runnable shutdown =
-        () -> {
-          closeNode(node, log);
-          stopped.countDown();
-        };
-    Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "shutdown"));
+    RunningNode node = startNode(config);
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> closeNode(node.handle(), log), "shutdown"));
     log.info("Started {} with pid {}", config.nodeId(), ProcessHandle.current().pid());
     if (readyFile != null) {
       Files.write(readyFile, new byte[0]);
     }
-    stopped.await();
-    return ExitCode.OK;
+    Throwable failure = node.failure().join();
+    log.error("Stopping after a fatal error", failure);
+    throw new CommandException(
+        config.nodeId() + " failed: " + ErrorMessages.describeFailure(failure), failure);
   }
 
   /** An exit without a completed close is a crash, which every role tolerates. */

@@ -133,7 +133,7 @@ public final class JobFileParser {
     JobSpec.Builder job =
         JobSpec.newBuilder()
             .setName(root.getField("name").getName())
-            .setParallelism(root.getField("parallelism").getInt(1, vnodeCount))
+            .setParallelism(root.getField("parallelism").getInt(1, VnodeRange.MAX_VNODE_COUNT))
             .setVnodeCount(vnodeCount)
             .setCheckpointIntervalMs(checkpointInterval.toMillis())
             .setBacklogCapBytes(root.getField("backlog_cap").parseText(Limits::parseBacklogCap));

@@ -160,7 +160,7 @@ class JobFileParserTest {
       textBlock =
           """
           parallelism: 8      | paralelism: 8     | line 2: paralelism:                 | mean "parallelism"
-          parallelism: 8      | parallelism: 0      | line 2: parallelism:              | from 1 to 4096
+          parallelism: 8      | parallelism: 0      | line 2: parallelism:              | from 1 to 32768
           parallelism: 8      | parallelism: [8]    | line 2: parallelism:              | got a list
           parallelism: 8      | name: again         | line 2: name:                     | also set at line 1
           card-events         | card events         | line 1: name:                     | expected a name
