@@ -34,6 +34,7 @@
     <module>test-support</module>
     <module>cli</module>
     <module>system-tests</module>
+    <module>benchmarks</module>
   </modules>
 
   <properties>
