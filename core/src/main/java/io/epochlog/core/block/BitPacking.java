@@ -21,27 +21,10 @@ final class BitPacking {
     return width > MAX_PACKED_WIDTH ? Long.SIZE : width;
   }
 
-  static long findMinimum(long[] values, int count) {
-    long minimum = Long.MAX_VALUE;
-    for (int index = 0; index < count; index++) {
-      minimum = Math.min(minimum, values[index]);
-    }
-    return minimum;
-  }
-
-  static long findMaximum(long[] values, int count) {
-    long maximum = Long.MIN_VALUE;
-    for (int index = 0; index < count; index++) {
-      maximum = Math.max(maximum, values[index]);
-    }
-    return maximum;
-  }
-
   /** Writes values at the narrowest width that holds them. */
   static void writePacked(long[] values, int count, ByteWriter output) {
-    long base = count == 0 ? 0 : findMinimum(values, count);
-    int width = count == 0 ? 0 : getPackedWidth(findMaximum(values, count) - base);
-    writePacked(values, count, base, width, output);
+    LaneBounds bounds = LaneBounds.findBounds(values, count);
+    writePacked(values, count, bounds.minimum(), bounds.getPackedWidth(), output);
   }
 
   /** Writes values whose offsets from {@code base} fit a {@link #getPackedWidth} width. */

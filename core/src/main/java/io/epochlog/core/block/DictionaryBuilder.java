@@ -4,9 +4,9 @@ package io.epochlog.core.block;
  * Assigns dictionary codes to 64-bit keys, in two steps so that a lane with few repeats costs only
  * a short prefix: {@link #probePrefix}, then {@link #completeCodes}.
  *
- * <p>The hash table is direct-mapped, which makes the loop branch-free. A key that a collision
- * evicted gets a second code, which costs space but not correctness. Stale slots need no clearing,
- * because a hit is confirmed against the current entries.
+ * <p>The hash table is direct-mapped, so there is no probe loop. A key that a collision evicted
+ * gets a second code, which costs space but not correctness. Stale slots need no clearing, because
+ * a hit is confirmed against the current entries.
  */
 final class DictionaryBuilder {
   /** A smaller saving is not worth the CPU time of hashing; see journal/block-encoding.md. */
@@ -44,7 +44,13 @@ final class DictionaryBuilder {
     }
     entryCount = 0;
     int prefixLength = getPrefixLength(count);
-    assignCodes(keys, 0, prefixLength);
+    // By the birthday bound, a set small enough to pay most likely repeats within this many keys.
+    int birthdayLength = Math.min(prefixLength, (int) (2.5 * Math.sqrt(maxEntryCount)));
+    assignCodes(keys, 0, birthdayLength);
+    if (entryCount == birthdayLength) {
+      return false;
+    }
+    assignCodes(keys, birthdayLength, prefixLength);
     // The share of distinct keys falls as rows are added; its square approximates the final share.
     double distinctShare = (double) entryCount / prefixLength;
     return distinctShare * distinctShare * count <= maxEntryCount;
@@ -93,14 +99,9 @@ final class DictionaryBuilder {
   static int readCodes(ByteReader input, long[] codes, int count) {
     int entryCount = input.readCount("dictionary size", 1, count);
     BitPacking.readPacked(input, codes, 0, count);
-    long signBits = 0;
-    for (int index = 0; index < count; index++) {
-      signBits |= codes[index] | (entryCount - 1L - codes[index]);
-    }
-    if (signBits < 0) {
-      ByteReader.checkRange("code", BitPacking.findMinimum(codes, count), 0, entryCount - 1);
-      ByteReader.checkRange("code", BitPacking.findMaximum(codes, count), 0, entryCount - 1);
-    }
+    LaneBounds bounds = LaneBounds.findBounds(codes, count);
+    ByteReader.checkRange("dictionary code", bounds.minimum(), 0, entryCount - 1);
+    ByteReader.checkRange("dictionary code", bounds.maximum(), 0, entryCount - 1);
     return entryCount;
   }
 
@@ -125,13 +126,13 @@ final class DictionaryBuilder {
     for (int index = from; index < to; index++) {
       long key = keys[index];
       int slot = (int) ((key * HASH_MULTIPLIER) >>> (Long.SIZE - SLOT_BITS));
-      int candidate = table[slot];
-      int miss = Words.flagNonZero(distinctKeys[candidate] ^ key) | ((size - 1 - candidate) >>> 31);
-      int code = candidate + ((size - candidate) & -miss);
-      distinctKeys[size] = key;
-      table[slot] = (char) code;
+      int code = table[slot];
+      if (code >= size || distinctKeys[code] != key) {
+        code = size++;
+        distinctKeys[code] = key;
+        table[slot] = (char) code;
+      }
       rowCodes[index] = code;
-      size += miss;
     }
     entryCount = size;
   }

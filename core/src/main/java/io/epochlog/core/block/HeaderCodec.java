@@ -55,7 +55,7 @@ final class HeaderCodec {
     int[] vnodes = readVnodes(input, values);
     int[] vnodeRowCounts = readRowCounts(input, values, rowCount);
     BitPacking.readPacked(input, values, 0, vnodeCount);
-    long minSequence = BitPacking.findMinimum(values, vnodeCount);
+    long minSequence = LaneBounds.findBounds(values, vnodeCount).minimum();
     if (minSequence < 0) {
       throw new CorruptDataException("first sequence " + minSequence + " is negative");
     }

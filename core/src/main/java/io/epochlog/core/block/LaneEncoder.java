@@ -34,8 +34,8 @@ final class LaneEncoder {
    * @param candidates the {@link Encoding#getMask} bits of the encodings to consider
    */
   void encodeLane(long[] values, int count, int[] runLengths, int candidates) {
-    long minimum = BitPacking.findMinimum(values, count);
-    int width = BitPacking.getPackedWidth(BitPacking.findMaximum(values, count) - minimum);
+    LaneBounds bounds = LaneBounds.findBounds(values, count);
+    int width = bounds.getPackedWidth();
     if (count >= MIN_ADAPTIVE_COUNT && width >= MIN_ADAPTIVE_WIDTH) {
       sample.sampleLane(values, count, runLengths);
       if ((SCALED.isIn(candidates) && tryScaled(values, count, runLengths, candidates))
@@ -47,7 +47,7 @@ final class LaneEncoder {
       }
     }
     PLAIN.writeTag(output);
-    BitPacking.writePacked(values, count, minimum, width, output);
+    BitPacking.writePacked(values, count, bounds.minimum(), width, output);
   }
 
   private boolean tryScaled(long[] values, int count, int[] runLengths, int candidates) {

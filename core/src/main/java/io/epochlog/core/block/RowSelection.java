@@ -8,6 +8,9 @@ package io.epochlog.core.block;
  * @param contiguous whether the indexes are known to ascend by one
  */
 record RowSelection(int[] rows, int count, int[] runLengths, boolean contiguous) {
+  private static final int LONGS_PER_CACHE_LINE = 8;
+  private static final int MAX_PREFETCH_RATIO = 3;
+
   /** Returns a selection that is one run. */
   static RowSelection createSingleRun(int[] rows, int count) {
     return new RowSelection(rows, count, new int[] {count}, false);
@@ -19,10 +22,26 @@ record RowSelection(int[] rows, int count, int[] runLengths, boolean contiguous)
     if (contiguous) {
       System.arraycopy(lane, rows[0], values, 0, count);
     } else {
+      values[count] = prefetchLane(lane);
       for (int index = 0; index < count; index++) {
         values[index] = lane[rows[index]];
       }
     }
     return values;
+  }
+
+  /**
+   * Reads a densely selected lane in address order, because buffered rows have usually left the
+   * cache and the hardware cannot prefetch a gather. The caller stores the result to keep the
+   * loads.
+   */
+  private long prefetchLane(long[] lane) {
+    long sum = 0;
+    if (lane.length <= MAX_PREFETCH_RATIO * count) {
+      for (int index = 0; index < lane.length; index += LONGS_PER_CACHE_LINE) {
+        sum += lane[index];
+      }
+    }
+    return sum;
   }
 }

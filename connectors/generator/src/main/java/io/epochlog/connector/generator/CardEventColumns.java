@@ -17,7 +17,6 @@ import java.util.stream.IntStream;
 final class CardEventColumns {
   private static final int MERCHANT_COLUMN = 4;
   private static final int TERMINAL_ID_BYTES = 8;
-  private static final int CATEGORY_TABLE_BITS = 12;
 
   /** An upstream counter is shared by about this many vnodes, so each vnode sees gaps. */
   private static final int SOURCE_SEQUENCE_STRIDE = 10;
@@ -90,7 +89,9 @@ final class CardEventColumns {
     double[] weights =
         IntStream.rangeClosed(1, values.length).mapToDouble(rank -> 1.0 / rank).toArray();
     double totalWeight = BucketSampler.sumWeights(weights);
-    int[] table = new int[1 << CATEGORY_TABLE_BITS];
+    // At least 8 slots per value give the rarest value a slot, and keep the tables in the L1 cache.
+    int tableBits = Math.max(8, Integer.SIZE - Integer.numberOfLeadingZeros(8 * values.length));
+    int[] table = new int[1 << tableBits];
     int rank = 0;
     double cumulativeWeight = weights[0];
     for (int slot = 0; slot < table.length; slot++) {
@@ -101,8 +102,9 @@ final class CardEventColumns {
     }
     return (span, column) -> {
       long[] lane = span.getLane(column);
+      long[] bits = span.drawBits(column);
       for (int index = 0; index < span.getRowCount(); index++) {
-        int slot = (int) (span.drawBits(index, column) >>> (Long.SIZE - CATEGORY_TABLE_BITS));
+        int slot = (int) (bits[index] >>> (Long.SIZE - tableBits));
         lane[span.firstRow() + index] = table[slot];
       }
     };
@@ -111,8 +113,9 @@ final class CardEventColumns {
   private static void fillSourceSequences(RowSpan span, int column) {
     long[] lane = span.getLane(column);
     long[] sequences = span.batch().getSequences();
+    long[] bits = span.drawBits(column);
     for (int index = 0; index < span.getRowCount(); index++) {
-      long offset = RowSpan.reduceToRange(span.drawBits(index, column), SOURCE_SEQUENCE_STRIDE);
+      long offset = RowSpan.reduceToRange(bits[index], SOURCE_SEQUENCE_STRIDE);
       lane[span.firstRow() + index] =
           sequences[span.firstRow() + index] * SOURCE_SEQUENCE_STRIDE + offset;
     }
@@ -120,8 +123,9 @@ final class CardEventColumns {
 
   private static void fillMerchantIds(RowSpan span, int column) {
     long[] lane = span.getLane(column);
+    long[] bits = span.drawBits(column);
     for (int index = 0; index < span.getRowCount(); index++) {
-      int merchant = MERCHANTS.sampleValue(span.drawBits(index, column));
+      int merchant = MERCHANTS.sampleValue(bits[index]);
       lane[span.firstRow() + index] = span.drawEntityBits(merchant, column) >>> 24;
     }
   }
@@ -131,10 +135,11 @@ final class CardEventColumns {
     ColumnVector vector = span.batch().getColumn(column);
     byte[] data = TextFillers.reserveFixedLength(span, vector, TERMINAL_ID_BYTES);
     int offset = vector.getOffsets()[span.firstRow()];
+    long[] bits = span.drawBits(column);
     for (int index = 0; index < span.getRowCount(); index++) {
       long merchantId = merchantIds[span.firstRow() + index];
       long terminalCount = 2 + RowSpan.reduceToRange(merchantId << 24, 31);
-      long terminal = RowSpan.reduceToRange(span.drawBits(index, column), terminalCount);
+      long terminal = RowSpan.reduceToRange(bits[index], terminalCount);
       long number =
           RowSpan.reduceToRange(
               span.drawEntityBits(merchantId * 32 + terminal, column), 100_000_000);
@@ -144,8 +149,9 @@ final class CardEventColumns {
 
   private static void fillBins(RowSpan span, int column) {
     long[] lane = span.getLane(column);
+    long[] bits = span.drawBits(column);
     for (int index = 0; index < span.getRowCount(); index++) {
-      long rank = BINS.sampleValue(span.drawBits(index, column));
+      long rank = BINS.sampleValue(bits[index]);
       // The multiplier is coprime to the modulus, so ranks map to distinct six-digit numbers.
       lane[span.firstRow() + index] = 100_000 + rank * 556_231 % 900_000;
     }
@@ -153,8 +159,9 @@ final class CardEventColumns {
 
   private static void fillClientAddresses(RowSpan span, int column) {
     long[] lane = span.getLane(column);
+    long[] bits = span.drawBits(column);
     for (int index = 0; index < span.getRowCount(); index++) {
-      long random = span.drawBits(index, column);
+      long random = bits[index];
       long presentMask = (RowSpan.reduceToRange(random, 100) - 40) >> 63;
       lane[span.firstRow() + index] = (int) random & presentMask;
     }
@@ -162,8 +169,9 @@ final class CardEventColumns {
 
   private static void fillRoundedScores(RowSpan span, int column) {
     long[] lane = span.getLane(column);
+    long[] bits = span.drawBits(column);
     for (int index = 0; index < span.getRowCount(); index++) {
-      int hundredths = (int) RowSpan.reduceToRange(span.drawBits(index, column), 101);
+      int hundredths = (int) RowSpan.reduceToRange(bits[index], 101);
       lane[span.firstRow() + index] = Float.floatToRawIntBits(hundredths / 100f);
     }
   }

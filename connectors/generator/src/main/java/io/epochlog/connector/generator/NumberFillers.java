@@ -59,11 +59,12 @@ final class NumberFillers {
   static void fillEventIds(RowSpan span, int column) {
     long[] highLane = span.getLane(column);
     long[] lowLane = span.batch().getColumn(column).getLane(1);
+    long[] bits = span.drawBits(column);
     for (int index = 0; index < span.getRowCount(); index++) {
       long millis = span.times()[index] / 1000;
-      highLane[span.firstRow() + index] =
-          (millis << 16) | 0x7000 | (span.drawBits(index, column) >>> 52);
-      lowLane[span.firstRow() + index] = Long.MIN_VALUE | (span.drawBits(index, ~column) >>> 2);
+      highLane[span.firstRow() + index] = (millis << 16) | 0x7000 | (bits[index] >>> 52);
+      lowLane[span.firstRow() + index] =
+          Long.MIN_VALUE | (RowSpan.deriveBits(bits[index], 0) >>> 2);
     }
   }
 
@@ -73,15 +74,17 @@ final class NumberFillers {
 
   static void fillAmounts(RowSpan span, int column) {
     long[] lane = span.getLane(column);
+    long[] bits = span.drawBits(column);
     for (int index = 0; index < span.getRowCount(); index++) {
-      lane[span.firstRow() + index] = AMOUNTS.sampleValue(span.drawBits(index, column));
+      lane[span.firstRow() + index] = AMOUNTS.sampleValue(bits[index]);
     }
   }
 
   static void fillNormalFloats(RowSpan span, int column) {
     long[] lane = span.getLane(column);
+    long[] bits = span.drawBits(column);
     for (int index = 0; index < span.getRowCount(); index++) {
-      long random = span.drawBits(index, column);
+      long random = bits[index];
       lane[span.firstRow() + index] = NORMAL_MAGNITUDES.sampleValue(random) | ((random & 1) << 31);
     }
   }
@@ -90,8 +93,9 @@ final class NumberFillers {
   static ColumnFiller createUniform(long bound) {
     return (span, column) -> {
       long[] lane = span.getLane(column);
+      long[] bits = span.drawBits(column);
       for (int index = 0; index < span.getRowCount(); index++) {
-        lane[span.firstRow() + index] = RowSpan.reduceToRange(span.drawBits(index, column), bound);
+        lane[span.firstRow() + index] = RowSpan.reduceToRange(bits[index], bound);
       }
     };
   }

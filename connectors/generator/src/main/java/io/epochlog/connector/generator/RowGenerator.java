@@ -101,7 +101,8 @@ public final class RowGenerator {
     }
     Arrays.fill(
         output.getOperationCodes(), firstRow, firstRow + rowCount, Operation.INSERT.getCode());
-    layout.fillColumns(new RowSpan(output, firstRow, salt, states, keys, times));
+    layout.fillColumns(
+        new RowSpan(output, firstRow, salt, states, keys, times, new long[rowCount]));
     output.commitRows(rowCount);
   }
 }

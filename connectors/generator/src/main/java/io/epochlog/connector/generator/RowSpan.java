@@ -11,8 +11,10 @@ import io.epochlog.core.row.RowBatch;
  * @param states each row's hash of (seed, vnode, sequence)
  * @param keys each row's key number
  * @param times each row's event time in microseconds, increasing within a vnode
+ * @param bits scratch memory for {@link #drawBits}
  */
-record RowSpan(RowBatch batch, int firstRow, long salt, long[] states, int[] keys, long[] times) {
+record RowSpan(
+    RowBatch batch, int firstRow, long salt, long[] states, int[] keys, long[] times, long[] bits) {
   private static final long STREAM_STEP = 0xD1342543DE82EF95L;
 
   int getRowCount() {
@@ -23,9 +25,15 @@ record RowSpan(RowBatch batch, int firstRow, long salt, long[] states, int[] key
     return batch.getColumn(column).getLane(0);
   }
 
-  /** Returns 64 random bits that depend on the row and on {@code stream} only. */
-  long drawBits(int index, int stream) {
-    return deriveBits(states[index], stream);
+  /**
+   * Returns 64 random bits for each row, valid until the next call. They depend on the row and on
+   * {@code stream} only. Mixing has its own loop, which the JIT compiler vectorizes.
+   */
+  long[] drawBits(int stream) {
+    for (int index = 0; index < states.length; index++) {
+      bits[index] = deriveBits(states[index], stream);
+    }
+    return bits;
   }
 
   /** Returns 64 random bits that depend on the seed, {@code id} and {@code stream} only. */

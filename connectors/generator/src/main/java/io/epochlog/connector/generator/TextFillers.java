@@ -64,8 +64,9 @@ final class TextFillers {
     return (span, column) -> {
       ColumnVector vector = span.batch().getColumn(column);
       byte[] data = reserveFixedLength(span, vector, length);
+      long[] bits = span.drawBits(column);
       for (int index = 0; index < span.getRowCount(); index++) {
-        long state = span.drawBits(index, column);
+        long state = bits[index];
         int start = vector.getOffsets()[span.firstRow() + index];
         for (int written = 0; written < length; written += Long.BYTES) {
           LONG_VIEW.set(data, start + written, RowSpan.deriveBits(state, written));
@@ -78,9 +79,10 @@ final class TextFillers {
     return (span, column) -> {
       ColumnVector vector = span.batch().getColumn(column);
       byte[] data = reserveFixedLength(span, vector, length);
+      long[] bits = span.drawBits(column);
       for (int index = 0; index < span.getRowCount(); index++) {
         int start = vector.getOffsets()[span.firstRow() + index];
-        writeWords(data, start, start + length, span.drawBits(index, column));
+        writeWords(data, start, start + length, bits[index]);
       }
     };
   }
@@ -95,24 +97,23 @@ final class TextFillers {
   }
 
   static void fillStatuses(RowSpan span, int column) {
-    fillStrings(
-        span,
-        column,
-        index -> STATUSES.get(STATUS_RANKS.sampleValue(span.drawBits(index, column))));
+    long[] bits = span.drawBits(column);
+    fillStrings(span, column, index -> STATUSES.get(STATUS_RANKS.sampleValue(bits[index])));
   }
 
   static void fillLabels(RowSpan span, int column) {
-    fillStrings(
-        span, column, index -> "category-" + LABEL_RANKS.sampleValue(span.drawBits(index, column)));
+    long[] bits = span.drawBits(column);
+    fillStrings(span, column, index -> "category-" + LABEL_RANKS.sampleValue(bits[index]));
   }
 
   static void fillJsonDocuments(RowSpan span, int column) {
     byte[] note = new byte[40 + Long.BYTES];
+    long[] bits = span.drawBits(column);
     fillStrings(
         span,
         column,
         index -> {
-          long state = span.drawBits(index, column);
+          long state = bits[index];
           int noteBytes = (int) RowSpan.reduceToRange(state, 40);
           writeWords(note, 0, noteBytes, state);
           return "{\"session\":\""
