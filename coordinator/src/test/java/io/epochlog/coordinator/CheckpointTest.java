@@ -2,6 +2,7 @@ package io.epochlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.rpc.proto.Empty;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollWriterResponse;
@@ -47,6 +48,13 @@ class CheckpointTest {
     assertThat(job.getCommittedEpoch()).isGreaterThan(delayed.getPhase().getEpoch() + 1);
     assertThat(job.getLastCheckpoint().getCompletedAtMs() - job.getLastCheckpoint().getDueAtMs())
         .isBetween(1600L, 1700L);
+  }
+
+  @Test
+  void answersTheProbeThatFindsANewLeader() {
+    Request.Builder probe = Request.newBuilder().setProbeLeader(Empty.getDefaultInstance());
+
+    assertThat(coordinator.call(probe).hasEmpty()).isTrue();
   }
 
   @Test

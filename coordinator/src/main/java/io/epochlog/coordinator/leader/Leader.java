@@ -110,6 +110,7 @@ public final class Leader {
       case DROP_JOB -> runCommand(command.setDropJob(request.getDropJob()));
       case DRAIN_NODE -> drainNode(request.getDrainNode());
       case REMOVE_NODE -> removeNode(request.getRemoveNode());
+      case PROBE_LEADER -> readLinearizably(Leader::createEmptyResponse);
       case GET_STATUS ->
           readLinearizably(() -> response.setGetStatus(getStatus(request.getGetStatus())));
       case GET_HISTORY ->
