@@ -1,0 +1,111 @@
+package io.epochlog.client.writer;
+
+import static io.epochlog.client.writer.WriterFixture.getBlobIds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.rpc.proto.CutReport;
+import io.epochlog.rpc.proto.Request;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BlobRotationTest {
+  private static final Duration NO_STALL = Duration.ofMillis(5);
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 7})
+  void rotatesBySizeWithoutStall(int blobNodeCount) {
+    try (WriterFixture fixture = createFixture(blobNodeCount, 40_000, 256)) {
+      Set<Long> blobIds = new TreeSet<>();
+      for (int epoch = 0; epoch < 20; epoch++) {
+        fixture.appendBlocks(5);
+        blobIds.addAll(getBlobIds(fixture.completeCheckpoint(NO_STALL)));
+        fixture.runForMillis(1000);
+      }
+      assertThat(blobIds).hasSizeBetween(9, 11);
+      assertThat(fixture.blobNodes.getBlobCount()).isLessThanOrEqualTo(blobIds.size() + 4);
+    }
+  }
+
+  @Test
+  void rotatesByCutCount() {
+    try (WriterFixture fixture = createFixture(4, 1 << 20, 2)) {
+      for (int epoch = 0; epoch < 2; epoch++) {
+        fixture.appendRow(0, 10);
+        assertThat(fixture.completeCheckpoint().getClosedBlobIdsList()).isEmpty();
+      }
+      fixture.appendRow(0, 10);
+      CutReport report = fixture.completeCheckpoint(NO_STALL);
+
+      assertThat(getBlobIds(report)).doesNotContain(1L);
+      assertThat(report.getClosedBlobIdsList()).containsExactly(1L);
+    }
+  }
+
+  @Test
+  void closesIdleBlobByAgeAndAllocatesNothing() {
+    try (WriterFixture fixture = new WriterFixture(4)) {
+      fixture.appendRow(0, 10);
+      fixture.completeCheckpoint();
+      fixture.runForMillis(29_000);
+      int requestCount = fixture.coordinator.getRequests(Request.BodyCase.ALLOCATE_BLOBS).size();
+      assertThat(fixture.completeCheckpoint().getClosedBlobIdsList()).isEmpty();
+
+      fixture.runForMillis(2000);
+      assertThat(fixture.completeCheckpoint().getClosedBlobIdsList()).containsExactly(1L);
+      fixture.runForMillis(120_000);
+
+      assertThat(fixture.completeCheckpoint().getClosedBlobIdsList()).isEmpty();
+      assertThat(fixture.coordinator.getRequests(Request.BodyCase.ALLOCATE_BLOBS))
+          .hasSize(requestCount);
+    }
+  }
+
+  /** Otherwise the blob could be deleted while the next epoch still refers to it. */
+  @Test
+  void withholdsClosureOfBlobThatHoldsBlockOfNextCut() {
+    try (WriterFixture fixture = createFixture(4, 1, 256)) {
+      fixture.cutsAtBarrier = false;
+      fixture.writer.getActors().get(0).endCut(List.of(), false);
+      fixture.appendRow(0, 4096);
+      fixture.runForMillis(100);
+      fixture.appendRow(1, 4096);
+      fixture.writer.getActors().get(1).endCut(List.of(), false);
+      assertThat(fixture.completeCheckpoint().getClosedBlobIdsList()).doesNotContain(1L);
+
+      fixture.cutsAtBarrier = true;
+      CutReport second = fixture.completeCheckpoint();
+      assertThat(getBlobIds(second)).contains(1L);
+      assertThat(second.getClosedBlobIdsList()).contains(1L);
+    }
+  }
+
+  @Test
+  void resendsLaterBlobWhenRotatedBlobFails() {
+    try (WriterFixture fixture = createFixture(5, 1, 256)) {
+      fixture.dropAppendMessages(
+          message ->
+              message.request().getAppendBlob().getBlobId() == 1
+                  && message.receiver().equals("blob-0"));
+      fixture.appendBlocks(6);
+
+      CutReport report = fixture.completeCheckpoint();
+
+      assertThat(getBlobIds(report)).doesNotContain(1L, 2L);
+      assertThat(report.getClosedBlobIdsList()).contains(1L, 2L);
+    }
+  }
+
+  private static WriterFixture createFixture(
+      int blobNodeCount, long maxBlobBytes, int maxCutCount) {
+    return new WriterFixture(
+        1,
+        blobNodeCount,
+        WriterFixture.BUFFERS,
+        WriterFixture.createUploadOptions(maxBlobBytes, maxCutCount));
+  }
+}

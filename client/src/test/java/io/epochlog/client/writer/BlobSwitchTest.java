@@ -1,0 +1,242 @@
+package io.epochlog.client.writer;
+
+import static io.epochlog.client.writer.WriterFixture.FIRST_EPOCH;
+import static io.epochlog.client.writer.WriterFixture.getBlobIds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.fake.FakeNetwork;
+import io.epochlog.rpc.proto.CutIndex;
+import io.epochlog.rpc.proto.CutReport;
+import io.epochlog.rpc.proto.PollWriterResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The first blob has id 1 and replicas on blob-0, blob-1 and blob-2. */
+class BlobSwitchTest {
+  private WriterFixture fixture = new WriterFixture(4);
+
+  @AfterEach
+  void closeFixture() {
+    fixture.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"blob-0", "blob-1", "blob-2"})
+  void switchesFromFrozenReplicaWithoutAllocation(String nodeId) {
+    fixture.appendBlocks(4);
+    fixture.runForMillis(100);
+    fixture.blobNodes.getNode(nodeId).freeze();
+    fixture
+        .cluster
+        .getNetwork()
+        .setInterceptor(message -> message.request().hasAllocateBlobs() ? null : Duration.ZERO);
+    fixture.appendBlocks(6);
+
+    CutReport report = fixture.completeCheckpoint();
+
+    assertThat(getBlobIds(report)).hasSize(2).startsWith(1L);
+    assertThat(report.getExtents(0).hasIndex()).isFalse();
+    assertThat(fixture.blobNodes.getReplicaNodeIds(getBlobIds(report).get(1)))
+        .doesNotContain(nodeId);
+    assertThat(report.getClosedBlobIdsList()).contains(1L);
+  }
+
+  @Test
+  void switchesFromKilledReplicaAtOnce() {
+    fixture.blobNodes.getNode("blob-1").close();
+    fixture.appendBlocks(6);
+
+    assertThat(getBlobIds(fixture.completeCheckpoint(Duration.ofMillis(10)))).doesNotContain(1L);
+  }
+
+  @Test
+  void rebuildsIndexThatWasInFlight() {
+    fixture.appendBlocks(2);
+    fixture.completeCheckpoint();
+    fixture.appendBlocks(2);
+    fixture.runForMillis(100);
+    fixture.dropAppendMessages(message -> message.sender().equals("blob-2"));
+
+    CutReport report = fixture.completeCheckpoint();
+
+    CutIndex index = fixture.blobNodes.readIndex(report);
+    assertThat(index.getBlockBlobIdsList()).containsOnly(1L);
+    assertThat(index.getEarlierIndexesList()).isEmpty();
+    assertThat(report.getExtents(1).getIndex().getOffset()).isZero();
+  }
+
+  @Test
+  void neverReturnsToEndedBlob() {
+    fixture.blobNodes.getNode("blob-0").freeze();
+    fixture.appendBlocks(2);
+    List<Long> standbyIds = getBlobIds(fixture.completeCheckpoint());
+    fixture.blobNodes.getNode("blob-0").resume();
+    fixture.runForMillis(100);
+    fixture.appendBlocks(2);
+
+    assertThat(getBlobIds(fixture.completeCheckpoint())).isEqualTo(standbyIds).doesNotContain(1L);
+  }
+
+  @Test
+  void survivesSecondFrozenNodeWhileFirstIsStillSuspected() {
+    for (String nodeId : List.of("blob-0", "blob-3", "blob-1")) {
+      fixture.blobNodes.getNode(nodeId).freeze();
+      fixture.appendBlocks(2);
+      fixture.completeCheckpoint();
+      fixture.blobNodes.getNode(nodeId).resume();
+    }
+  }
+
+  @Test
+  void switchesFromTwoFrozenReplicas() {
+    fixture = new WriterFixture(5);
+    fixture.blobNodes.getNode("blob-0").freeze();
+    fixture.blobNodes.getNode("blob-1").freeze();
+    fixture.appendBlocks(2);
+
+    fixture.completeCheckpoint();
+  }
+
+  @Test
+  void acceptsLaterAcknowledgementInPlaceOfLostOne() {
+    fixture.dropAppendMessages(
+        message -> message.isReply() && message.request().getAppendBlob().getOffset() == 0);
+    fixture.appendBlocks(8);
+    fixture.completeCheckpoint(Duration.ofMillis(10));
+    fixture.runForMillis(10_000);
+    fixture.appendBlocks(1);
+
+    assertThat(getBlobIds(fixture.completeCheckpoint())).containsExactly(1L);
+  }
+
+  @Test
+  void keepsBlobWhileAllReplicasAreEquallySlow() {
+    fixture.delayAppendReplies(message -> Duration.ofMillis(1500));
+    fixture.appendBlocks(20);
+
+    assertThat(getBlobIds(fixture.completeCheckpoint(Duration.ofSeconds(2)))).containsExactly(1L);
+  }
+
+  @Test
+  void allowsMoreLagForLargeBlock() {
+    fixture.delayAppendReplies(
+        message -> Duration.ofMillis(message.sender().equals("blob-0") ? 350 : 0));
+    fixture.appendRow(0, 12 << 20);
+    fixture.runForMillis(400);
+    fixture.delayAppendReplies(message -> Duration.ZERO);
+
+    assertThat(getBlobIds(fixture.completeCheckpoint())).containsExactly(1L);
+  }
+
+  @Test
+  void limitsSwitchesWhenEveryBlobHasLaggingReplica() {
+    fixture.delayAppendReplies(
+        message -> {
+          long blobId = message.request().getAppendBlob().getBlobId();
+          boolean lagging =
+              fixture.blobNodes.getReplicaNodeIds(blobId).indexOf(message.sender()) == 0;
+          return Duration.ofMillis(lagging ? 200 : 0);
+        });
+    Set<Long> blobIds = new TreeSet<>();
+    for (int epoch = 0; epoch < 50; epoch++) {
+      fixture.appendBlocks(4);
+      blobIds.addAll(getBlobIds(fixture.completeCheckpoint(Duration.ofSeconds(1))));
+    }
+
+    assertThat(blobIds).hasSizeLessThan(4);
+  }
+
+  @Test
+  void keepsBlobAfterPauseOfWriter() {
+    fixture.delayAppendReplies(
+        message -> Duration.ofMillis(message.sender().equals("blob-0") ? 100 : 0));
+    fixture.appendBlocks(2);
+    fixture.runForMillis(10);
+    fixture.node.freeze();
+    fixture.runForMillis(1000);
+    fixture.delayAppendReplies(message -> Duration.ZERO);
+    fixture.node.resume();
+
+    assertThat(getBlobIds(fixture.completeCheckpoint())).containsExactly(1L);
+  }
+
+  @Test
+  void endsIdleBlobOnUnusableNode() {
+    fixture.appendBlocks(1);
+    fixture.completeCheckpoint();
+    int blobCount = fixture.blobNodes.getBlobCount();
+    fixture.coordinator.updateWriters(state -> state.addUnusableNodeIds("blob-0"));
+    fixture.runForMillis(1000);
+
+    assertThat(fixture.completeCheckpoint().getClosedBlobIdsList()).contains(1L).hasSize(3);
+    assertThat(fixture.blobNodes.getBlobCount()).isEqualTo(blobCount);
+  }
+
+  @Test
+  void waitsForSlowReplicaWhenNoStandbyCanAvoidIt() {
+    fixture = new WriterFixture(3);
+    fixture.blobNodes.getNode("blob-0").freeze();
+    fixture.appendBlocks(2);
+    fixture.issueBarrier();
+    fixture.runForMillis(2000);
+    assertThat(fixture.coordinator.getCheckpointReports(FIRST_EPOCH)).isEmpty();
+    fixture.blobNodes.getNode("blob-0").resume();
+
+    assertThat(getBlobIds(fixture.completeCheckpoint())).containsExactly(1L);
+  }
+
+  @Test
+  void explainsWaitAndResumesWhenThirdNodeReturns() {
+    fixture = new WriterFixture(3);
+    fixture.blobNodes.getNode("blob-2").close();
+    fixture.appendBlocks(2);
+    fixture.issueBarrier();
+    fixture.runForMillis(2000);
+    assertThat(fixture.blobNodes.getBlobCount()).isLessThan(15);
+    fixture.coordinator.updateWriters(state -> state.addUnusableNodeIds("blob-2"));
+    fixture.runForMillis(2000);
+    assertThat(fixture.coordinator.getLastWriterPoll().getError())
+        .contains("fewer than 3 failure domains", "blob-2");
+
+    fixture.blobNodes.startNode("blob-2");
+    fixture.coordinator.updateWriters(PollWriterResponse.Builder::clearUnusableNodeIds);
+    fixture.completeCheckpoint(Duration.ofSeconds(1));
+    fixture.runForMillis(300);
+
+    assertThat(fixture.coordinator.getLastWriterPoll().getError()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void keepsEveryRowAndClosesBlobsLastUnderRandomMessageFaults(int seed) {
+    fixture =
+        new WriterFixture(
+            seed,
+            3 + seed % 3,
+            WriterFixture.BUFFERS,
+            WriterFixture.createUploadOptions(50_000, 3));
+    fixture
+        .cluster
+        .getNetwork()
+        .setFaults(new FakeNetwork.Faults(0.02, 0.05, 0.05, Duration.ofMillis(400)));
+    Random random = new Random(seed);
+    Set<Long> closedIds = new TreeSet<>();
+    for (int epoch = 0; epoch < 60; epoch++) {
+      fixture.appendBlocks(random.nextInt(8));
+      fixture.issueBarrier();
+      fixture.runForMillis(random.nextInt(3));
+      fixture.appendBlocks(random.nextInt(3));
+      CutReport report = fixture.completeCheckpoint(Duration.ofMinutes(2));
+      assertThat(getBlobIds(report)).noneMatch(closedIds::contains);
+      closedIds.addAll(report.getClosedBlobIdsList());
+    }
+    assertThat(closedIds).hasSizeGreaterThan(20);
+  }
+}

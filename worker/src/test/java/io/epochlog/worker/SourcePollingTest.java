@@ -1,0 +1,198 @@
+package io.epochlog.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.client.connector.SplitError;
+import io.epochlog.core.row.Operation;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.WriterAssignment;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SourcePollingTest {
+  private final WorkerFixture fixture = new WorkerFixture(2);
+  private final ScriptedSource source = fixture.source;
+
+  @Test
+  void cutsEveryActorAtItsOffsetsUnderSaturation() {
+    source.rowsPerSplit = Long.MAX_VALUE;
+    fixture.startGeneration(1, 5);
+    for (int epoch = 0; epoch < 5; epoch++) {
+      fixture.runForMillis(10);
+      assertThat(fixture.completeCheckpoint().getCut().getCounts().getVnodesList()).hasSize(5);
+    }
+  }
+
+  @Test
+  void runsThousandsOfActors() {
+    source.rowsPerSplit = 1;
+    source.bounded = true;
+    fixture.startGeneration(1, 4000);
+    fixture.runForMillis(20_000);
+    fixture.coordinator.announceBarrier(Duration.ofMillis(300));
+    fixture.runForMillis(1000);
+
+    assertThat(fixture.completeCheckpoint().getEndedActorIdsList()).hasSize(4000);
+    assertThat(fixture.getSavedRowCount()).isEqualTo(8000);
+  }
+
+  @Test
+  void pollsIdleSourceRarelyAndOnceMoreBeforeBarrier() {
+    fixture.startGeneration(1, 1);
+    fixture.runForMillis(10_000);
+    assertThat(source.pollCount).isLessThan(35);
+
+    source.rowsPerSplit = 3;
+    fixture.coordinator.announceBarrier(Duration.ofMillis(20));
+    fixture.runForMillis(20);
+    fixture.completeCheckpoint();
+
+    assertThat(fixture.getSavedRowCount()).isEqualTo(6);
+  }
+
+  @Test
+  void drainsSourceThatReturnsOneRowPerPoll() {
+    source.rowsPerSplit = 1000;
+    source.maxRowsPerPoll = 1;
+    fixture.startGeneration(1, 1);
+    fixture.runForMillis(1000);
+    fixture.completeCheckpoint();
+
+    assertThat(fixture.getSavedRowCount()).isEqualTo(2000);
+  }
+
+  @Test
+  void handlesBarriersWithoutCredit() {
+    source.rowsPerSplit = Long.MAX_VALUE;
+    fixture.coordinator.updateWriters(state -> state.setCreditLimitBytes(0));
+    fixture.startGeneration(1, 3);
+    fixture.runForMillis(500);
+    fixture.completeCheckpoint();
+    assertThat(source.pollCount).isZero();
+    assertThat(fixture.coordinator.getLastWriterPoll().getBackpressured()).isTrue();
+
+    fixture.runForMillis(5);
+    fixture.coordinator.updateWriters(state -> state.setCreditLimitBytes(1));
+    fixture.runForMillis(500);
+    fixture.completeCheckpoint();
+    assertThat(fixture.getSavedRowCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.5, 40, 5000})
+  void enforcesShareOfRowRate(double rowsPerSecond) {
+    source.rowsPerSplit = Long.MAX_VALUE;
+    WriterAssignment.Builder assignment = fixture.createAssignment(1, 3);
+    assignment.getJobBuilder().getSourceBuilder().setRowsPerSecond(10_000);
+    fixture.coordinator.updateWriters(state -> state.setRowsPerSecond(rowsPerSecond));
+    fixture.coordinator.assignWriters(assignment.build());
+    fixture.runForMillis(10_000);
+    fixture.completeCheckpoint();
+
+    assertThat((double) fixture.getSavedRowCount())
+        .isBetween(rowsPerSecond * 9.9 - 1, rowsPerSecond * 10.01);
+  }
+
+  @Test
+  void reportsEndedActorsInEveryLaterCheckpoint() {
+    source.rowsPerSplit = 500;
+    source.bounded = true;
+    WriterAssignment.Builder assignment = fixture.createAssignment(1, 2);
+    assignment.addActorsBuilder().setActorId(2).getVnodesBuilder().setStart(4).setEnd(4);
+    fixture.coordinator.assignWriters(assignment.build());
+    fixture.runForMillis(1000);
+
+    assertThat(fixture.completeCheckpoint().getEndedActorIdsList())
+        .containsExactlyInAnyOrder(0, 1, 2);
+    assertThat(fixture.completeCheckpoint().getEndedActorIdsList()).hasSize(3);
+    assertThat(fixture.getSavedRowCount()).isEqualTo(2000);
+    assertThat(fixture.coordinator.getLastWriterPoll().getUnfinishedSplitCount()).isZero();
+    assertThat(source.openReaderCount).isZero();
+  }
+
+  @Test
+  void recreatesReaderAtLastOffsetsAfterException() {
+    source.rowsPerSplit = 300;
+    source.maxRowsPerPoll = 20;
+    source.afterPoll =
+        output -> {
+          if (output.getColumn(0).getLong(output.getRowCount() - 1) >= 200) {
+            throw new IllegalStateException("connection reset");
+          }
+        };
+    fixture.startGeneration(1, 1);
+    fixture.runForMillis(2500);
+    fixture.completeCheckpoint();
+    assertThat(fixture.getSavedRowCount()).isBetween(181L, 200L);
+    assertThat(fixture.coordinator.getLastWriterPoll().getError()).contains("connection reset");
+
+    source.afterPoll = output -> {};
+    fixture.runForMillis(2000);
+    fixture.completeCheckpoint();
+
+    assertThat(fixture.getSavedRowCount()).isEqualTo(600);
+    assertThat(fixture.coordinator.getLastWriterPoll().getError()).isEmpty();
+    assertThat(source.openReaderCount).isEqualTo(1);
+  }
+
+  @Test
+  void reportsRowWithForeignVnodeAsRejectedInput() {
+    source.afterPoll = output -> output.beginRow().setLong(0, 0).endRow(Operation.INSERT, 9);
+    fixture.startGeneration(1, 1);
+    fixture.runForMillis(500);
+    fixture.completeCheckpoint();
+
+    assertThat(fixture.getSavedRowCount()).isZero();
+    assertThat(fixture.coordinator.getLastWriterPoll().getError()).contains("vnode 9");
+    assertThat(fixture.coordinator.getLastWriterPoll().getInputRejected()).isTrue();
+  }
+
+  @Test
+  void reportsRejectedInputAheadOfOtherSplitErrors() {
+    source.errors =
+        List.of(
+            new SplitError("a.csv is missing", false), new SplitError("b.csv:7: bad amount", true));
+    fixture.startGeneration(1, 1);
+    fixture.runForMillis(500);
+
+    assertThat(fixture.coordinator.getLastWriterPoll().getError())
+        .isEqualTo("b.csv:7: bad amount (and 1 more)");
+  }
+
+  @Test
+  void handlesBarriersWhileSourceCannotBeCreated() {
+    source.rowsPerSplit = 1;
+    source.beforeCreation =
+        () -> {
+          throw new NoClassDefFoundError("driver");
+        };
+    fixture.startGeneration(1, 1);
+    fixture.runForMillis(500);
+    assertThat(fixture.completeCheckpoint().getEndedActorIdsList()).isEmpty();
+    assertThat(fixture.coordinator.getLastWriterPoll().getError()).contains("driver");
+
+    source.beforeCreation = () -> {};
+    fixture.runForMillis(1000);
+    fixture.completeCheckpoint();
+    assertThat(fixture.getSavedRowCount()).isEqualTo(2);
+  }
+
+  @Test
+  void sendsDiscoveredSplitsWhenTheyChange() {
+    source.canAddSplits = true;
+    source.bounded = true;
+    source.splitIds.add("a");
+    fixture.startGeneration(1, 1);
+    fixture.runForMillis(20_000);
+    source.splitIds.add("b");
+    fixture.runForMillis(20_000);
+
+    assertThat(fixture.coordinator.getRequests(Request.BodyCase.ADD_SPLITS))
+        .extracting(request -> List.copyOf(request.getAddSplits().getSplitIdsList()))
+        .containsExactly(List.of("a"), List.of("a", "b"));
+    assertThat(fixture.completeCheckpoint().getEndedActorIdsList()).isEmpty();
+  }
+}
