@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -48,6 +49,16 @@ final class LeaderSession {
     return info.isLeader() && info.getCurrentTerm() == term;
   }
 
+  /** Returns the last entry that this member has appended as a leader. */
+  long getLastAppendedIndex() {
+    return ((RatisStateMachine) division.getStateMachine()).getLastAppendedIndex();
+  }
+
+  /** Returns the last entry on this member's disk. */
+  long getFlushIndex() {
+    return division.getRaftLog().getFlushIndex();
+  }
+
   CompletableFuture<byte[]> appendCommand(byte[] command) {
     int sizeBytes = command.length + RaftOptions.ENTRY_OVERHEAD_BYTES;
     if (pendingBytes + sizeBytes > RaftOptions.MAX_PENDING_BYTES) {
@@ -76,7 +87,8 @@ final class LeaderSession {
   private void submitRequest(RaftClientRequest request) {
     CompletableFuture<RaftClientReply> reply;
     try {
-      reply = division.getRaftServer().submitClientRequestAsync(request);
+      // The server would hand the request to the division on yet another thread.
+      reply = ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request);
     } catch (IOException | RuntimeException failure) {
       reply = CompletableFuture.failedFuture(failure);
     }

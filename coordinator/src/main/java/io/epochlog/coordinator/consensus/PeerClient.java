@@ -66,7 +66,11 @@ final class PeerClient {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while calling " + peer);
     } catch (ExecutionException | TimeoutException failure) {
-      throw new IOException(peer + ": " + RpcException.convertFailure(failure).getMessage());
+      IOException error =
+          new IOException(peer + ": " + RpcException.convertFailure(failure).getMessage());
+      // Ratis logs it every second while a peer is down.
+      error.setStackTrace(new StackTraceElement[0]);
+      throw error;
     }
   }
 

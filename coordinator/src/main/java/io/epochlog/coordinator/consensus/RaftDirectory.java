@@ -29,7 +29,7 @@ final class RaftDirectory implements Closeable {
   private static final Pattern TERM_LINE = Pattern.compile("(?m)^term=(\\d{1,18})$");
 
   /** Changes whenever a file of the log directory is created, renamed or deleted. */
-  private record DirectoryVersion(List<Path> files, FileTime modificationTime) {}
+  private record DirectoryVersion(List<String> fileNames, FileTime modificationTime) {}
 
   private final Membership membership;
   private final Path dataDirectory;
@@ -72,6 +72,10 @@ final class RaftDirectory implements Closeable {
       if (file.getFileName().toString().contains("tmp")) {
         MoreFiles.deleteRecursively(file, RecursiveDeleteOption.ALLOW_INSECURE);
       }
+    }
+    if (Files.deleteIfExists(getForceJoinFile())) {
+      // One that was forgotten, or restored from a backup, must not override a later start.
+      LOG.warn("Ignored {}; create it while the member is waiting", getForceJoinFile());
     }
     // Ratis's copy of the membership has no checksum, and the group id already fixes the members.
     Files.deleteIfExists(logDirectory.resolve("raft-meta.conf"));
@@ -134,8 +138,13 @@ final class RaftDirectory implements Closeable {
    * nothing has changed, because on ext4 it forces a journal commit.
    */
   synchronized void syncLogDirectory() throws IOException {
-    DirectoryVersion version =
-        new DirectoryVersion(listFiles(logDirectory), Files.getLastModifiedTime(logDirectory));
+    FileTime modificationTime = Files.getLastModifiedTime(logDirectory);
+    // The names cover two changes within one tick of the file system's clock.
+    String[] fileNames = logDirectory.toFile().list();
+    if (fileNames == null) {
+      throw new IOException("cannot list " + logDirectory);
+    }
+    DirectoryVersion version = new DirectoryVersion(List.of(fileNames), modificationTime);
     if (!version.equals(syncedVersion)) {
       DurableFiles.syncDirectory(logDirectory);
       syncedVersion = version;

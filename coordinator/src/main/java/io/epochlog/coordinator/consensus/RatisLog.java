@@ -43,7 +43,8 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
-  private record Leadership(LeaderSession session, LeadershipConfirmer confirmer) {}
+  private record Leadership(
+      LeaderSession session, LeadershipConfirmer confirmer, LeaderMonitor monitor) {}
 
   private final Membership membership;
   private final String groupId;
@@ -58,7 +59,6 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
   private final TaskExecutor submitExecutor;
   private @Nullable ReplicatedStateMachine stateMachine;
   private @Nullable Leadership leadership;
-  private boolean majorityWasSilent;
 
   /**
    * Checks and repairs the Raft files in {@code dataDirectory}. Must not be called on the loop.
@@ -200,25 +200,25 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
     if (member.findDivision().filter(division -> !division.getInfo().isAlive()).isPresent()) {
       stopSignal.reportFailure(new IOException("Ratis has closed itself after the error above"));
     } else if (leadership != null) {
-      checkFollowers(leadership.session());
+      checkLeader(leadership);
     }
   }
 
-  /** Ratis checks for a majority only while it has no events, and each append is an event. */
-  private void checkFollowers(LeaderSession session) {
+  private void checkLeader(Leadership current) {
     List<FollowerLink> links = membership.getPeers().stream().map(transport::getLink).toList();
-    Duration timeout = options.electionTimeout().multipliedBy(2);
-    long activeCount = 1 + links.stream().filter(link -> link.hasResponded(timeout)).count();
-    boolean majorityIsSilent = activeCount < membership.getMajorityCount();
-    // One observation may be the effect of a pause of this process.
-    if (majorityIsSilent && majorityWasSilent) {
-      LOG.warn("Stepping down: no majority has responded for {} ms", timeout.toMillis());
-      session.requestStepDown();
-    } else if (links.stream().anyMatch(FollowerLink::hasReplacedAppender)) {
-      LOG.warn("Stepping down: replication to a follower has failed");
+    LeaderSession session = current.session();
+    LeaderMonitor.Observation observation =
+        new LeaderMonitor.Observation(
+            (int)
+                links.stream().filter(link -> link.hasResponded(options.electionTimeout())).count(),
+            links.stream().anyMatch(FollowerLink::hasReplacedAppender),
+            session.getLastAppendedIndex(),
+            session.getFlushIndex());
+    Optional<String> reason = current.monitor().findStepDownReason(observation);
+    if (reason.isPresent()) {
+      LOG.warn("{} steps down: {}", membership.self(), reason.get());
       session.requestStepDown();
     }
-    majorityWasSilent = majorityIsSilent;
   }
 
   private void stopLeading() {
@@ -289,8 +289,8 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
             new Leadership(
                 session,
                 new LeadershipConfirmer(
-                    term, firstEntry.getIndex(), membership, peers, commitIndex));
-        majorityWasSilent = false;
+                    term, firstEntry.getIndex(), membership, peers, commitIndex),
+                new LeaderMonitor(membership.getMajorityCount()));
         getStateMachine().startLeading();
       }
     }

@@ -47,6 +47,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private final Listener listener;
   private final StopSignal stopSignal;
   private volatile boolean paused;
+  private volatile long lastAppendedIndex;
 
   /** Confined to the thread that applies entries. */
   private TermIndex configurationEntry = TermIndex.INITIAL_VALUE;
@@ -111,7 +112,13 @@ final class RatisStateMachine extends BaseStateMachine {
       throw new StateMachineException(
           "a command of term " + command.term() + " arrived in term " + term, false);
     }
+    lastAppendedIndex = getDivision().getRaftLog().getNextIndex();
     return transaction;
+  }
+
+  /** Unlike the log's own method, this takes no lock that a stalled disk could hold. */
+  long getLastAppendedIndex() {
+    return lastAppendedIndex;
   }
 
   @Override
@@ -145,6 +152,7 @@ final class RatisStateMachine extends BaseStateMachine {
   @Override
   public void notifyLeaderReady() {
     TermIndex entry = configurationEntry;
+    lastAppendedIndex = entry.getIndex();
     stopSignal.submitStep(loop, () -> listener.startLeading(getDivision(), entry));
   }
 

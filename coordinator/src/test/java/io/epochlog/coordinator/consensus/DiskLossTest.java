@@ -164,6 +164,9 @@ class DiskLossTest extends RaftClusterTestBase {
   void continuesWithoutLostMemberOnlyWhenForced() throws IOException {
     startCluster(3);
     cluster.stopAll();
+    // An override that predates the start has no effect.
+    Files.createFile(cluster.getDirectory(0).resolve("force-join"));
+    Files.createFile(cluster.getDirectory(1).resolve("force-join"));
     cluster.startMember(0);
     cluster.startMember(1);
     cluster.assertNoElection();
