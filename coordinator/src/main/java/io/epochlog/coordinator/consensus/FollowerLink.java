@@ -74,6 +74,18 @@ final class FollowerLink {
     follower.setNextIndex(nextIndex);
   }
 
+  /**
+   * Makes the leader step down for a follower's higher term, and returns the exception that
+   * replaces the reply. The appender would take the server's lock for this, which a leader that is
+   * already stepping down holds for 5 s while it waits for that appender to end.
+   */
+  synchronized IOException reportFollowerTerm(long term) {
+    if (appender != null && appender.isRunning()) {
+      appender.getLeaderState().onFollowerTerm(appender.getFollower(), term);
+    }
+    return new IOException("the follower is in term " + term);
+  }
+
   /** Returns whether the follower has answered this leader within {@code timeout}. */
   synchronized boolean hasResponded(Duration timeout) {
     return appender != null

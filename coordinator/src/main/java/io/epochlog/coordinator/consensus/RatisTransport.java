@@ -18,6 +18,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -88,8 +89,13 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
     NodeId peer = getReceiver(request.getServerRequest());
-    return AppendEntriesReplyProto.parseFrom(
-        callFollower(peer, RaftRequest.Kind.APPEND_ENTRIES, limitCommitIndex(request)));
+    AppendEntriesReplyProto reply =
+        AppendEntriesReplyProto.parseFrom(
+            callFollower(peer, RaftRequest.Kind.APPEND_ENTRIES, limitCommitIndex(request)));
+    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+      throw getLink(peer).reportFollowerTerm(reply.getTerm());
+    }
+    return reply;
   }
 
   @Override
@@ -101,8 +107,13 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
         // The last chunk replaces the follower's state, so damage must not get past this point.
         snapshots.verifySnapshot(TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()));
       }
-      return InstallSnapshotReplyProto.parseFrom(
-          callFollower(peer, RaftRequest.Kind.INSTALL_SNAPSHOT, request));
+      InstallSnapshotReplyProto reply =
+          InstallSnapshotReplyProto.parseFrom(
+              callFollower(peer, RaftRequest.Kind.INSTALL_SNAPSHOT, request));
+      if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
+        throw getLink(peer).reportFollowerTerm(reply.getTerm());
+      }
+      return reply;
     } catch (CorruptDataException damage) {
       onFailure.accept(damage);
       throw new IOException(damage);
