@@ -51,9 +51,7 @@ final class TestCluster implements AutoCloseable {
     String address = findFreeAddress();
     config =
         new ClusterConfig(
-            "test",
-            List.of(new CoordinatorAddress(new NodeId("coordinator-0"), address, address)),
-            null);
+            "test", List.of(new CoordinatorAddress(new NodeId("coordinator-0"), address)), null);
     runtime = new NettyRuntime(config);
     runtime.createEndpoint("coordinator").listen(address, coordinator);
     endpoint = runtime.createEndpoint("client");

@@ -44,7 +44,7 @@ class CoordinatorNodeTest {
     List<CoordinatorAddress> addresses = new ArrayList<>();
     for (int index = 0; index < 3; index++) {
       String address = FreeAddresses.findFreeAddress();
-      addresses.add(new CoordinatorAddress(new NodeId("coordinator-" + index), address, address));
+      addresses.add(new CoordinatorAddress(new NodeId("coordinator-" + index), address));
     }
     cluster = new ClusterConfig("test", addresses, null);
     for (CoordinatorAddress member : addresses) {

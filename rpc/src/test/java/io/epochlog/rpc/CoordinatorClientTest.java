@@ -61,7 +61,7 @@ class CoordinatorClientTest {
       servers.add(server);
       String address =
           LoopbackNetwork.startServer(server, (request, payload) -> serve(id, request));
-      addresses.add(new CoordinatorAddress(new NodeId(id), address, address));
+      addresses.add(new CoordinatorAddress(new NodeId(id), address));
     }
     ClusterConfig cluster = new ClusterConfig("cluster-a", addresses, null);
     client = new CoordinatorClient(endpoint, cluster, new SplittableRandom(1), OPTIONS);

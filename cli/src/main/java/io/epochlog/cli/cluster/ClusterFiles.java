@@ -47,9 +47,7 @@ record ClusterFiles(Path directory) {
     List<CoordinatorAddress> coordinators =
         nodes.stream()
             .filter(node -> node.role() == Role.COORDINATOR)
-            .map(
-                node ->
-                    new CoordinatorAddress(node.id(), node.getRpcAddress(), node.getRaftAddress()))
+            .map(node -> new CoordinatorAddress(node.id(), node.getRpcAddress()))
             .toList();
     checkCoordinatorsUnchanged(coordinators);
     ClusterConfig cluster = new ClusterConfig(readOrCreateClusterId(), coordinators, null);

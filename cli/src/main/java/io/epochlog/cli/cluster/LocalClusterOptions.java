@@ -27,7 +27,7 @@ public final class LocalClusterOptions {
     return this;
   }
 
-  /** Sets the lowest port. Each node takes three consecutive ports. */
+  /** Sets the lowest port. Each node takes two consecutive ports. */
   public LocalClusterOptions setBasePort(int basePort) {
     this.basePort = basePort;
     return this;

@@ -11,7 +11,7 @@ import java.util.List;
  *
  * @param host the name or address at which other nodes reach it
  * @param listenHost the address that it binds
- * @param firstPort the RPC port; the Raft and HTTP ports follow it
+ * @param firstPort the RPC port; the HTTP port follows it
  */
 record NodeDefinition(
     NodeId id,
@@ -22,7 +22,7 @@ record NodeDefinition(
     int firstPort,
     Path dataDirectory) {
   static final List<Role> NODE_ROLES = List.of(Role.COORDINATOR, Role.BLOB, Role.WORKER);
-  static final int PORT_COUNT = 3;
+  static final int PORT_COUNT = 2;
   static final int MAX_PORT = 65_535;
 
   String getRpcAddress() {
@@ -33,12 +33,8 @@ record NodeDefinition(
     return formatAddress(listenHost, firstPort);
   }
 
-  String getRaftAddress() {
-    return formatAddress(host, firstPort + 1);
-  }
-
   String getHttpAddress() {
-    return formatAddress(listenHost, firstPort + 2);
+    return formatAddress(listenHost, firstPort + 1);
   }
 
   private static String formatAddress(String host, int port) {

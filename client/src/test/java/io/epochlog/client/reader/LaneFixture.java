@@ -62,7 +62,7 @@ abstract class LaneFixture {
   LogReader startLane(ScriptedSink target, TruncationPoints truncation) {
     if (context == null) {
       CoordinatorAddress coordinator =
-          new CoordinatorAddress(new NodeId("server"), ScriptedServer.ADDRESS, "server:2");
+          new CoordinatorAddress(new NodeId("server"), ScriptedServer.ADDRESS);
       ClusterConfig config = new ClusterConfig("test", List.of(coordinator), null);
       context =
           new ReaderContext(

@@ -50,14 +50,12 @@ public record ClusterConfig(
     String clusterId = section.getText("cluster_id");
     List<CoordinatorAddress> coordinators = new ArrayList<>();
     for (ConfigSection entry : section.getSections("coordinators")) {
-      entry.rejectUnknownFields("id", "rpc_address", "raft_address");
+      entry.rejectUnknownFields("id", "rpc_address");
       NodeId id = new NodeId(entry.getText("id"));
       if (coordinators.stream().anyMatch(other -> other.id().equals(id))) {
         throw entry.createError("id", "'" + id + "' is listed twice");
       }
-      coordinators.add(
-          new CoordinatorAddress(
-              id, entry.getAddress("rpc_address"), entry.getAddress("raft_address")));
+      coordinators.add(new CoordinatorAddress(id, entry.getAddress("rpc_address")));
     }
     return new ClusterConfig(clusterId, coordinators, readTls(section));
   }
@@ -97,7 +95,6 @@ public record ClusterConfig(
   private static Map<String, String> formatCoordinator(CoordinatorAddress coordinator) {
     return ImmutableMap.of(
         "id", coordinator.id().value(),
-        "rpc_address", coordinator.rpcAddress(),
-        "raft_address", coordinator.raftAddress());
+        "rpc_address", coordinator.rpcAddress());
   }
 }

@@ -73,7 +73,7 @@ public final class CertificateAuthority {
     return new CertificateAuthority(
         clusterId,
         PemFiles.readCertificates(certificateFile).get(0),
-        PemFiles.readPrivateKey(keyFile));
+        PemFiles.readPrivateKey(keyFile, "EC"));
   }
 
   /**

@@ -9,29 +9,26 @@ import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Set;
-import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
-import javax.net.ssl.X509KeyManager;
 import javax.net.ssl.X509TrustManager;
 
 /** One holder's key and certificates, in the forms that TLS libraries take. Thread-safe. */
 public final class Credentials {
-  private final TlsFiles files;
   private final Identity identity;
   private final List<X509Certificate> certificateChain;
   private final PrivateKey privateKey;
   private final X509TrustManager authorities;
 
   private Credentials(TlsFiles files) throws GeneralSecurityException, IOException {
-    this.files = files;
     certificateChain = PemFiles.readCertificates(files.certificateFile());
     X509Certificate certificate = certificateChain.get(0);
     certificate.checkValidity();
     identity = Identity.readCertificate(certificate);
     privateKey =
         PemFiles.readPrivateKey(files.keyFile(), certificate.getPublicKey().getAlgorithm());
-    KeyStore store = createKeyStore();
+    KeyStore store = KeyStore.getInstance("JKS");
+    store.load(null, null);
     for (X509Certificate authority : PemFiles.readCertificates(files.authorityFile())) {
       store.setCertificateEntry("authority-" + store.size(), authority);
     }
@@ -61,11 +58,6 @@ public final class Credentials {
     return credentials;
   }
 
-  /** Returns the holder. */
-  public Identity getIdentity() {
-    return identity;
-  }
-
   /** Returns the holder's certificate, followed by any intermediate ones. */
   public List<X509Certificate> getCertificateChain() {
     return certificateChain;
@@ -76,33 +68,11 @@ public final class Credentials {
     return privateKey;
   }
 
-  /** Creates a key manager that presents the holder's certificate. */
-  public X509KeyManager createKeyManager() {
-    try {
-      char[] password = new char[0];
-      KeyStore store = createKeyStore();
-      store.setKeyEntry(
-          "holder", privateKey, password, certificateChain.toArray(X509Certificate[]::new));
-      KeyManagerFactory factory = KeyManagerFactory.getInstance("SunX509");
-      factory.init(store, password);
-      return (X509KeyManager) factory.getKeyManagers()[0];
-    } catch (GeneralSecurityException | IOException e) {
-      throw new ConfigException(files.keyFile() + ": unusable key: " + e, e);
-    }
-  }
-
   /**
    * Creates a trust manager that accepts peers of this cluster with one of {@code peerRoles}. It
    * checks no host name: the role takes its place.
    */
   public X509ExtendedTrustManager createTrustManager(Set<Role> peerRoles) {
     return new RoleTrustManager(authorities, identity.clusterId(), peerRoles);
-  }
-
-  private static KeyStore createKeyStore() throws GeneralSecurityException, IOException {
-    // The store stays in memory, and PKCS12 would spend start-up time on key derivation.
-    KeyStore store = KeyStore.getInstance("JKS");
-    store.load(null, null);
-    return store;
   }
 }

@@ -34,10 +34,6 @@ final class PemFiles {
     }
   }
 
-  static PrivateKey readPrivateKey(Path file) {
-    return readPrivateKey(file, "EC");
-  }
-
   static PrivateKey readPrivateKey(Path file, String algorithm) {
     try {
       String base64 = Files.readString(file).replaceAll("-----[A-Z ]+-----", "");

@@ -20,7 +20,7 @@ class ConfigFileTest {
       cluster_id: 42
       plaintext: true
       coordinators:
-        - {id: coordinator-0, rpc_address: "localhost:7400", raft_address: "localhost:7401"}
+        - {id: coordinator-0, rpc_address: "localhost:7400"}
       """;
 
   @TempDir private Path directory;
@@ -28,11 +28,11 @@ class ConfigFileTest {
   @Test
   void keepsPathsRelativeWhenDirectoryMoves() throws IOException {
     Path first = directory.resolve("first");
-    createNodeConfig(first).writeFile(first.resolve("blob-0/node.yaml"));
+    createNodeConfig(first).writeFile(first.resolve("node.yaml"));
 
     Path second = Files.move(first, directory.resolve("second"));
 
-    assertThat(NodeConfig.readFile(second.resolve("blob-0/node.yaml")))
+    assertThat(NodeConfig.readFile(second.resolve("node.yaml")))
         .isEqualTo(createNodeConfig(second));
   }
 
@@ -84,7 +84,7 @@ class ConfigFileTest {
   private static NodeConfig createNodeConfig(Path root) {
     TlsFiles tls =
         new TlsFiles(root.resolve("a.crt"), root.resolve("b.crt"), root.resolve("b.key"));
-    CoordinatorAddress coordinator = new CoordinatorAddress(new NodeId("c"), "host:1", "[::1]:2");
+    CoordinatorAddress coordinator = new CoordinatorAddress(new NodeId("c"), "[::1]:2");
     return new NodeConfig(
         new NodeId("blob-0"),
         "rack-1",
