@@ -48,7 +48,7 @@ public final class ScriptedCoordinator {
 
   public ClusterConfig getClusterConfig() {
     return new ClusterConfig(
-        "test", List.of(new CoordinatorAddress(new NodeId(ADDRESS), ADDRESS, ADDRESS)), null);
+        "test", List.of(new CoordinatorAddress(new NodeId(ADDRESS), ADDRESS)), null);
   }
 
   /** Changes the answer to writers' polls, and answers those that are waiting. */
