@@ -225,12 +225,16 @@ public final class PostgresServer implements AutoCloseable {
             .sorted(Comparator.reverseOrder())
             .map(version -> DEBIAN_DIRECTORY.resolve(version).resolve("bin"));
     return Stream.concat(pathDirectories, debianDirectories)
-        .filter(candidate -> Files.isExecutable(candidate.resolve("initdb")))
+        .filter(
+            candidate ->
+                Stream.of("initdb", "pg_ctl", "pg_basebackup")
+                    .map(candidate::resolve)
+                    .allMatch(Files::isExecutable))
         .findFirst()
         .orElseThrow(
             () ->
                 new IllegalStateException(
-                    "initdb is neither on PATH nor under /usr/lib/postgresql. Install PostgreSQL"
+                    "initdb, pg_ctl and pg_basebackup are neither on PATH nor under /usr/lib/postgresql. Install PostgreSQL"
                         + " with 'apt-get install postgresql' or 'brew install postgresql', or add"
                         + " its bin directory to PATH."));
   }

@@ -12,9 +12,8 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** Applies rows one by one, in log order. Its statements close with the connection. */
+/** Applies rows one by one, in log order. */
 final class SqliteRowWriter implements RowWriter {
   private final Connection connection;
   private final TableName table;
@@ -22,16 +21,15 @@ final class SqliteRowWriter implements RowWriter {
   private final List<ColumnMapping> keyColumns;
   private final SqlSinkOptions options;
   private final SqliteValues[] converters;
-  private final RowStatement insertion;
-
-  /** For increments, the update of an existing key; otherwise null. */
-  private final @Nullable RowStatement update;
-
-  /** For upserts, the deletion of a key; otherwise null. */
-  private final @Nullable RowStatement deletion;
 
   /** A statement whose parameter N is the Nth column, and whose last one may be the row's sign. */
-  private record RowStatement(PreparedStatement statement, int parameterCount) {}
+  private record RowStatement(PreparedStatement statement, int parameterCount)
+      implements AutoCloseable {
+    @Override
+    public void close() throws SQLException {
+      statement.close();
+    }
+  }
 
   SqliteRowWriter(
       Connection connection, TableName table, List<ColumnMapping> columns, SqlSinkOptions options)
@@ -43,21 +41,27 @@ final class SqliteRowWriter implements RowWriter {
     keyColumns = columns.stream().filter(column -> options.isKey(column.source())).toList();
     converters = columns.stream().map(SqliteValues::new).toArray(SqliteValues[]::new);
     org.sqlite.Function.create(connection, ExactAddFunction.NAME, new ExactAddFunction());
-    insertion = prepareStatement(buildInsertSql());
-    update = options.mode() == WriteMode.INCREMENT ? prepareStatement(buildUpdateSql()) : null;
-    deletion =
-        options.mode() == WriteMode.UPSERT
-            ? prepareStatement("DELETE FROM " + table + buildKeyFilter())
-            : null;
+    // Fails the claim if a keyed mode has no unique index.
+    prepareStatement(buildInsertSql()).close();
   }
 
+  /** Prepares its statements anew, because the driver finalizes one that has failed. */
   @Override
   public void writeRows(RowBuffer rows, int fromRow, int toRow) throws SQLException {
-    for (int row = fromRow; row < toRow; row++) {
-      if (deletion != null && rows.isRetraction(row)) {
-        executeRow(deletion, rows, row);
-      } else if (update == null || executeRow(update, rows, row) == 0) {
-        executeRow(insertion, rows, row);
+    WriteMode mode = options.mode();
+    try (RowStatement insertion = prepareStatement(buildInsertSql());
+        RowStatement update =
+            mode == WriteMode.INCREMENT ? prepareStatement(buildUpdateSql()) : null;
+        RowStatement deletion =
+            mode == WriteMode.UPSERT
+                ? prepareStatement("DELETE FROM " + table + buildKeyFilter())
+                : null) {
+      for (int row = fromRow; row < toRow; row++) {
+        if (deletion != null && rows.isRetraction(row)) {
+          executeRow(deletion, rows, row);
+        } else if (update == null || executeRow(update, rows, row) == 0) {
+          executeRow(insertion, rows, row);
+        }
       }
     }
   }
@@ -118,7 +122,7 @@ final class SqliteRowWriter implements RowWriter {
       return value;
     }
     if (!options.isSummed(column.source())) {
-      return "iif(%s < 0, %s, %s)".formatted(sign, storedValue, value);
+      return "coalesce(iif(%s > 0, %s, NULL), %s)".formatted(sign, value, storedValue);
     }
     String sum =
         switch (column.source().type().kind()) {

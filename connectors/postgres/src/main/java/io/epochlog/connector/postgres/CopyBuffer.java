@@ -1,0 +1,97 @@
+package io.epochlog.connector.postgres;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+
+/** Fields in PostgreSQL's binary COPY format: each is a 32-bit length and that many bytes. */
+final class CopyBuffer {
+  private static final byte[] SIGNATURE =
+      "PGCOPY\n\377\r\n\0".getBytes(StandardCharsets.ISO_8859_1);
+  private static final int INITIAL_CAPACITY_BYTES = 128 << 10;
+  private static final int NUMERIC_BASE = 10_000;
+  private static final int NUMERIC_BASE_DIGITS = 4;
+  private static final short NUMERIC_NEGATIVE = 0x4000;
+  private static final int[] POWERS_OF_TEN = {1, 10, 100, 1_000, 10_000};
+
+  /** Enough for the 309 decimal digits of the largest float64. */
+  private final short[] numericDigits = new short[80];
+
+  private ByteBuffer bytes = ByteBuffer.allocate(INITIAL_CAPACITY_BYTES);
+
+  byte[] getArray() {
+    return bytes.array();
+  }
+
+  int getSize() {
+    return bytes.position();
+  }
+
+  void clear() {
+    bytes.clear();
+  }
+
+  void putHeader() {
+    reserveBytes(SIGNATURE.length + 8).put(SIGNATURE).putInt(0).putInt(0);
+  }
+
+  /** Starts a row, or ends the data if {@code fieldCount} is -1. */
+  void putFieldCount(int fieldCount) {
+    reserveBytes(Short.BYTES).putShort((short) fieldCount);
+  }
+
+  void putNull() {
+    reserveBytes(Integer.BYTES).putInt(-1);
+  }
+
+  /** Writes a field's length, and returns the buffer to which the caller writes that many bytes. */
+  ByteBuffer beginField(int length) {
+    return reserveBytes(Integer.BYTES + length).putInt(length);
+  }
+
+  /** Writes {@code unscaled / 10^scale} as numeric, for a scale that is not negative. */
+  void putNumeric(long unscaled, int scale) {
+    // Digits are aligned at the decimal point, so the last one may be padded with zeros.
+    int padding = -scale & (NUMERIC_BASE_DIGITS - 1);
+    int lastDigitBase = POWERS_OF_TEN[NUMERIC_BASE_DIGITS - padding];
+    numericDigits[0] = (short) (Math.abs(unscaled % lastDigitBase) * POWERS_OF_TEN[padding]);
+    int digitCount = 1;
+    for (long rest = Math.abs(unscaled / lastDigitBase); rest != 0; rest /= NUMERIC_BASE) {
+      numericDigits[digitCount++] = (short) (rest % NUMERIC_BASE);
+    }
+    putNumericDigits(digitCount, unscaled < 0, scale);
+  }
+
+  void putNumeric(BigDecimal value) {
+    int scale = Math.max(value.scale(), 0);
+    BigInteger rest =
+        value.abs().setScale(scale + (-scale & (NUMERIC_BASE_DIGITS - 1))).unscaledValue();
+    int digitCount = 0;
+    do {
+      BigInteger[] division = rest.divideAndRemainder(BigInteger.valueOf(NUMERIC_BASE));
+      numericDigits[digitCount++] = division[1].shortValue();
+      rest = division[0];
+    } while (rest.signum() != 0);
+    putNumericDigits(digitCount, value.signum() < 0, scale);
+  }
+
+  private void putNumericDigits(int digitCount, boolean negative, int scale) {
+    int weight = digitCount - 1 - Math.ceilDiv(scale, NUMERIC_BASE_DIGITS);
+    ByteBuffer field = beginField((4 + digitCount) * Short.BYTES);
+    field.putShort((short) digitCount).putShort((short) weight);
+    field.putShort(negative ? NUMERIC_NEGATIVE : 0).putShort((short) scale);
+    for (int index = digitCount - 1; index >= 0; index--) {
+      field.putShort(numericDigits[index]);
+    }
+  }
+
+  private ByteBuffer reserveBytes(int byteCount) {
+    if (bytes.remaining() < byteCount) {
+      bytes =
+          ByteBuffer.allocate(bytes.position() + byteCount + INITIAL_CAPACITY_BYTES)
+              .put(bytes.flip());
+    }
+    return bytes;
+  }
+}

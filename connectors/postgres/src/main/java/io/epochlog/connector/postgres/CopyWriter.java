@@ -1,0 +1,83 @@
+package io.epochlog.connector.postgres;
+
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.connector.sql.ColumnMapping;
+import io.epochlog.connector.sql.RowBuffer;
+import io.epochlog.connector.sql.RowWriter;
+import io.epochlog.connector.sql.TableName;
+import io.epochlog.core.row.ColumnVector;
+import java.sql.Connection;
+import java.sql.SQLDataException;
+import java.sql.SQLException;
+import java.util.List;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
+import org.postgresql.copy.CopyManager;
+
+/** Appends rows with binary COPY. The server ingests one chunk while the next is encoded. */
+final class CopyWriter implements RowWriter {
+  private static final int CHUNK_BYTES = 64 << 10;
+
+  private final CopyManager copyManager;
+  private final SocketGuard socketGuard;
+  private final String copySql;
+  private final List<ColumnMapping> columns;
+  private final FieldEncoder[] encoders;
+  private final CopyBuffer buffer = new CopyBuffer();
+
+  CopyWriter(
+      Connection connection,
+      SocketGuard socketGuard,
+      TableName table,
+      List<ColumnMapping> columns,
+      List<PostgresType> types)
+      throws SQLException, SinkException {
+    this.copyManager = connection.unwrap(PGConnection.class).getCopyAPI();
+    this.socketGuard = socketGuard;
+    this.columns = columns;
+    copySql =
+        "COPY %s (%s) FROM STDIN (FORMAT binary)"
+            .formatted(table, ColumnMapping.joinNames(columns));
+    encoders = new FieldEncoder[columns.size()];
+    for (int index = 0; index < encoders.length; index++) {
+      encoders[index] = new FieldEncoder(columns.get(index), types.get(index));
+    }
+  }
+
+  @Override
+  public void writeRows(RowBuffer rows, int fromRow, int toRow) throws SQLException {
+    ColumnVector[] vectors =
+        columns.stream()
+            .map(column -> rows.getColumn(column.bufferIndex()))
+            .toArray(ColumnVector[]::new);
+    CopyIn copy = copyManager.copyIn(copySql);
+    buffer.clear();
+    buffer.putHeader();
+    try {
+      for (int row = fromRow; row < toRow; row++) {
+        encodeRow(vectors, row);
+        if (buffer.getSize() >= CHUNK_BYTES) {
+          sendChunk(copy);
+        }
+      }
+    } catch (SQLDataException e) {
+      socketGuard.runWithTimeout(copy::cancelCopy);
+      throw e;
+    }
+    buffer.putFieldCount(-1);
+    sendChunk(copy);
+    socketGuard.runWithTimeout(copy::endCopy);
+  }
+
+  private void encodeRow(ColumnVector[] vectors, int row) throws SQLException {
+    buffer.putFieldCount(encoders.length);
+    for (int index = 0; index < encoders.length; index++) {
+      encoders[index].encodeField(vectors[index], row, buffer);
+    }
+  }
+
+  private void sendChunk(CopyIn copy) throws SQLException {
+    socketGuard.runWithTimeout(() -> copy.writeToCopy(buffer.getArray(), 0, buffer.getSize()));
+    buffer.clear();
+  }
+}

@@ -1,0 +1,215 @@
+package io.epochlog.connector.postgres;
+
+import static java.util.stream.Collectors.joining;
+
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.connector.sql.ColumnMapping;
+import io.epochlog.connector.sql.RowBuffer;
+import io.epochlog.connector.sql.RowWriter;
+import io.epochlog.connector.sql.SqlSinkOptions;
+import io.epochlog.connector.sql.Statements;
+import io.epochlog.connector.sql.TableColumn;
+import io.epochlog.connector.sql.TableName;
+import io.epochlog.connector.sql.WriteMode;
+import io.epochlog.core.schema.Column;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Applies upserts and increments: it copies the rows to a temporary table, reduces them to one
+ * change per key in log order, and merges those into the target.
+ */
+final class MergeWriter implements RowWriter {
+  private static final TableName STAGING_TABLE = new TableName("pg_temp", "epochlog_staging");
+  private static final String IS_RETRACTION = "_op IN ('delete', 'update_before')";
+  private static final String NEWEST_FIRST = "_epoch DESC, _vnode DESC, _seq DESC";
+  private static final PostgresType INT64 = new PostgresType("int8recv", -1, "bigint");
+  private static final PostgresType TEXT = new PostgresType("textrecv", -1, "text");
+
+  private final Connection connection;
+  private final TableName table;
+  private final SqlSinkOptions options;
+  private final List<ColumnMapping> columns;
+  private final List<ColumnMapping> keyColumns;
+  private final List<ColumnMapping> valueColumns;
+  private final CopyWriter stagingWriter;
+  private final String mergeSql;
+
+  MergeWriter(
+      Connection connection,
+      SocketGuard socketGuard,
+      TableName table,
+      List<ColumnMapping> columns,
+      List<PostgresType> types,
+      SqlSinkOptions options)
+      throws SQLException, SinkException {
+    this.connection = connection;
+    this.table = table;
+    this.options = options;
+    this.columns = columns;
+    keyColumns = columns.stream().filter(column -> options.isKey(column.source())).toList();
+    valueColumns = columns.stream().filter(column -> !keyColumns.contains(column)).toList();
+    rejectFloatingPointSums(types);
+    stagingWriter = createStagingTable(socketGuard, types);
+    mergeSql =
+        (options.mode() == WriteMode.UPSERT ? buildUpsertSql() : buildIncrementSql())
+            + "; TRUNCATE "
+            + STAGING_TABLE;
+    verifyUniqueKey();
+  }
+
+  @Override
+  public void writeRows(RowBuffer rows, int fromRow, int toRow) throws SQLException {
+    stagingWriter.writeRows(rows, fromRow, toRow);
+    Statements.executeSql(connection, mergeSql);
+  }
+
+  private void rejectFloatingPointSums(List<PostgresType> types) throws SinkException {
+    for (int index = 0; index < columns.size(); index++) {
+      ColumnMapping column = columns.get(index);
+      if (options.isSummed(column.source()) && types.get(index).isFloatingPoint()) {
+        throw new SinkException(
+            SinkException.Kind.REJECTED,
+            "column %s has type %s, whose sums depend on how rows are batched; use numeric"
+                .formatted(column.getSqlName(), column.target().typeName()),
+            null);
+      }
+    }
+  }
+
+  /** Stages each log column in its target's type, and all metadata under the standard names. */
+  private CopyWriter createStagingTable(SocketGuard socketGuard, List<PostgresType> types)
+      throws SQLException, SinkException {
+    int columnCount = options.schema().getColumnCount();
+    List<ColumnMapping> stagedColumns = new ArrayList<>(columns.subList(0, columnCount));
+    List<PostgresType> stagedTypes = new ArrayList<>(types.subList(0, columnCount));
+    for (Column column : RowBuffer.METADATA_SCHEMA.columns()) {
+      PostgresType type = column.type().isVariableWidth() ? TEXT : INT64;
+      TableColumn staged = new TableColumn(column.name(), type.sqlName());
+      stagedColumns.add(new ColumnMapping(stagedColumns.size(), column, staged));
+      stagedTypes.add(type);
+    }
+    String definitions =
+        IntStream.range(0, stagedColumns.size())
+            .mapToObj(i -> stagedColumns.get(i).getSqlName() + " " + stagedTypes.get(i).sqlName())
+            .collect(joining(", "));
+    Statements.executeSql(
+        connection,
+        "SET work_mem = '32MB'; SET jit = off; CREATE TABLE %s (%s)"
+            .formatted(STAGING_TABLE, definitions));
+    return new CopyWriter(connection, socketGuard, STAGING_TABLE, stagedColumns, stagedTypes);
+  }
+
+  /** Plans the merge on the empty staging table, so that a missing index fails the claim. */
+  private void verifyUniqueKey() throws SQLException, SinkException {
+    try {
+      Statements.executeSql(connection, mergeSql);
+    } catch (SQLException e) {
+      if (!"42P10".equals(e.getSQLState())) {
+        throw e;
+      }
+      throw new SinkException(
+          SinkException.Kind.REJECTED,
+          "table %1$s needs a unique index on the key; run: CREATE UNIQUE INDEX ON %1$s (%2$s)"
+              .formatted(table, ColumnMapping.joinNames(keyColumns)),
+          e);
+    }
+  }
+
+  /**
+   * Deletes every retracted key, even one that a later row inserts again, so that the table's other
+   * columns end up the same wherever the batch boundaries fall.
+   */
+  private String buildUpsertSql() {
+    String keyNames = ColumnMapping.joinNames(keyColumns);
+    String action =
+        valueColumns.isEmpty()
+            ? "NOTHING"
+            : "UPDATE SET " + ColumnMapping.joinColumns(valueColumns, "%1$s = excluded.%1$s", ", ");
+    return """
+        DELETE FROM %1$s target USING %2$s epochlog_change WHERE epochlog_change.%3$s AND %4$s;
+        INSERT INTO %1$s (%5$s) SELECT %6$s
+        FROM (SELECT DISTINCT ON (%7$s) * FROM %2$s ORDER BY %7$s, %8$s) change
+        WHERE NOT %3$s ON CONFLICT (%7$s) DO %9$s
+        """
+        .formatted(
+            table,
+            STAGING_TABLE,
+            IS_RETRACTION,
+            buildKeyMatch(),
+            ColumnMapping.joinNames(columns),
+            columns.stream().map(this::getStagedName).collect(joining(", ")),
+            keyNames,
+            NEWEST_FIRST,
+            action);
+  }
+
+  /**
+   * Updates the existing keys first, because an insert would check the table's constraints against
+   * the delta. The conflict clause covers a key that another reader inserts meanwhile.
+   */
+  private String buildIncrementSql() {
+    String keyNames = ColumnMapping.joinNames(keyColumns);
+    return """
+        WITH epochlog_change AS (SELECT %3$s FROM %2$s GROUP BY %4$s),
+        epochlog_updated AS (UPDATE %1$s target SET %5$s FROM epochlog_change WHERE %6$s RETURNING %7$s)
+        INSERT INTO %1$s AS target (%8$s) SELECT %8$s
+        FROM epochlog_change WHERE NOT EXISTS (SELECT FROM epochlog_updated target WHERE %6$s) ORDER BY %4$s
+        ON CONFLICT (%4$s) DO UPDATE SET %9$s
+        """
+        .formatted(
+            table,
+            STAGING_TABLE,
+            columns.stream().map(this::buildAggregate).collect(joining(", ")),
+            keyNames,
+            buildAssignments("epochlog_change"),
+            buildKeyMatch(),
+            ColumnMapping.joinColumns(keyColumns, "target.%s", ", "),
+            ColumnMapping.joinNames(columns),
+            buildAssignments("excluded"));
+  }
+
+  private String buildAggregate(ColumnMapping column) {
+    String name = getStagedName(column);
+    String aggregate;
+    if (keyColumns.contains(column)) {
+      aggregate = name;
+    } else if (options.isSummed(column.source())) {
+      aggregate =
+          "sum(CASE WHEN %2$s THEN -%1$s::numeric ELSE %1$s END)".formatted(name, IS_RETRACTION);
+    } else if (isMetadata(column)) {
+      aggregate = "(array_agg(%s ORDER BY %s))[1]".formatted(name, NEWEST_FIRST);
+    } else {
+      aggregate =
+          "(array_agg(%1$s ORDER BY %2$s) FILTER (WHERE %1$s IS NOT NULL AND NOT %3$s))[1]"
+              .formatted(name, NEWEST_FIRST, IS_RETRACTION);
+    }
+    return aggregate + " AS " + column.getSqlName();
+  }
+
+  private String buildAssignments(String source) {
+    return valueColumns.stream()
+        .map(
+            column ->
+                (options.isSummed(column.source())
+                        ? "%1$s = coalesce(target.%1$s + %2$s.%1$s, %2$s.%1$s, target.%1$s)"
+                        : "%1$s = coalesce(%2$s.%1$s, target.%1$s)")
+                    .formatted(column.getSqlName(), source))
+        .collect(joining(", "));
+  }
+
+  private String buildKeyMatch() {
+    return ColumnMapping.joinColumns(keyColumns, "target.%1$s = epochlog_change.%1$s", " AND ");
+  }
+
+  private String getStagedName(ColumnMapping column) {
+    return isMetadata(column) ? column.source().name() : column.getSqlName();
+  }
+
+  private boolean isMetadata(ColumnMapping column) {
+    return column.bufferIndex() >= options.schema().getColumnCount();
+  }
+}

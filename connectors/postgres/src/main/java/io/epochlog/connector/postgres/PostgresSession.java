@@ -1,0 +1,265 @@
+package io.epochlog.connector.postgres;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.connector.sql.ColumnMapping;
+import io.epochlog.connector.sql.RowWriter;
+import io.epochlog.connector.sql.SqlSession;
+import io.epochlog.connector.sql.Statements;
+import io.epochlog.connector.sql.TableColumn;
+import io.epochlog.connector.sql.TableName;
+import io.epochlog.connector.sql.WriteMode;
+import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.ColumnType;
+import java.net.SocketTimeoutException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Properties;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.Driver;
+import org.postgresql.PGProperty;
+import org.postgresql.util.PSQLException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A connection to one PostgreSQL shard. */
+final class PostgresSession implements SqlSession {
+  private static final Logger LOG = LoggerFactory.getLogger(PostgresSession.class);
+  private static final int CONNECT_TIMEOUT_SECONDS = 5;
+  private static final String DEADLOCK_STATE = "40P01";
+  private static final String LOCK_TIMEOUT_STATE = "55P03";
+
+  private static final Pattern COPY_CONTEXT_PATTERN = Pattern.compile("(?m)^COPY .*, (column .*)$");
+
+  /** Bad data, constraint and check-option violations, oversized values, trigger exceptions. */
+  private static final Pattern ROW_ERROR_STATES = Pattern.compile("(22|23|44)...|54000|P0001");
+
+  /** Missing objects and privileges, and unsupported features. */
+  private static final Pattern TABLE_ERROR_STATES = Pattern.compile("(42|3F|0A|54|P0)...|55000");
+
+  private static final String CONFIGURE_SESSION_SQL =
+      """
+      SELECT set_config('application_name', ?, false),
+        set_config('lock_timeout', ?, false),
+        set_config('default_transaction_isolation', 'read committed', false),
+        CASE WHEN current_setting('synchronous_commit') = 'off'
+          THEN set_config('synchronous_commit', 'on', false) END
+      """;
+
+  /** Application names have the form epochlog/SINK/GENERATION/FIRST_VNODE. */
+  private static final String EVICT_PREDECESSORS_SQL =
+      """
+      SELECT application_name, pg_terminate_backend(pid) FROM pg_stat_activity
+      WHERE datname = current_database() AND usename = session_user
+        AND backend_start < (SELECT backend_start FROM pg_stat_get_activity(pg_backend_pid()))
+        AND (application_name = current_setting('application_name')
+          OR substring(application_name FROM ?)::bigint < ?)
+      """;
+
+  private final PostgresOptions options;
+  private final SinkClaim claim;
+  private final AtomicBoolean hasDeadlocked;
+  private final SocketGuard socketGuard;
+  private final String url;
+  private @Nullable Connection connection;
+
+  PostgresSession(PostgresOptions options, SinkClaim claim, AtomicBoolean hasDeadlocked) {
+    this.options = options;
+    this.claim = claim;
+    this.hasDeadlocked = hasDeadlocked;
+    socketGuard = new SocketGuard(options.timeout());
+    url = options.urls().get(claim.shardIndex());
+  }
+
+  @Override
+  public String getLocation() {
+    return url.replaceFirst("^jdbc:", "").replaceFirst("\\?.*", "");
+  }
+
+  @Override
+  public Connection openConnection() throws SQLException, SinkException {
+    Properties properties = buildProperties();
+    Connection opened =
+        ScopedValue.where(AbortableSocketFactory.SOCKET_LISTENER, socketGuard::setSocket)
+            .call(() -> requireNonNull(new Driver().connect(url, properties)));
+    try {
+      opened.setNetworkTimeout(Runnable::run, (int) options.timeout().toMillis());
+      evictPredecessors(opened);
+    } catch (SQLException e) {
+      opened.close();
+      throw e;
+    }
+    connection = opened;
+    return opened;
+  }
+
+  @Override
+  public List<TableColumn> describeTable(TableName table) throws SQLException {
+    return Statements.queryRows(
+        requireNonNull(connection),
+        """
+        SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute
+        WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped ORDER BY attnum
+        """,
+        row -> new TableColumn(row.getString(1), row.getString(2)),
+        table.toString());
+  }
+
+  @Override
+  public String getTypeName(Column column) {
+    ColumnType type = column.type();
+    boolean isSummed = options.sql().isSummed(column);
+    return switch (type.kind()) {
+      case BOOLEAN -> "boolean";
+      case INT8, INT16 -> isSummed ? "bigint" : "smallint";
+      case INT32 -> isSummed ? "bigint" : "integer";
+      case INT64 -> "bigint";
+      case FLOAT32 -> isSummed ? "numeric" : "real";
+      case FLOAT64 -> isSummed ? "numeric" : "double precision";
+      case DECIMAL ->
+          isSummed ? "numeric" : "numeric(%d,%d)".formatted(type.precision(), type.scale());
+      case STRING -> "text";
+      case BYTES -> "bytea";
+      case UUID -> "uuid";
+      case DATE -> "date";
+      case TIMESTAMP -> "timestamptz";
+      case JSON -> "jsonb";
+    };
+  }
+
+  @Override
+  public RowWriter createRowWriter(TableName table, List<ColumnMapping> columns)
+      throws SQLException, SinkException {
+    Connection opened = requireNonNull(connection);
+    String sql = "SELECT relpersistence = 'u' FROM pg_class WHERE oid = to_regclass(?)";
+    if (Statements.queryRows(opened, sql, row -> row.getBoolean(1), table.toString())
+        .contains(true)) {
+      throw new SinkException(
+          SinkException.Kind.REJECTED,
+          "a crash would empty the unlogged table %1$s; run: ALTER TABLE %1$s SET LOGGED"
+              .formatted(table),
+          null);
+    }
+    List<PostgresType> types = PostgresType.readTypes(opened, table, columns);
+    return options.sql().mode() == WriteMode.APPEND
+        ? new CopyWriter(opened, socketGuard, table, columns, types)
+        : new MergeWriter(opened, socketGuard, table, columns, types, options.sql());
+  }
+
+  @Override
+  public void prepareTransaction(TableName table) throws SQLException {
+    // The table lock fixes the column types, which binary COPY does not check. Immediate
+    // constraints fail in the statement that holds the row, and not in the commit.
+    String sql = "LOCK TABLE " + table + " IN ROW EXCLUSIVE MODE; SET CONSTRAINTS ALL IMMEDIATE";
+    if (options.sql().mode() == WriteMode.INCREMENT) {
+      // Readers deadlock if the source spreads a key over their vnodes. From then on they take
+      // turns; see journal/sql-sinks.md.
+      sql +=
+          "; SELECT pg_advisory_xact_lock%s(%d)"
+              .formatted(
+                  hasDeadlocked.get() ? "" : "_shared",
+                  claim.sinkId().value().getLeastSignificantBits());
+    }
+    Statements.executeSql(requireNonNull(connection), sql);
+  }
+
+  @Override
+  public boolean isRowError(SQLException error) {
+    return ROW_ERROR_STATES.matcher(String.valueOf(error.getSQLState())).matches();
+  }
+
+  @Override
+  public SinkException translateError(SQLException error) {
+    String state = String.valueOf(error.getSQLState());
+    if (state.equals(DEADLOCK_STATE)) {
+      hasDeadlocked.set(true);
+    }
+    boolean permanent = isRowError(error) || TABLE_ERROR_STATES.matcher(state).matches();
+    return new SinkException(
+        permanent ? SinkException.Kind.REJECTED : SinkException.Kind.RETRYABLE,
+        socketGuard.getCloseReason().orElseGet(() -> describeError(error)),
+        error);
+  }
+
+  @Override
+  public void abort() {
+    socketGuard.closeSocket("the connection was aborted");
+  }
+
+  private Properties buildProperties() throws SinkException {
+    Properties properties = new Properties();
+    PGProperty.USER.set(properties, options.user());
+    if (options.passwordVariable() != null) {
+      String password = System.getenv(options.passwordVariable());
+      if (password == null) {
+        throw new SinkException(
+            SinkException.Kind.REJECTED,
+            "password_env names the environment variable %s, which is not set on this worker"
+                .formatted(options.passwordVariable()),
+            null);
+      }
+      PGProperty.PASSWORD.set(properties, password);
+    }
+    PGProperty.SOCKET_FACTORY.set(properties, AbortableSocketFactory.class.getName());
+    PGProperty.CONNECT_TIMEOUT.set(properties, CONNECT_TIMEOUT_SECONDS);
+    PGProperty.SOCKET_TIMEOUT.set(
+        properties, (int) Math.ceilDiv(options.timeout().toMillis(), 1000));
+    PGProperty.TCP_KEEP_ALIVE.set(properties, true);
+    // The detail of a server error repeats the whole row.
+    PGProperty.LOG_SERVER_ERROR_DETAIL.set(properties, false);
+    return properties;
+  }
+
+  /**
+   * Names this connection, and terminates those of older generations and this reader's abandoned
+   * ones. No server-side timeout frees the locks of a client that froze inside COPY.
+   */
+  private void evictPredecessors(Connection opened) throws SQLException {
+    String prefix = "epochlog/" + claim.sinkId().toString().replace("-", "") + "/";
+    Statements.queryRows(
+        opened,
+        CONFIGURE_SESSION_SQL,
+        row -> row.getString(1),
+        prefix + claim.generation() + "/" + claim.vnodes().start(),
+        Long.toString(options.lockTimeout().toMillis()));
+    List<String> evictedNames =
+        Statements.queryRows(
+            opened,
+            EVICT_PREDECESSORS_SQL,
+            row -> row.getString(1),
+            "^" + prefix + "([0-9]+)/",
+            claim.generation().value());
+    if (!evictedNames.isEmpty()) {
+      LOG.info("terminated superseded connections to {}: {}", getLocation(), evictedNames);
+    }
+  }
+
+  private String describeError(SQLException error) {
+    if (LOCK_TIMEOUT_STATE.equals(error.getSQLState())) {
+      return "another session held a lock on the sink's tables for longer than lock_timeout ("
+          + options.lockTimeout().toMillis()
+          + " ms); pg_locks shows which";
+    }
+    for (Throwable cause : Throwables.getCausalChain(error)) {
+      if (cause instanceof SocketTimeoutException && connection != null) {
+        return socketGuard.describeTimeout();
+      }
+      if (cause instanceof PSQLException failure && failure.getServerErrorMessage() != null) {
+        String context = String.valueOf(failure.getServerErrorMessage().getWhere());
+        Matcher column = COPY_CONTEXT_PATTERN.matcher(context);
+        return failure.getServerErrorMessage().getMessage()
+            + (column.find() ? " (" + column.group(1) + ")" : "");
+      }
+    }
+    Throwable rootCause = Throwables.getRootCause(error);
+    return error.getMessage() + (error.getCause() == null ? "" : " (" + rootCause + ")");
+  }
+}

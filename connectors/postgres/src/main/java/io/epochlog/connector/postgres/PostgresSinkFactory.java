@@ -1,0 +1,52 @@
+package io.epochlog.connector.postgres;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.Sink;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkConnection;
+import io.epochlog.client.connector.SinkFactory;
+import io.epochlog.connector.sql.SqlSinkConnection;
+import io.epochlog.core.schema.Schema;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Creates sinks of type {@code postgres}. */
+public final class PostgresSinkFactory implements SinkFactory {
+  @Override
+  public String getType() {
+    return "postgres";
+  }
+
+  @Override
+  public Sink createSink(ConnectorOptions options, Schema schema) {
+    return new PostgresSink(PostgresOptions.parse(options, schema), new AtomicBoolean());
+  }
+
+  /**
+   * A sink with one shard per URL.
+   *
+   * @param hasDeadlocked whether transactions of this sink have deadlocked on each other's keys
+   */
+  private record PostgresSink(PostgresOptions options, AtomicBoolean hasDeadlocked)
+      implements Sink {
+    @Override
+    public int getShardCount() {
+      return options.urls().size();
+    }
+
+    @Override
+    public int getMaxConnections() {
+      return options.maxConnections();
+    }
+
+    @Override
+    public boolean requiresKeyOrder() {
+      return options.sql().requiresKeyOrder(getShardCount());
+    }
+
+    @Override
+    public SinkConnection createConnection(SinkClaim claim) {
+      return new SqlSinkConnection(
+          new PostgresSession(options, claim, hasDeadlocked), options.sql(), claim);
+    }
+  }
+}

@@ -1,0 +1,289 @@
+package io.epochlog.connector.postgres;
+
+import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
+import static io.epochlog.client.connector.SinkException.Kind.RETRYABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.client.connector.Sink;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.connector.sql.Statements;
+import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.SinkId;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.PostgresServer;
+import io.epochlog.testing.SinkDriver;
+import io.epochlog.testing.SqlSinkContract;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+final class PostgresSinkTest extends SqlSinkContract {
+  private static PostgresServer server;
+
+  @BeforeAll
+  static void startServer() throws IOException {
+    server = PostgresServer.startNew("synchronous_commit = off", "deadlock_timeout = 100ms");
+  }
+
+  @AfterAll
+  static void stopServer() {
+    server.close();
+  }
+
+  @BeforeEach
+  void resetDatabase() throws SQLException {
+    executeSql("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
+  }
+
+  @Override
+  protected ConnectorOptions getConnectionOptions() {
+    return ConnectorOptions.create("postgres", Path.of("."))
+        .withOption("url", server.getUrl())
+        .withOption("user", PostgresServer.USER);
+  }
+
+  @Override
+  protected Connection openConnection() throws SQLException {
+    return server.openConnection();
+  }
+
+  @Override
+  protected AutoCloseable createBackup() throws IOException {
+    Path backup = server.createBackup();
+    return () -> server.restoreBackup(backup);
+  }
+
+  @Test
+  void keepsCommitAcrossServerCrashDespiteAsynchronousDefault() throws Exception {
+    SinkDriver driver = openDriver(1);
+    driver.addRow(0, 1, "a").commitRows();
+    server.stopImmediately();
+    try {
+      assertFailure(RETRYABLE, driver.addRow(0, 2, "b")::commitRows);
+      assertFailure(RETRYABLE, () -> openDriver(1)).contains("refused");
+    } finally {
+      server.start();
+    }
+    assertThat(openDriver(1).getCommittedSequence(0)).isEqualTo(1);
+  }
+
+  @Test
+  void convertsToCompatibleColumnTypes() throws Exception {
+    executeSql(
+        """
+        CREATE TYPE mood AS ENUM ('calm'); CREATE DOMAIN code AS varchar(2);
+        CREATE TABLE events (a integer, b numeric(8,1), c code, d timestamp(3), e json, f mood,
+          g uuid, h float8, i text, j numeric)
+        """);
+    Schema schema =
+        createSchema(
+            "a int64",
+            "b decimal(9,2)",
+            "c string",
+            "d timestamp",
+            "e json",
+            "f string",
+            "g string",
+            "h decimal(9,2)",
+            "i int32",
+            "j float64");
+    UUID token = new UUID(1, 2);
+    Instant time = Instant.parse("2026-03-01T10:00:00.123Z");
+    BigDecimal price = new BigDecimal("1.10");
+    openDriver(schema, Map.of())
+        .addRow(0, 7, price, "éé", time, "[1]", "calm", token.toString(), price, 5, -1.5e-7)
+        .commitRows();
+    assertThat(queryText("SELECT * FROM events"))
+        .containsExactly(
+            "7|1.1|éé|2026-03-01 10:00:00.123|[1]|calm|" + token + "|1.1|5|-0.00000015");
+  }
+
+  static Stream<Arguments> listMisfits() {
+    return Stream.of(
+        Arguments.of("int64", "integer", 1L << 31),
+        Arguments.of("int64", "float8", (1L << 53) + 1),
+        Arguments.of("int32", "numeric(3)", 1000),
+        Arguments.of("decimal(9,2)", "numeric(9,1)", new BigDecimal("1.25")),
+        Arguments.of("decimal(9,2)", "bigint", new BigDecimal("1.25")),
+        Arguments.of("float64", "real", 0.123456789012),
+        Arguments.of("string", "varchar(2)", "ab "),
+        Arguments.of("string", "text", "a\0b"),
+        Arguments.of("string", "uuid", "1-2-3-4-5"),
+        Arguments.of("string", "jsonb", "{"),
+        Arguments.of("timestamp", "timestamptz(0)", Instant.ofEpochMilli(1)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listMisfits")
+  void rejectsValueThatDoesNotFit(String logType, String sqlType, Object value) throws Exception {
+    executeSql("CREATE TABLE events (id bigint, amount " + sqlType + ")");
+    SinkDriver driver = openDriver(createSchema("id int64", "amount " + logType), Map.of());
+    driver.addRow(0, 1, null).addRow(0, 2, value).addRow(0, 3, null);
+    assertFailure(REJECTED, driver::commitRows).contains("sequence 1", "amount");
+  }
+
+  @Test
+  void rejectsUnsuitableTables() throws Exception {
+    executeSql("CREATE TABLE events (id date, name text)");
+    assertFailure(REJECTED, () -> openDriver(1)).contains("\"id\" has type date", "int64");
+    executeSql("ALTER TABLE events SET UNLOGGED");
+    assertFailure(REJECTED, () -> openDriver(1)).contains("SET LOGGED");
+  }
+
+  @Test
+  void noticesColumnTypeChangedBetweenCommits() throws Exception {
+    SinkDriver driver = openDriver(1);
+    executeSql("ALTER TABLE events ALTER id TYPE float8");
+    assertFailure(RETRYABLE, driver.addRow(0, 1, "a")::commitRows).contains("changed");
+    openDriver(1).addRow(0, 1, "a").commitRows();
+    assertThat(readIds()).containsExactly(1L);
+  }
+
+  @Test
+  void keepsProgressInTheSchemaOfTheTable() throws Exception {
+    executeSql("CREATE SCHEMA \"Sales.2026\"");
+    openDriver(SCHEMA, Map.of("table", "\"Sales.2026\".events")).addRow(0, 1, "a").commitRows();
+    assertThat(queryText("SELECT sum(next_sequence) FROM \"Sales.2026\".epochlog_progress"))
+        .containsExactly("1");
+  }
+
+  @Test
+  void writesEachShardToItsDatabase() throws Exception {
+    executeSql("CREATE DATABASE other");
+    ConnectorOptions options =
+        getConnectionOptions()
+            .withOption("url", server.getUrl("other"), server.getUrl())
+            .withOption("table", "events");
+    Sink sink = new PostgresSinkFactory().createSink(options, SCHEMA);
+    SinkClaim claim =
+        new SinkClaim(new SinkId(UUID.randomUUID()), new Generation(1), 1, new VnodeRange(2, 4));
+    try (SinkDriver driver = new SinkDriver(sink, SCHEMA, claim)) {
+      driver.claimVnodes();
+      driver.addRow(2, 1, "a").commitRows();
+    }
+    assertThat(sink.getShardCount()).isEqualTo(2);
+    assertThat(readIds()).containsExactly(1L);
+  }
+
+  @Test
+  void explainsLockHeldByAnotherSession() throws Exception {
+    SinkDriver driver = openDriver(SCHEMA, Map.of("lock_timeout", "100ms"));
+    try (Connection holder = openConnection()) {
+      Statements.executeSql(holder, "BEGIN; LOCK TABLE events");
+      assertFailure(RETRYABLE, driver.addRow(0, 1, "a")::commitRows).contains("lock_timeout");
+    }
+  }
+
+  /** A sleeping trigger stops the server from reading, so that a large COPY blocks in a write. */
+  @ParameterizedTest
+  @CsvSource({"1,false", "40,false", "40,true"})
+  void endsCallToUnresponsiveServer(int rowCount, boolean aborts) throws Exception {
+    SinkDriver driver = openDriver(SCHEMA, Map.of("timeout", aborts ? "10m" : "1s"));
+    executeSql(
+        """
+        CREATE FUNCTION stall() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN PERFORM pg_sleep(600); RETURN NEW; END';
+        CREATE TRIGGER stall BEFORE INSERT ON events FOR EACH ROW EXECUTE FUNCTION stall()
+        """);
+    for (int id = 0; id < rowCount; id++) {
+      driver.addRow(0, id, "x".repeat(1 << 20));
+    }
+    if (aborts) {
+      CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS)
+          .execute(driver.getConnection()::abort);
+    }
+    assertFailure(RETRYABLE, driver::commitRows).contains(aborts ? "aborted" : "timeout");
+    openDriver(1);
+    executeSql("SET lock_timeout = '20s'; DROP TRIGGER stall ON events");
+  }
+
+  @Test
+  void takesTurnsAfterIncrementsDeadlock() throws Exception {
+    Schema schema = createSchema("id int64", "hits int64");
+    Sink sink = createSink(schema, Map.of("mode", "increment"));
+    CyclicBarrier bothHoldOneKey = new CyclicBarrier(2);
+    List<Callable<Integer>> readers = new ArrayList<>();
+    for (int vnode : new int[] {0, 1}) {
+      VnodeRange vnodes = new VnodeRange(vnode, vnode + 1);
+      SinkDriver first = createDriver(sink, schema, 1, vnodes);
+      SinkDriver second = createDriver(sink, schema, 1, vnodes);
+      readers.add(
+          () -> {
+            first.claimVnodes();
+            first.addRow(vnode, vnode, 1).writeRows();
+            bothHoldOneKey.await();
+            try {
+              first.addRow(vnode, 1 - vnode, 1).commitRows();
+              return 0;
+            } catch (SinkException e) {
+              assertThat(e).hasMessageContaining("deadlock");
+              second.claimVnodes();
+              second.addRow(vnode, vnode, 1).addRow(vnode, 1 - vnode, 1).writeRows();
+              assertThat(queryText("SELECT mode FROM pg_locks WHERE locktype = 'advisory'"))
+                  .containsExactly("ExclusiveLock");
+              second.commitRows();
+              return 1;
+            }
+          });
+    }
+    try (ExecutorService executor = Executors.newFixedThreadPool(2)) {
+      List<Future<Integer>> deadlockCounts = executor.invokeAll(readers);
+      assertThat(deadlockCounts.get(0).get() + deadlockCounts.get(1).get()).isEqualTo(1);
+    }
+    assertThat(queryText("SELECT hits FROM events")).containsExactly("2", "2");
+  }
+
+  @Test
+  void readsPasswordFromTheEnvironment() throws Exception {
+    String password = System.getenv("PATH");
+    executeSql(
+        "CREATE ROLE loader LOGIN PASSWORD $p$%s$p$; GRANT ALL ON SCHEMA public TO loader"
+            .formatted(password));
+    openDriver(SCHEMA, Map.of("user", "loader", "password_env", "PATH"))
+        .addRow(0, 1, "a")
+        .commitRows();
+    assertFailure(REJECTED, () -> openDriver(SCHEMA, Map.of("password_env", "EPOCHLOG_UNSET")))
+        .contains("EPOCHLOG_UNSET");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "url,jdbc:postgresql://localhost/db?user=a&password=s3cret",
+    "url,postgres://a:s3cret@localhost/db",
+    "password,s3cret",
+    "password_env,s3cret!"
+  })
+  void refusesSecretInOptionsWithoutRepeatingIt(String key, String value) {
+    assertThatThrownBy(() -> createSink(SCHEMA, Map.of(key, value)))
+        .isInstanceOf(InvalidOptionException.class)
+        .hasMessageNotContaining("s3cret");
+  }
+}

@@ -1,0 +1,105 @@
+package io.epochlog.connector.sqlite;
+
+import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
+import static io.epochlog.client.connector.SinkException.Kind.RETRYABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.connector.sql.Statements;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.SinkDriver;
+import io.epochlog.testing.SqlSinkContract;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class SqliteSinkTest extends SqlSinkContract {
+  @TempDir Path directory;
+
+  @Override
+  protected ConnectorOptions getConnectionOptions() {
+    return ConnectorOptions.create("sqlite", directory)
+        .withOption("url", "jdbc:sqlite:events.db")
+        .withOption("lock_timeout", "1s");
+  }
+
+  @Override
+  protected Connection openConnection() throws SQLException {
+    return DriverManager.getConnection("jdbc:sqlite:" + directory.resolve("events.db"));
+  }
+
+  @Override
+  protected AutoCloseable createBackup() throws IOException {
+    Path backup = Files.copy(directory.resolve("events.db"), directory.resolve("backup.db"));
+    return () ->
+        Files.move(backup, directory.resolve("events.db"), StandardCopyOption.REPLACE_EXISTING);
+  }
+
+  @Override
+  protected boolean canEvictLockHolder() {
+    return false;
+  }
+
+  @Test
+  void abortEndsWaitForLock() throws Exception {
+    SinkDriver driver = openDriver(SCHEMA, Map.of("lock_timeout", "10m"));
+    try (Connection holder = openConnection()) {
+      Statements.executeSql(holder, "BEGIN IMMEDIATE");
+      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS)
+          .execute(driver.getConnection()::abort);
+      assertFailure(RETRYABLE, driver.addRow(0, 1, "a")::commitRows);
+    }
+  }
+
+  @Test
+  void failsCommitToDeletedFile() throws Exception {
+    SinkDriver driver = openDriver(1).addRow(0, 1, "a").writeRows();
+    Files.delete(directory.resolve("events.db"));
+    assertFailure(RETRYABLE, driver::commitRows).contains("no longer accessible");
+  }
+
+  @Test
+  void refusesValuesThatTheAffinityWouldAlter() throws Exception {
+    executeSql("CREATE TABLE events (id real, code integer, price numeric, ratio real)");
+    Schema schema = createSchema("id int64", "code string", "price decimal(20,2)", "ratio float64");
+    openDriver(schema, Map.of("dead_letter_table", "rejects"))
+        .addRow(0, 1, "7", new BigDecimal("12.25"), 0.5)
+        .addRow(0, (1L << 53) + 1, null, null, null)
+        .addRow(0, 3, "007", null, null)
+        .addRow(0, 4, null, new BigDecimal("123456789012345678.91"), null)
+        .addRow(0, 5, null, null, Double.NaN)
+        .commitRows();
+    assertThat(queryText("SELECT * FROM events")).containsExactly("1.0|7|12.25|0.5");
+    assertThat(queryText("SELECT _seq FROM rejects")).containsExactly("1", "2", "3", "4");
+  }
+
+  @Test
+  void commitsNothingAfterTriggerRollsBackTheTransaction() throws Exception {
+    executeSql("CREATE TABLE events (id bigint UNIQUE ON CONFLICT ROLLBACK, name text)");
+    SinkDriver driver = openDriver(SCHEMA, Map.of("dead_letter_table", "rejects"));
+    driver.addRow(0, 1, "a").writeRows().addRow(0, 1, "b").addRow(0, 2, "c");
+    assertFailure(REJECTED, driver::commitRows).contains("UNIQUE");
+    assertThat(readIds()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"jdbc:sqlite::memory:", "jdbc:sqlite:", "jdbc:sqlite:a?synchronous=0"})
+  void refusesUrlThatIsNotDurable(String url) {
+    assertThatThrownBy(() -> createSink(SCHEMA, Map.of("url", url)))
+        .isInstanceOf(InvalidOptionException.class);
+  }
+}

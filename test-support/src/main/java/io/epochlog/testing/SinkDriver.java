@@ -1,0 +1,129 @@
+package io.epochlog.testing;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochlog.client.connector.ProgressUpdate;
+import io.epochlog.client.connector.Sink;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkConnection;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.id.Epoch;
+import io.epochlog.core.row.Operation;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.row.RowBuilder;
+import io.epochlog.core.schema.Schema;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Plays a reader: it numbers rows per vnode, and commits them with their progress. */
+public final class SinkDriver implements AutoCloseable {
+  private final SinkConnection connection;
+  private final SinkClaim claim;
+  private final Schema schema;
+  private final Map<Integer, Long> committedSequences = new TreeMap<>();
+  private final Map<Integer, Long> nextSequences = new TreeMap<>();
+  private final RowBatch rows;
+  private long epoch = 1;
+
+  /** Creates an unopened connection to {@code sink}. */
+  public SinkDriver(Sink sink, Schema schema, SinkClaim claim) {
+    this.connection = sink.createConnection(claim);
+    this.claim = claim;
+    this.schema = schema;
+    this.rows = new RowBatch(schema);
+  }
+
+  /** Returns the connection under test. */
+  public SinkConnection getConnection() {
+    return connection;
+  }
+
+  /** Claims from sequence 0, and resumes after the progress that the sink returns. */
+  public List<VnodeProgress> claimVnodes() throws SinkException {
+    List<VnodeProgress> stored =
+        connection.claimVnodes(
+            IntStream.range(claim.vnodes().start(), claim.vnodes().end())
+                .mapToObj(vnode -> new VnodeProgress(vnode, new Epoch(0), 0))
+                .toList());
+    for (VnodeProgress progress : stored) {
+      committedSequences.put(progress.vnode(), progress.nextSequence());
+      epoch = Math.max(epoch, progress.epoch().value() + 1);
+    }
+    return stored;
+  }
+
+  /** Returns the next sequence of {@code vnode}, as of the last claim or commit. */
+  public long getCommittedSequence(int vnode) {
+    return requireNonNull(committedSequences.get(vnode));
+  }
+
+  /** Adds an insert to the next batch. Values have the classes that a column vector returns. */
+  public SinkDriver addRow(int vnode, @Nullable Object... values) {
+    return addChange(Operation.INSERT, vnode, values);
+  }
+
+  /** Adds a row of any operation to the next batch. */
+  public SinkDriver addChange(Operation operation, int vnode, @Nullable Object... values) {
+    RowBuilder row = rows.beginRow();
+    for (int column = 0; column < schema.getColumnCount(); column++) {
+      switch (values[column]) {
+        case null -> row.setNull(column);
+        case Boolean value -> row.setBoolean(column, value);
+        case Float value -> row.setFloat(column, value);
+        case Double value -> row.setDouble(column, value);
+        case BigDecimal value -> row.setDecimal(column, value);
+        case Number value -> row.setLong(column, value.longValue());
+        case byte[] value -> row.setBytes(column, value);
+        case UUID value -> row.setUuid(column, value);
+        case LocalDate value -> row.setDate(column, value);
+        case Instant value -> row.setTimestamp(column, value);
+        case Object value -> row.setString(column, value.toString());
+      }
+    }
+    row.endRow(operation, vnode);
+    long sequence = nextSequences.getOrDefault(vnode, getCommittedSequence(vnode));
+    rows.getSequences()[rows.getRowCount() - 1] = sequence;
+    nextSequences.put(vnode, sequence + 1);
+    return this;
+  }
+
+  /** Writes the added rows as one batch. */
+  public SinkDriver writeRows() throws SinkException {
+    if (!rows.isEmpty()) {
+      rows.setEpoch(new Epoch(epoch));
+      connection.writeRows(rows);
+      rows.clear();
+    }
+    return this;
+  }
+
+  /** Writes the added rows, commits, and starts the next epoch. */
+  public void commitRows() throws SinkException {
+    writeRows();
+    List<ProgressUpdate> updates = new ArrayList<>();
+    nextSequences.forEach(
+        (vnode, sequence) ->
+            updates.add(
+                new ProgressUpdate(
+                    getCommittedSequence(vnode),
+                    new VnodeProgress(vnode, new Epoch(epoch), sequence))));
+    connection.commitRows(updates);
+    committedSequences.putAll(nextSequences);
+    nextSequences.clear();
+    epoch++;
+  }
+
+  @Override
+  public void close() {
+    connection.close();
+  }
+}
