@@ -2,7 +2,6 @@ package io.epochlog.cli;
 
 import io.epochlog.cli.common.BaseCommand;
 import picocli.AutoComplete;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
 /** {@code epochlog completion}. */
@@ -12,6 +11,6 @@ import picocli.CommandLine.Command;
 final class CompletionCommand extends BaseCommand implements Runnable {
   @Override
   public void run() {
-    printText(AutoComplete.bash("epochlog", new CommandLine(new Main())));
+    printText(AutoComplete.bash("epochlog", Main.createCommandLine()));
   }
 }

@@ -15,6 +15,7 @@ import io.epochlog.rpc.proto.ErrorCode;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -32,19 +33,20 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
     name = "epochlog",
     description = "A replicated log between a streaming job and its sinks.",
-    versionProvider = Main.class,
-    subcommands = {
-      ClusterCommand.class,
-      JobCommand.class,
-      SinkCommand.class,
-      NodeCommand.class,
-      StatusCommand.class,
-      ServerCommand.Coordinator.class,
-      ServerCommand.Blob.class,
-      ServerCommand.Worker.class,
-      CompletionCommand.class,
-    })
+    versionProvider = Main.class)
 public final class Main implements IVersionProvider {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          ClusterCommand.class,
+          JobCommand.class,
+          SinkCommand.class,
+          NodeCommand.class,
+          StatusCommand.class,
+          ServerCommand.Coordinator.class,
+          ServerCommand.Blob.class,
+          ServerCommand.Worker.class,
+          CompletionCommand.class);
+
   // picocli reads these three options; commands get --config through BaseCommand.
   @Option(
       names = "--config",
@@ -74,7 +76,7 @@ public final class Main implements IVersionProvider {
 
   /** Runs a command in this JVM and returns its exit code. */
   public static int runCommand(PrintWriter output, PrintWriter errors, String... arguments) {
-    return new CommandLine(new Main())
+    return createCommandLine(arguments)
         .setOut(output)
         .setErr(errors)
         .setExpandAtFiles(false)
@@ -83,6 +85,18 @@ public final class Main implements IVersionProvider {
         .setParameterExceptionHandler((failure, _) -> reportUsageError(failure, errors))
         .setExecutionExceptionHandler((failure, _, _) -> reportFailure(failure, errors))
         .execute(arguments);
+  }
+
+  /** Builds the model of the named subcommand only, if there is one: reflection is slow. */
+  static CommandLine createCommandLine(String... arguments) {
+    String firstArgument = arguments.length == 0 ? "" : arguments[0];
+    List<Class<?>> named =
+        SUBCOMMANDS.stream()
+            .filter(type -> type.getAnnotation(Command.class).name().equals(firstArgument))
+            .toList();
+    CommandLine commandLine = new CommandLine(new Main());
+    (named.isEmpty() ? SUBCOMMANDS : named).forEach(commandLine::addSubcommand);
+    return commandLine;
   }
 
   @Override

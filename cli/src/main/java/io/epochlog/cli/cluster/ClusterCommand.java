@@ -42,7 +42,7 @@ public final class ClusterCommand extends BaseCommand {
               names = "--base-port",
               paramLabel = "PORT",
               description =
-                  "Each node takes 3 ports from here on. Default: " + DEFAULT_BASE_PORT + ".")
+                  "Each node takes 2 ports from here on. Default: " + DEFAULT_BASE_PORT + ".")
           @Nullable Integer basePort,
       @Option(names = "--plaintext", description = "Create the cluster without TLS.")
           boolean plaintext)

@@ -32,7 +32,7 @@ class DeploymentTest {
 
     NodeConfig config = NodeConfig.readFile(installed.resolve("node.yaml"));
 
-    assertThat(config.advertisedAddress()).isEqualTo("a.example:7403");
+    assertThat(config.advertisedAddress()).isEqualTo("a.example:7402");
     assertThat(config.failureDomain()).isEqualTo("a.example");
     assertThat(config.dataDirectory()).isEqualTo(Path.of("/mnt/blobs"));
     assertThat(config.cluster().tls().keyFile()).hasParent(installed);
@@ -47,7 +47,7 @@ class DeploymentTest {
 
     configureCluster(INVENTORY + "  - {id: worker-0, role: worker, host: a.example}\n");
 
-    assertThat(before.listenAddress()).isEqualTo("0.0.0.0:7403");
+    assertThat(before.listenAddress()).isEqualTo("0.0.0.0:7402");
     assertThat(readConfig("blob-1")).isEqualTo(before);
     assertThat(before.cluster().tls().keyFile()).hasBinaryContent(key);
     assertThat(readConfig("worker-0").cluster().clusterId())
