@@ -1,15 +1,28 @@
 package io.epochlog.client.writer;
 
-import java.util.ArrayList;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
 import java.util.List;
 
 /** Consecutive frames that are sent to every replica of a blob in one request each. */
 final class Append {
   final TargetBlob blob;
+  final List<Frame> frames;
+
+  /** The frames' own buffers, without a copy. It is released when the append is retired. */
+  final ByteBuf payload;
+
   final long offset;
+  final long endOffset;
   final long sentNanos;
-  final List<Frame> frames = new ArrayList<>();
-  long endOffset;
+  final Duration timeout;
+
+  /** By replica index, identifies the only request whose failure counts. */
+  final int[] attemptNumbers;
+
+  /** By replica index, whether the append waits for that replica to have room. */
+  final boolean[] withheld;
+
   int missingReplicaCount;
   long lastAcknowledgementNanos;
 
@@ -19,12 +32,18 @@ final class Append {
   /** Whether the frames are durable or queued again. Replies are then ignored. */
   boolean retired;
 
-  /** Starts an append at the end of {@code blob}. */
-  Append(TargetBlob blob, long sentNanos) {
+  /** Creates an append of the frames that were last assigned to {@code blob}. */
+  Append(TargetBlob blob, List<Frame> frames, ByteBuf payload, long sentNanos, Duration timeout) {
     this.blob = blob;
-    this.offset = blob.sentLength;
+    this.frames = frames;
+    this.payload = payload;
+    this.offset = blob.sentLength - payload.readableBytes();
+    this.endOffset = blob.sentLength;
     this.sentNanos = sentNanos;
+    this.timeout = timeout;
     this.missingReplicaCount = blob.replicas.size();
+    this.attemptNumbers = new int[missingReplicaCount];
+    this.withheld = new boolean[missingReplicaCount];
   }
 
   long getLength() {

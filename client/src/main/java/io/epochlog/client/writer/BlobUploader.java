@@ -4,7 +4,6 @@ import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.WriterId;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -23,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * A <em>rotation</em> ends the open blob and lets its appends finish. A <em>switch</em> ends every
  * blob with an append in flight and queues those frames again. An ended blob gets no more appends.
  */
-final class BlobUploader implements StandbyBlobs.Listener {
+final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener {
   /** Receives the progress of an uploader. */
   interface Listener {
     /** Called in frame order, after the frames have released their {@code heldBytes}. */
@@ -42,6 +41,7 @@ final class BlobUploader implements StandbyBlobs.Listener {
   private final GuardedLoop loop;
   private final Listener listener;
   private final StandbyBlobs standbys;
+  private final AppendSender sender;
   private final HedgeDelay hedgeDelay;
   private final Deque<Frame> queuedFrames = new ArrayDeque<>();
   private final Deque<Append> inFlightAppends = new ArrayDeque<>();
@@ -62,6 +62,7 @@ final class BlobUploader implements StandbyBlobs.Listener {
     this.loop = loop;
     this.listener = listener;
     this.standbys = new StandbyBlobs(context, loop, writer, this);
+    this.sender = new AppendSender(context, loop, inFlightAppends, this);
     this.hedgeDelay = new HedgeDelay(options);
   }
 
@@ -198,39 +199,28 @@ final class BlobUploader implements StandbyBlobs.Listener {
     if (blob.sentLength == 0) {
       loop.schedule(options.maxBlobAge(), () -> expireBlob(blob));
     }
-    Append append = new Append(blob, loop.getNanoTime());
+    List<Frame> frames = new ArrayList<>();
     CompositeByteBuf payload = context.endpoint.getAllocator().compositeBuffer(Integer.MAX_VALUE);
     // A short remainder joins this append, because each append costs every replica an fsync.
     do {
       Frame frame = queuedFrames.remove();
       queuedBytes -= frame.getHeldBytes();
-      append.frames.add(frame);
+      frames.add(frame);
       payload.addComponent(true, frame.assignLocation(blob));
     } while (!queuedFrames.isEmpty()
         && payload.readableBytes() + queuedFrames.element().getHeldBytes()
             <= 2L * options.appendBytes());
-    append.endOffset = blob.sentLength;
-    inFlightAppends.add(append);
-    inFlightBytes += append.getLength();
-    blob.inFlightAppendCount++;
+    inFlightBytes += payload.readableBytes();
     Duration timeout = options.appendTimeout().plusSeconds(inFlightBytes >> 20);
-    for (int index = 0; index < blob.replicas.size(); index++) {
-      int replicaIndex = index;
-      ByteBuf bytes = payload.retainedDuplicate();
-      loop.handleOutcome(
-          context.blobClient.appendFrames(
-              blob.replicas.get(index), blob.id, append.offset, bytes, timeout),
-          ignored -> handleAcknowledgement(append, replicaIndex),
-          failure -> handleAppendFailure(append, replicaIndex, failure));
-    }
-    payload.release();
+    Append append = new Append(blob, frames, payload, loop.getNanoTime(), timeout);
+    inFlightAppends.add(append);
+    blob.inFlightAppendCount++;
+    sender.sendAppend(append);
   }
 
   /** An acknowledgement covers every earlier append of its blob, whose reply may have been lost. */
-  private void handleAcknowledgement(Append acknowledged, int replicaIndex) {
-    if (!acknowledged.isAwaiting(replicaIndex)) {
-      return;
-    }
+  @Override
+  public void handleAcknowledgement(Append acknowledged, int replicaIndex) {
     long nowNanos = loop.getNanoTime();
     for (Append append : inFlightAppends) {
       if (append.blob == acknowledged.blob
@@ -263,23 +253,20 @@ final class BlobUploader implements StandbyBlobs.Listener {
 
   private void retireAppend(Append append) {
     append.retired = true;
+    append.payload.release();
     append.blob.inFlightAppendCount--;
     inFlightBytes -= append.getLength();
   }
 
-  private void handleAppendFailure(Append append, int replicaIndex, Throwable failure) {
-    if (append.isAwaiting(replicaIndex)) {
-      List<String> failedNode = List.of(append.blob.nodeIds.get(replicaIndex));
-      standbys.suspectNodes(failedNode);
-      standbys.discardStandbysOn(failedNode);
-      switchBlob(
-          "an append to blob %s on %s failed: %s"
-              .formatted(
-                  append.blob.id,
-                  failedNode.get(0),
-                  RpcException.convertFailure(failure).getMessage()));
-      flushFrames();
-    }
+  @Override
+  public void handleAppendFailure(Append append, int replicaIndex, RpcException failure) {
+    String nodeId = append.blob.nodeIds.get(replicaIndex);
+    standbys.suspectNodes(List.of(nodeId));
+    standbys.discardStandbysOn(List.of(nodeId));
+    switchBlob(
+        "an append to blob %s on %s failed: %s"
+            .formatted(append.blob.id, nodeId, failure.getMessage()));
+    flushFrames();
   }
 
   /** Lag is relative to the other replicas: a writer whose own link is saturated gains nothing. */

@@ -10,24 +10,17 @@ import java.util.Deque;
  * returned is the next one taken, so that busy actors work in cached memory. Thread-safe.
  */
 final class BufferPool {
-  /** Narrow columns take 8 bytes a value in memory, and a buffer grows by half at a time. */
-  private static final int MAX_REUSED_BYTES_PER_FLUSH_BYTE = 8;
-
   private final WriterContext context;
   private final Schema schema;
   private final long limitBytes;
-  private final long maxReusedBytes;
   private final Deque<RowBatch> freeBuffers = new ArrayDeque<>();
   private long retainedBytes;
   private boolean closed;
 
   BufferPool(WriterContext context, Schema schema) {
-    BufferOptions options = context.bufferOptions;
     this.context = context;
     this.schema = schema;
-    this.limitBytes = options.retainedBytes();
-    this.maxReusedBytes =
-        (long) MAX_REUSED_BYTES_PER_FLUSH_BYTE * options.blockBytes() * options.maxBlocksPerFlush();
+    this.limitBytes = context.bufferOptions.retainedBytes();
   }
 
   synchronized RowBatch takeBuffer() {
@@ -42,7 +35,7 @@ final class BufferPool {
   synchronized void returnBuffer(RowBatch buffer) {
     buffer.clear();
     long allocatedBytes = buffer.getAllocatedBytes();
-    if (!closed && allocatedBytes <= maxReusedBytes && context.freeBufferBytes.get() < limitBytes) {
+    if (!closed && context.freeBufferBytes.get() + allocatedBytes <= limitBytes) {
       context.freeBufferBytes.addAndGet(allocatedBytes);
       freeBuffers.addFirst(buffer);
     }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.LinkedBlockingDeque;
 
 /**
  * Encodes rows into pooled buffers. Scratch memory grows with the threads that encode at one time,
@@ -20,21 +21,26 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 final class EncoderPool {
   private final ByteBufAllocator allocator;
   private final int blockBytes;
-  private final long maxReusedBytes;
+  private final long maxOrdinaryBytes;
 
   /** A stack, so that the encoder that is most likely in a cache is used next. */
   private final Deque<Encoder> freeEncoders = new ConcurrentLinkedDeque<>();
 
+  /** Large rows leave large scratch arrays behind, so only one such encoder is kept. */
+  private final Deque<Encoder> freeLargeEncoders = new LinkedBlockingDeque<>(1);
+
   EncoderPool(ByteBufAllocator allocator, BufferOptions options) {
     this.allocator = allocator;
     this.blockBytes = options.blockBytes();
-    this.maxReusedBytes = 2L * options.blockBytes() * options.maxBlocksPerFlush();
+    this.maxOrdinaryBytes = 2L * options.blockBytes() * options.maxBlocksPerFlush();
   }
 
   /** Returns frames that the caller releases, and advances {@code nextSequences}. */
   List<BlockFrame> encodeRows(
       RowBatch rows, BlockTag tag, VnodeRange vnodes, long[] nextSequences) {
-    Encoder free = freeEncoders.pollFirst();
+    Deque<Encoder> pool =
+        rows.getValueBytes() > maxOrdinaryBytes ? freeLargeEncoders : freeEncoders;
+    Encoder free = pool.pollFirst();
     Encoder encoder = free != null ? free : new Encoder();
     List<BlockFrame> frames = new ArrayList<>();
     for (EncodedBlock block :
@@ -43,10 +49,7 @@ final class EncoderPool {
       frames.add(new BlockFrame(buffer.setIndex(0, block.frame().remaining()), block));
     }
     encoder.buffers.clear();
-    // A large row leaves large scratch arrays behind.
-    if (rows.getValueBytes() <= maxReusedBytes) {
-      freeEncoders.addFirst(encoder);
-    }
+    pool.offerFirst(encoder);
     return frames;
   }
 

@@ -211,8 +211,8 @@ final class StandbyBlobs {
     avoidSuspects = met;
     finishAllocation(
         placements.isEmpty()
-            ? "fewer than 3 failure domains have a usable blob node (unusable: %s); start or add blob nodes, or free disk space"
-                .formatted(unusableNodeIds)
+            ? "fewer than 3 failure domains have a usable blob node (unusable: %s; recently slow or failed: %s); start or add blob nodes, or free disk space"
+                .formatted(unusableNodeIds, suspicionNanosByNode.keySet())
             : "");
   }
 

@@ -17,6 +17,9 @@ final class TargetBlob {
   /** By replica index, the length that the replica has fsynced. */
   final long[] acknowledgedLengths;
 
+  /** By replica index, whether the replica has refused an append for lack of room. */
+  final boolean[] resendScheduled;
+
   final List<IndexLocation> indexes = new ArrayList<>();
   long sentLength;
   int inFlightAppendCount;
@@ -34,6 +37,7 @@ final class TargetBlob {
     replicas = placement.getReplicasList();
     nodeIds = replicas.stream().map(Replica::getNodeId).toList();
     acknowledgedLengths = new long[replicas.size()];
+    resendScheduled = new boolean[replicas.size()];
   }
 
   boolean hasReplicaOn(Collection<String> otherNodeIds) {

@@ -29,8 +29,11 @@ final class WriteBudget {
   private long pendingLimitBytes;
   private boolean cutFull;
 
-  /** A decaying maximum. It starts at the worst case, because row sizes are not known yet. */
-  private long peakFlushBytes = RowBatch.MAX_ROW_BYTES;
+  /** A decaying maximum. */
+  private long peakFlushBytes;
+
+  /** The worst case while row sizes are unknown. It halves with each flush. */
+  private long assumedFlushBytes = RowBatch.MAX_ROW_BYTES;
 
   WriteBudget(WriterContext context) {
     this.context = context;
@@ -43,8 +46,7 @@ final class WriteBudget {
   }
 
   synchronized boolean hasCapacity() {
-    long limitBytes = Math.min(pendingLimitBytes, getShare(options.maxPendingBytes()));
-    return hasCredit() && pendingBytes < limitBytes && !cutFull;
+    return hasCredit() && getFreePendingBytes() > 0 && !cutFull;
   }
 
   /** Reserves up to {@code requestedBytes}, and returns 0 if there is no capacity. */
@@ -63,6 +65,7 @@ final class WriteBudget {
     usedCreditBytes += frameBytes - bufferedBytes;
     pendingBytes += frameBytes;
     peakFlushBytes = Math.max(bufferedBytes, peakFlushBytes - peakFlushBytes / 64);
+    assumedFlushBytes /= 2;
   }
 
   synchronized void recordDurableBytes(long frameBytes, long latencyNanos) {
@@ -84,10 +87,17 @@ final class WriteBudget {
     return Math.max(creditLimitBytes, usedCreditBytes);
   }
 
-  /** Returns how many actors may append at one time, given the largest recent flush. */
+  /** Returns how many actors may append at one time, if each produces the largest recent flush. */
   synchronized int getConcurrencyLimit() {
-    long actorBytes = WORKING_BYTES_PER_VALUE_BYTE * Math.max(peakFlushBytes, options.blockBytes());
-    return (int) Math.max(1, getShare(options.workingBytes()) / actorBytes);
+    long flushBytes = Math.max(options.blockBytes(), Math.max(peakFlushBytes, assumedFlushBytes));
+    long workingBytes = getShare(options.workingBytes()) / WORKING_BYTES_PER_VALUE_BYTE;
+    return (int) Math.max(1, Math.min(workingBytes, getFreePendingBytes()) / flushBytes);
+  }
+
+  /** There is room for two of the largest flushes, so that one is encoded while one is sent. */
+  private long getFreePendingBytes() {
+    long limitBytes = Math.max(pendingLimitBytes, 2 * peakFlushBytes);
+    return Math.min(limitBytes, getShare(options.maxPendingBytes())) - pendingBytes;
   }
 
   private long getShare(long totalBytes) {

@@ -125,6 +125,27 @@ class BlobSwitchTest {
   }
 
   @Test
+  void resendsToOverloadedReplicaWithoutSwitch() {
+    fixture.blobNodes.refuseNextAppend("blob-1");
+    fixture.appendBlocks(8);
+    fixture.runForMillis(5);
+    fixture.appendBlocks(2);
+
+    assertThat(getBlobIds(fixture.completeCheckpoint())).containsExactly(1L);
+  }
+
+  @Test
+  void switchesFromReplicaThatStaysOverloaded() {
+    fixture.appendBlocks(2);
+    for (int elapsedMillis = 0; elapsedMillis < 200; elapsedMillis++) {
+      fixture.blobNodes.refuseNextAppend("blob-1");
+      fixture.runForMillis(1);
+    }
+
+    assertThat(getBlobIds(fixture.completeCheckpoint())).doesNotContain(1L);
+  }
+
+  @Test
   void allowsMoreLagForLargeBlock() {
     fixture.delayAppendReplies(
         message -> Duration.ofMillis(message.sender().equals("blob-0") ? 350 : 0));

@@ -40,6 +40,7 @@ public final class MemoryBlobNodes {
   private final Map<String, FakeNode> nodesById = new TreeMap<>();
   private final Map<String, Map<Long, ByteBuf>> blobsByNode = new TreeMap<>();
   private final Map<Long, List<String>> placements = new TreeMap<>();
+  private final Set<String> overloadedNodeIds = new LinkedHashSet<>();
   private int appendCount;
 
   /** Starts the nodes blob-0 to blob-(nodeCount - 1). */
@@ -56,11 +57,18 @@ public final class MemoryBlobNodes {
     nodesById.put(nodeId, node);
     Map<Long, ByteBuf> blobs = blobsByNode.computeIfAbsent(nodeId, id -> new TreeMap<>());
     node.createEndpoint("blob")
-        .listen(nodeId, (request, payload) -> appendBytes(blobs, request.getAppendBlob(), payload));
+        .listen(
+            nodeId,
+            (request, payload) -> appendBytes(nodeId, blobs, request.getAppendBlob(), payload));
   }
 
   public FakeNode getNode(String nodeId) {
     return requireNonNull(nodesById.get(nodeId));
+  }
+
+  /** Makes a node refuse its next append with {@code OVERLOADED}. */
+  public void refuseNextAppend(String nodeId) {
+    overloadedNodeIds.add(nodeId);
   }
 
   /** Returns the number of append requests that all nodes together have served. */
@@ -164,9 +172,12 @@ public final class MemoryBlobNodes {
   }
 
   private CompletableFuture<Reply> appendBytes(
-      Map<Long, ByteBuf> blobs, AppendBlobRequest append, ByteBuf payload) {
+      String nodeId, Map<Long, ByteBuf> blobs, AppendBlobRequest append, ByteBuf payload) {
     try {
       appendCount++;
+      if (overloadedNodeIds.remove(nodeId)) {
+        throw new RpcException(ErrorCode.OVERLOADED, "the queue is full");
+      }
       ByteBuf blob = blobs.computeIfAbsent(append.getBlobId(), id -> Unpooled.buffer());
       if (append.getOffset() > blob.writerIndex()) {
         throw new RpcException(ErrorCode.FAILED_PRECONDITION, "gap before " + append.getOffset());
