@@ -36,6 +36,15 @@
     </dependency>
     <dependency>
       <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-sql</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.epochlog</groupId>
       <artifactId>epochlog-file</artifactId>
       <scope>runtime</scope>
     </dependency>

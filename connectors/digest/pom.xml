@@ -19,5 +19,20 @@
       <groupId>io.epochlog</groupId>
       <artifactId>epochlog-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-sqlite</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-postgres</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.epochlog.cli.admin.JobCommand;
 import io.epochlog.cli.admin.NodeCommand;
 import io.epochlog.cli.admin.SinkCommand;
+import io.epochlog.cli.bench.BenchCommand;
 import io.epochlog.cli.cluster.ClusterCommand;
 import io.epochlog.cli.cluster.ServerCommand;
 import io.epochlog.cli.common.ErrorMessages;
+import io.epochlog.cli.demo.DemoCommand;
 import io.epochlog.cli.status.StatusCommand;
 import io.epochlog.core.text.Quantities;
 import io.epochlog.rpc.RpcException;
@@ -37,6 +39,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 public final class Main implements IVersionProvider {
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
+          DemoCommand.class,
           ClusterCommand.class,
           JobCommand.class,
           SinkCommand.class,
@@ -45,6 +48,7 @@ public final class Main implements IVersionProvider {
           ServerCommand.Coordinator.class,
           ServerCommand.Blob.class,
           ServerCommand.Worker.class,
+          BenchCommand.class,
           CompletionCommand.class);
 
   // picocli reads these three options; commands get --config through BaseCommand.

@@ -1,0 +1,166 @@
+package io.epochlog.cli.bench;
+
+import com.google.common.collect.ImmutableMap;
+import io.epochlog.cli.cluster.LocalCluster;
+import io.epochlog.cli.cluster.LocalClusterOptions;
+import io.epochlog.cli.common.BaseCommand;
+import io.epochlog.cli.common.CommandException;
+import io.epochlog.cli.verify.GeneratorJob;
+import io.epochlog.cli.verify.SinkDatabase;
+import io.epochlog.cli.verify.TemporaryCluster;
+import io.epochlog.client.admin.AdminClient;
+import io.epochlog.rpc.tls.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code epochlog bench}. docs/bench.md defines its figures. */
+@Command(
+    name = "bench",
+    sortOptions = false,
+    description = "Measure the main job on a temporary local cluster, and verify every row.")
+public final class BenchCommand extends BaseCommand implements Callable<Integer> {
+  private static final String DIGEST = "digest";
+  private static final int REPLICA_COUNT = 3;
+
+  /** Lanes that share a SQLite file commit one after another; see journal/benchmark-method.md. */
+  private static final int DIGEST_SHARD_COUNT = 12;
+
+  /** Lets the job start before its first row is due. */
+  private static final Duration START_DELAY = Duration.ofSeconds(2);
+
+  @Mixin private final LoadOptions load = new LoadOptions();
+
+  @Option(
+      names = "--sink",
+      paramLabel = "digest|URL",
+      description = "digest (default), or a PostgreSQL JDBC URL; repeat it for shards.")
+  List<String> sinks = List.of();
+
+  @Option(names = "--sink-user", paramLabel = "NAME", description = "The PostgreSQL user.")
+  @Nullable String sinkUser;
+
+  @Option(
+      names = "--sink-password-env",
+      paramLabel = "NAME",
+      description = "The environment variable that holds the PostgreSQL password.")
+  @Nullable String sinkPasswordVariable;
+
+  @Option(
+      names = "--backlog-cap",
+      paramLabel = "SIZE",
+      description = "The job's backlog cap (default: 1TiB, or 2GiB with --rate max).")
+  @Nullable String backlogCap;
+
+  @Option(names = "--coordinators", paramLabel = "N", description = "Default: 3.")
+  int coordinatorCount = 3;
+
+  @Option(names = "--blob-nodes", paramLabel = "N", description = "Default: 4.")
+  int blobNodeCount = 4;
+
+  @Option(names = "--workers", paramLabel = "N", description = "Default: 3.")
+  int workerCount = 3;
+
+  @Option(names = "--plaintext", description = "Run without TLS.")
+  boolean plaintext;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description = "The lowest port (default: a free range).")
+  @Nullable Integer basePort;
+
+  @Override
+  public Integer call() throws IOException, SQLException {
+    load.validateOptions();
+    if (blobNodeCount < REPLICA_COUNT || workerCount < 1) {
+      throw new CommandException("expected at least 3 --blob-nodes and 1 of --workers");
+    }
+    try (TemporaryCluster temporary =
+        new TemporaryCluster(load.parentDirectory, "epochlog-bench-", this::printNotice)) {
+      BenchReport report = runBenchmark(temporary);
+      List<String> failures = report.listFailures();
+      if (failures.isEmpty()) {
+        temporary.markSucceeded();
+      }
+      // The report is the last line, even where both output streams are merged.
+      temporary.close();
+      printText(load.json ? report.formatJson() + "\n" : report.formatText());
+      return failures.isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+  }
+
+  private BenchReport runBenchmark(TemporaryCluster temporary) throws IOException, SQLException {
+    Path directory = temporary.getDirectory();
+    if (Files.getFileStore(directory).type().equals("tmpfs")) {
+      printNotice("Warning: " + directory + " is in memory, so fsync costs nothing; pass --dir");
+    }
+    try (BenchSink sink = createSink(directory)) {
+      // A wrong flag is reported before any process starts.
+      createJob(directory, sink, 0);
+      printNotice("Starting the cluster in " + directory);
+      LocalCluster cluster = temporary.startCluster(createClusterOptions());
+      try (AdminClient admin = cluster.createAdminClient()) {
+        long startMillis = System.currentTimeMillis() + START_DELAY.toMillis();
+        GeneratorJob job = createJob(directory, sink, startMillis);
+        return new BenchRun(load, cluster, admin, job, sink, this::printNotice)
+            .runBenchmark(startMillis);
+      } finally {
+        // A running sink would hold or recreate the tables that are about to be dropped.
+        cluster.killNodes();
+      }
+    }
+  }
+
+  private BenchSink createSink(Path directory) throws SQLException {
+    if (sinks.isEmpty() || sinks.equals(List.of(DIGEST))) {
+      Path[] files =
+          IntStream.range(0, Math.min(DIGEST_SHARD_COUNT, load.actorCount))
+              .mapToObj(shard -> directory.resolve("digests-" + shard + ".db"))
+              .toArray(Path[]::new);
+      return new BenchSink(/* digest= */ true, SinkDatabase.createSqlite(files));
+    }
+    if (!sinks.stream().allMatch(url -> url.startsWith("jdbc:postgresql:"))) {
+      throw new CommandException("--sink: expected digest or jdbc:postgresql://HOST:PORT/DATABASE");
+    }
+    SinkDatabase database = new SinkDatabase(sinks, sinkUser, sinkPasswordVariable);
+    database.executeSql("SELECT 1");
+    return new BenchSink(/* digest= */ false, database);
+  }
+
+  private GeneratorJob createJob(Path directory, BenchSink sink, long startMillis)
+      throws IOException {
+    // Without a rate, a low cap keeps the writers from running ahead of the sink.
+    String defaultCap = load.isPaced() ? "1TiB" : "2GiB";
+    return GeneratorJob.create(
+        directory.resolve("job.yaml"),
+        ImmutableMap.<String, Object>builder()
+            .put("name", "bench")
+            .put("parallelism", load.actorCount)
+            .put("vnodes", load.vnodeCount)
+            .put("backlog_cap", backlogCap == null ? defaultCap : backlogCap)
+            .put("source", load.createGeneratorOptions(startMillis))
+            .put("sinks", List.of(sink.createJobFields()))
+            .buildOrThrow());
+  }
+
+  private LocalClusterOptions createClusterOptions() {
+    LocalClusterOptions options =
+        new LocalClusterOptions()
+            .setNodeCount(Role.COORDINATOR, coordinatorCount)
+            .setNodeCount(Role.BLOB, blobNodeCount)
+            .setNodeCount(Role.WORKER, workerCount)
+            .setPlaintext(plaintext);
+    return basePort == null ? options : options.setBasePort(basePort);
+  }
+}

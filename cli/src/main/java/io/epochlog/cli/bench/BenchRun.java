@@ -1,0 +1,248 @@
+package io.epochlog.cli.bench;
+
+import io.epochlog.cli.cluster.LocalCluster;
+import io.epochlog.cli.cluster.LocalNode;
+import io.epochlog.cli.common.Formats;
+import io.epochlog.cli.verify.CheckResult;
+import io.epochlog.cli.verify.GeneratorJob;
+import io.epochlog.cli.verify.SinkDatabase;
+import io.epochlog.client.admin.AdminClient;
+import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.UpdateJobRequest;
+import io.epochlog.rpc.tls.Role;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run: warm-up, the measured window (healthy, then outage and catch-up if requested), and the
+ * check of every row. The load never pauses before the window has ended.
+ */
+final class BenchRun {
+  private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
+
+  /** How long an edge of the window waits for the sink to reach the head. */
+  private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final Duration MIN_DRAIN_TIMEOUT = Duration.ofMinutes(10);
+  private static final int DRAIN_TIMEOUT_PER_OUTAGE = 10;
+
+  private final LoadOptions load;
+  private final LocalCluster cluster;
+  private final AdminClient admin;
+  private final GeneratorJob job;
+  private final BenchSink sink;
+  private final Consumer<String> notices;
+  private final ProcessMeter meter;
+  private final CommitTracker commits;
+  private final JobMonitor monitor;
+  private final NavigableMap<Phase, Long> phaseStartMillis = new TreeMap<>();
+  private @Nullable SinkObserver observer;
+  private @Nullable Double catchUpSeconds;
+
+  private record Reading(
+      long timeMillis, JobStatus job, long committedRowCount, Map<String, Double> cpuSeconds) {}
+
+  BenchRun(
+      LoadOptions load,
+      LocalCluster cluster,
+      AdminClient admin,
+      GeneratorJob job,
+      BenchSink sink,
+      Consumer<String> notices) {
+    this.load = load;
+    this.cluster = cluster;
+    this.admin = admin;
+    this.job = job;
+    this.sink = sink;
+    this.notices = notices;
+    meter = new ProcessMeter(cluster.getNodes().stream().map(BenchRun::describeProcess).toList());
+    commits = new CommitTracker(job.source().getSchedule(), load.vnodeCount);
+    monitor = new JobMonitor(admin, job, this::checkHealth, notices);
+  }
+
+  BenchReport runBenchmark(long loadStartMillis) throws IOException, SQLException {
+    admin.submitJob(job.request());
+    monitor.waitUntilTime("warm-up", loadStartMillis);
+    monitor.waitUntil(
+        "warm-up",
+        STEP_TIMEOUT,
+        JobMonitor.SLOW_POLL,
+        () -> monitor.getSinkStatus().getTruncatedEpoch() > 0);
+    Reading start;
+    Reading end;
+    try (SinkObserver started =
+        new SinkObserver(sink.database(), sink.getProgressTable(), commits, load.vnodeCount)) {
+      observer = started;
+      monitor.waitUntilTime("warm-up", loadStartMillis + load.warmUp.toMillis());
+      start = takeAlignedReading("warm-up");
+      monitor.setRecordingSaves(true);
+      runPhases(start.timeMillis());
+      end = takeAlignedReading("last epoch");
+      observer = null;
+    }
+    // The rows and barriers that were due in the window's last moment count too.
+    waitForCheckpointAfter(end.timeMillis());
+    monitor.setRecordingSaves(false);
+    return createReport(start, end, drainAndCheck());
+  }
+
+  private void runPhases(long startMillis) throws IOException, SQLException {
+    phaseStartMillis.put(Phase.HEALTHY, startMillis);
+    commits.setMeasuringFreshness(load.isPaced());
+    // Waiting for the next epoch's commit adds the other half.
+    long alignmentMillis = load.hasOutage() ? 0 : getCheckpointInterval().toMillis() / 2;
+    monitor.waitUntilTime("healthy", startMillis + load.duration.toMillis() - alignmentMillis);
+    commits.setMeasuringFreshness(false);
+    if (!load.hasOutage()) {
+      return;
+    }
+    try (SinkDatabase.Outage _ = sink.database().startOutage(sink.getProgressTable())) {
+      long outageMillis = System.currentTimeMillis();
+      phaseStartMillis.put(Phase.OUTAGE, outageMillis);
+      monitor.waitUntilTime("outage", outageMillis + load.outage.toMillis());
+      if (load.dropPageCache) {
+        for (LocalNode node : cluster.getNodes(Role.BLOB)) {
+          PageCache.evictFiles(node.getDataDirectory());
+        }
+      }
+    }
+    long returnMillis = System.currentTimeMillis();
+    phaseStartMillis.put(Phase.CATCH_UP, returnMillis);
+    commits.startCatchUp();
+    monitor.waitUntil(
+        "catch-up",
+        getDrainTimeout(),
+        JobMonitor.SLOW_POLL,
+        () -> commits.getCaughtUpMillis().isPresent());
+    catchUpSeconds = Math.max(0, commits.getCaughtUpMillis().orElseThrow() - returnMillis) / 1e3;
+  }
+
+  /**
+   * Reads the meters when the sink has just committed an epoch. Work comes in a burst around each
+   * barrier, so a window with other edges could count an epoch's rows without its CPU time.
+   */
+  private Reading takeAlignedReading(String activity) {
+    long epoch = admin.getJobStatus(job.getName()).getSinks(0).getTruncatedEpoch();
+    monitor.waitUntil(
+        activity,
+        STEP_TIMEOUT,
+        JobMonitor.FAST_POLL,
+        () -> monitor.getSinkStatus().getTruncatedEpoch() > epoch);
+    long deadlineMillis = System.currentTimeMillis() + HEAD_TIMEOUT.toMillis();
+    monitor.waitUntil(
+        activity,
+        STEP_TIMEOUT,
+        JobMonitor.FAST_POLL,
+        () ->
+            !load.isPaced()
+                || commits.getRowCount() >= monitor.getStatus().getSavedRows()
+                || System.currentTimeMillis() > deadlineMillis);
+    return new Reading(
+        System.currentTimeMillis(),
+        monitor.getStatus(),
+        commits.getRowCount(),
+        meter.readCpuSeconds());
+  }
+
+  private static BenchReport.Window measureWindow(Reading start, Reading end) {
+    Map<String, Double> cpuSeconds = new LinkedHashMap<>(end.cpuSeconds());
+    start.cpuSeconds().forEach((role, seconds) -> cpuSeconds.merge(role, -seconds, Double::sum));
+    // The lower count never includes a row that was only written, or only read, in the window.
+    long rowCount =
+        Math.min(
+            end.committedRowCount() - start.committedRowCount(),
+            end.job().getSavedRows() - start.job().getSavedRows());
+    long millis =
+        end.job().getLastCheckpoint().getDueAtMs() - start.job().getLastCheckpoint().getDueAtMs();
+    return new BenchReport.Window(millis / 1e3, rowCount, cpuSeconds);
+  }
+
+  private void waitForCheckpointAfter(long timeMillis) {
+    monitor.waitUntil(
+        "drain",
+        STEP_TIMEOUT,
+        JobMonitor.SLOW_POLL,
+        () -> monitor.getStatus().getLastCheckpoint().getDueAtMs() >= timeMillis);
+  }
+
+  private CheckResult drainAndCheck() throws SQLException {
+    admin.updateJob(
+        UpdateJobRequest.newBuilder().setJobName(job.getName()).setPaused(true).build());
+    // By then every writer has polled, and so has learned of the pause.
+    waitForCheckpointAfter(System.currentTimeMillis() + getCheckpointInterval().toMillis());
+    monitor.waitUntil(
+        "drain",
+        getDrainTimeout(),
+        JobMonitor.SLOW_POLL,
+        () ->
+            monitor.getStatus().getLastCheckpoint().getRowCount() == 0
+                && monitor.getStatus().getBacklogRows() == 0);
+    notices.accept(
+        "Checking %s rows against the regenerated input"
+            .formatted(Formats.formatCount(monitor.getStatus().getSavedRows())));
+    return sink.checkOutput(job.source().getGenerator(), monitor.fetchSavedRowCounts());
+  }
+
+  private BenchReport createReport(Reading start, Reading end, CheckResult check)
+      throws IOException {
+    CheckpointHistory history = monitor.fetchHistory();
+    Map<Phase, Latencies.Summary> checkpoints = new EnumMap<>(Phase.class);
+    phaseStartMillis.forEach(
+        (phase, fromMillis) -> {
+          Map.Entry<Phase, Long> next = phaseStartMillis.higherEntry(phase);
+          long toMillis = next == null ? end.timeMillis() : next.getValue();
+          Latencies latencies =
+              history.computeLatencies(fromMillis, toMillis, getCheckpointInterval());
+          if (!latencies.isEmpty()) {
+            checkpoints.put(phase, latencies.computeSummary());
+          }
+        });
+    List<String> problems = new ArrayList<>(check.problems());
+    if (load.isPaced() && monitor.wasBackpressured()) {
+      problems.add("the backlog reached its cap; raise --backlog-cap, or free some disk space");
+    }
+    return new BenchReport(
+        load.seed,
+        problems,
+        check.rowCount(),
+        measureWindow(start, end),
+        history.computeStoredBytesPerRow(),
+        load.isPaced()
+            ? monitor.getSaveDelays().computeMaxDelayMillis(history::getCompletionMillis)
+            : null,
+        commits.getFreshness().isEmpty() ? null : commits.getFreshness().computeSummary(),
+        catchUpSeconds,
+        checkpoints,
+        meter.readPeakMemoryBytes());
+  }
+
+  private void checkHealth() {
+    meter.checkAlive();
+    if (observer != null) {
+      observer.checkPolling();
+    }
+  }
+
+  private Duration getCheckpointInterval() {
+    return Duration.ofMillis(job.request().getJob().getCheckpointIntervalMs());
+  }
+
+  private Duration getDrainTimeout() {
+    return MIN_DRAIN_TIMEOUT.plus(load.outage.multipliedBy(DRAIN_TIMEOUT_PER_OUTAGE));
+  }
+
+  private static ProcessMeter.MeteredProcess describeProcess(LocalNode node) {
+    return new ProcessMeter.MeteredProcess(
+        node.getId().value(), node.getRole().getName(), node.findProcess().orElseThrow());
+  }
+}

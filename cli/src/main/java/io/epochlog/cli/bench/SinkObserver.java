@@ -1,0 +1,82 @@
+package io.epochlog.cli.bench;
+
+import io.epochlog.cli.common.CommandException;
+import io.epochlog.cli.verify.SinkDatabase;
+import io.epochlog.connector.sql.Statements;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Polls the sink's own progress table, so that no figure depends on what the cluster says of it.
+ */
+final class SinkObserver implements AutoCloseable {
+  /** The resolution of freshness and of the catch-up time. */
+  private static final long POLL_INTERVAL_MILLIS = 20;
+
+  private final List<Connection> connections = new ArrayList<>();
+  private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
+  private final String progressTable;
+  private final CommitTracker commits;
+  private final long[] rowCounts;
+  private final long[] shardRowCounts;
+  private final Future<?> polling;
+
+  /** Starts to poll. The table must exist in every shard. */
+  SinkObserver(SinkDatabase database, String progressTable, CommitTracker commits, int vnodeCount)
+      throws SQLException {
+    this.progressTable = progressTable;
+    this.commits = commits;
+    this.rowCounts = new long[vnodeCount];
+    this.shardRowCounts = new long[database.urls().size()];
+    for (String url : database.urls()) {
+      connections.add(database.openConnection(url));
+    }
+    polling =
+        executor.scheduleWithFixedDelay(
+            this::pollShards, 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Throws if polling has failed. */
+  void checkPolling() {
+    if (polling.isDone()) {
+      Throwable failure = polling.exceptionNow();
+      throw new CommandException(
+          "cannot read the sink's progress: " + failure.getMessage(), failure);
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    executor.close();
+    for (Connection connection : connections) {
+      connection.close();
+    }
+  }
+
+  private void pollShards() {
+    try {
+      for (int shard = 0; shard < connections.size(); shard++) {
+        Connection connection = connections.get(shard);
+        String sumQuery = "SELECT sum(next_sequence) FROM " + progressTable;
+        long rowCount =
+            Statements.queryRows(connection, sumQuery, row -> row.getLong(1)).getFirst();
+        if (rowCount != shardRowCounts[shard]) {
+          shardRowCounts[shard] = rowCount;
+          Statements.queryRows(
+              connection,
+              "SELECT vnode, next_sequence FROM " + progressTable,
+              row -> rowCounts[row.getInt(1)] = row.getLong(2));
+        }
+      }
+    } catch (SQLException e) {
+      throw new CommandException(String.valueOf(e.getMessage()), e);
+    }
+    commits.recordCommits(System.currentTimeMillis(), rowCounts);
+  }
+}

@@ -1,0 +1,82 @@
+package io.epochlog.cli.verify;
+
+import io.epochlog.connector.digest.DigestAccumulator;
+import io.epochlog.connector.digest.DigestTable;
+import io.epochlog.connector.digest.VnodeDigest;
+import io.epochlog.connector.generator.RowGenerator;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.RowBatch;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Compares the digests of a {@code digest} sink with those of regenerated rows. */
+public final class DigestChecker {
+  private DigestChecker() {}
+
+  /** Checks the digest table in every shard of {@code database}. */
+  public static CheckResult checkTable(
+      SinkDatabase database, String table, RowGenerator generator, long[] expectedRowCounts)
+      throws SQLException {
+    Map<Integer, VnodeDigest> digests = new TreeMap<>();
+    for (String url : database.urls()) {
+      try (Connection connection = database.openConnection(url)) {
+        DigestTable.readDigests(connection, table)
+            .forEach((vnode, digest) -> digests.merge(vnode, digest, VnodeDigest::addSpan));
+      }
+    }
+    return checkDigests(digests, generator, expectedRowCounts);
+  }
+
+  /** Checks digests by vnode, on all processors. {@code expectedRowCounts} is indexed by vnode. */
+  public static CheckResult checkDigests(
+      Map<Integer, VnodeDigest> digests, RowGenerator generator, long[] expectedRowCounts) {
+    IntStream unknownVnodes =
+        digests.keySet().stream()
+            .mapToInt(Integer::intValue)
+            .filter(vnode -> vnode < 0 || vnode >= expectedRowCounts.length);
+    List<String> problems =
+        IntStream.concat(IntStream.range(0, expectedRowCounts.length), unknownVnodes)
+            .parallel()
+            .mapToObj(vnode -> findProblem(vnode, digests, generator, expectedRowCounts))
+            .flatMap(Optional::stream)
+            .toList();
+    return new CheckResult(
+        digests.values().stream().mapToLong(VnodeDigest::rowCount).sum(), problems);
+  }
+
+  static int chooseBatchRowCount(RowGenerator generator) {
+    return Math.clamp((1 << 20) / generator.getEstimatedRowBytes(), 1, 2048);
+  }
+
+  private static Optional<String> findProblem(
+      int vnode, Map<Integer, VnodeDigest> digests, RowGenerator generator, long[] rowCounts) {
+    VnodeDigest actual = digests.getOrDefault(vnode, VnodeDigest.EMPTY);
+    long expectedRowCount = vnode >= 0 && vnode < rowCounts.length ? rowCounts[vnode] : 0;
+    if (actual.rowCount() != expectedRowCount) {
+      return Optional.of(
+          "vnode %d: expected %d rows, found %d"
+              .formatted(vnode, expectedRowCount, actual.rowCount()));
+    }
+    return actual.equals(computeDigest(generator, vnode, expectedRowCount))
+        ? Optional.empty()
+        : Optional.of("vnode " + vnode + ": the digest differs, so a row is altered or reordered");
+  }
+
+  private static VnodeDigest computeDigest(RowGenerator generator, int vnode, long rowCount) {
+    DigestAccumulator accumulator = new DigestAccumulator(new VnodeRange(vnode, vnode + 1));
+    RowBatch rows = new RowBatch(generator.getSchema());
+    int batchRowCount = chooseBatchRowCount(generator);
+    for (long sequence = 0; sequence < rowCount; sequence += batchRowCount) {
+      rows.clear();
+      generator.appendRows(
+          rows, vnode, sequence, (int) Math.min(batchRowCount, rowCount - sequence));
+      accumulator.addRows(rows);
+    }
+    return accumulator.takeDigest(vnode);
+  }
+}

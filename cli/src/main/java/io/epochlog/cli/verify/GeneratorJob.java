@@ -1,0 +1,45 @@
+package io.epochlog.cli.verify;
+
+import io.epochlog.cli.jobfile.JobFileParser;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.connector.generator.GeneratorSource;
+import io.epochlog.connector.generator.GeneratorSourceFactory;
+import io.epochlog.rpc.Schemas;
+import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.SubmitJobRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.IntStream;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+
+/** A job whose source is the generator, with a local copy of that source for checkers. */
+public record GeneratorJob(SubmitJobRequest request, GeneratorSource source) {
+  /** Writes {@code fields} as a job file, and parses it as {@code epochlog job submit} does. */
+  public static GeneratorJob create(Path jobFile, Map<String, ?> fields) throws IOException {
+    Files.writeString(jobFile, new YAMLMapper().writeValueAsString(fields));
+    SubmitJobRequest request = new JobFileParser(ConnectorRegistry.load()).parseJobFile(jobFile);
+    JobSpec job = request.getJob();
+    return new GeneratorJob(
+        request,
+        new GeneratorSourceFactory()
+            .createSource(
+                new ConnectorOptions(job.getSource().getConnector()),
+                Schemas.fromMessage(job.getSchema()),
+                job.getVnodeCount()));
+  }
+
+  /** Returns the job's name. */
+  public String getName() {
+    return request.getJob().getName();
+  }
+
+  /** Returns the final row count of each vnode. The source's options must determine it. */
+  public long[] computeExpectedRowCounts() {
+    return IntStream.range(0, request.getJob().getVnodeCount())
+        .mapToLong(vnode -> source.getSchedule().getExpectedRowCount(vnode).orElseThrow())
+        .toArray();
+  }
+}

@@ -1,0 +1,59 @@
+package io.epochlog.connector.digest;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.client.connector.Sink;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkConnection;
+import io.epochlog.client.connector.SinkFactory;
+import io.epochlog.core.schema.Schema;
+
+/**
+ * Creates sinks of type {@code digest}. The store is a {@code sqlite} or {@code postgres} sink in
+ * increment mode, chosen by {@code url}, whose options, transactions and fencing apply unchanged.
+ */
+public final class DigestSinkFactory implements SinkFactory {
+  /** A lane holds SQLite's write lock only to commit its increments, so many can take turns. */
+  private static final int MAX_SQLITE_CONNECTIONS = 256;
+
+  @Override
+  public String getType() {
+    return "digest";
+  }
+
+  @Override
+  public Sink createSink(ConnectorOptions options, Schema schema) {
+    if (options.findString("mode").isPresent()) {
+      throw new InvalidOptionException("mode", "mode: a digest sink has no modes; remove the key");
+    }
+    boolean postgres =
+        options.getList("url").stream().anyMatch(url -> url.startsWith("jdbc:postgresql:"));
+    Sink store =
+        ConnectorRegistry.load()
+            .getSinkFactory(postgres ? "postgres" : "sqlite")
+            .createSink(
+                options
+                    .withOption("table", options.getString("table", DigestTable.DEFAULT_NAME))
+                    .withOption("mode", "increment"),
+                DigestTable.SCHEMA);
+    return new DigestSink(store, postgres ? store.getMaxConnections() : MAX_SQLITE_CONNECTIONS);
+  }
+
+  private record DigestSink(Sink store, int maxConnections) implements Sink {
+    @Override
+    public int getShardCount() {
+      return store.getShardCount();
+    }
+
+    @Override
+    public int getMaxConnections() {
+      return maxConnections;
+    }
+
+    @Override
+    public SinkConnection createConnection(SinkClaim claim) {
+      return new DigestConnection(store.createConnection(claim), claim.vnodes());
+    }
+  }
+}

@@ -1,0 +1,30 @@
+# Transport
+
+## Problem
+
+One connection carries appends and reads of up to 20 MiB, their small acknowledgements, and long polls. It must cost few copies, keep memory bounded, and notice a frozen peer.
+
+## Decisions
+
+- **Bodies are read into their final buffer.** The header gives the size, and on plaintext a `RecvByteBufAllocator` hands the socket a slice of that buffer. With TLS there is one copy, out of Netty's decrypted buffer. A cumulating decoder was not built, so its cost is not measured.
+- **Large messages go out in 512 KiB fragments**, only as fast as the socket takes them. Small replies and pings go between fragments. Requests never overtake each other, because appends are pipelined. This also keeps `SslHandler` from encrypting a whole payload in one turn of the loop.
+- **A server over its budget skips the body and answers `OVERLOADED`.** Pausing the socket would also stop pings, so the client would take the server for dead; and a writer should move to its standby blob anyway.
+- **Liveness counts timer ticks, not time**, so that a process that was itself frozen does not close all its connections when it wakes.
+- **Failover uses probes.** A frozen leader looks like a 500 ms long poll, so a timeout would have to be longer than that. After 300 ms of silence `CoordinatorClient` probes one coordinator every 75 ms, and resends all open calls once another answers as leader. Resending the calls themselves as hedges would put long polls on every follower.
+
+## Allocator
+
+Loopback, one client loop and one server loop in one JVM, three calls in flight, 1 s after 1.2 s of warm-up, **one run each** on a shared 32-core machine. GB/s, and in brackets GB per core-second over both ends.
+
+| Payload | Pooled, 8 MiB chunks | Adaptive | Pooled, TLS | Adaptive, TLS |
+|---|---|---|---|---|
+| 256 KiB | 4.10 (2.34) | 3.68 (1.95) | 1.15 (0.97) | 1.32 (1.11) |
+| 4 MiB | 2.65 (1.71) | 2.90 (1.73) | 1.37 (0.81) | 1.91 (1.04) |
+| 20 MiB | 2.98 (1.79) | 2.60 (1.63) | 1.43 (0.74) | 1.45 (0.78) |
+
+I expected the pooled allocator to win on large buffers. The differences are within what one run can show, so the adaptive one stays: it is Netty's default and needs no tuning. TLS about halves the throughput per core. At four transfers of 71 bytes a row, that is about 0.14 microseconds a row more than plaintext, so it is a candidate for tuning.
+
+## Failures
+
+- Every TLS handshake hung at first. A flush before the socket had connected made `SslHandler` emit its first record into nothing. A connection now flushes only when it has written a frame.
+- If the server speaks first, a plaintext client of a TLS server waits for the handshake timeout. If the client speaks first, a rejected certificate can show as a reset instead of an alert. So a plaintext client sends its hello at once, and a TLS client waits for the server's.
