@@ -13,7 +13,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class ListStateMachine implements ReplicatedStateMachine {
   private final List<String> values = new CopyOnWriteArrayList<>();
   private volatile boolean leading;
-  private final AtomicInteger leadershipCount = new AtomicInteger();
   private final AtomicInteger restoreCount = new AtomicInteger();
 
   @Override
@@ -39,7 +38,6 @@ final class ListStateMachine implements ReplicatedStateMachine {
   public void startLeading() {
     Preconditions.checkState(!leading, "startLeading was called twice");
     leading = true;
-    leadershipCount.incrementAndGet();
   }
 
   @Override
@@ -53,10 +51,6 @@ final class ListStateMachine implements ReplicatedStateMachine {
 
   boolean isLeading() {
     return leading;
-  }
-
-  int getLeadershipCount() {
-    return leadershipCount.get();
   }
 
   int getRestoreCount() {

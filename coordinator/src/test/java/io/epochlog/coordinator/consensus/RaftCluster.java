@@ -186,17 +186,12 @@ final class RaftCluster implements AutoCloseable {
             });
   }
 
-  /** Fails if any member starts to lead within several election timeouts. */
+  /** Fails if any member leads within several election timeouts. */
   void assertNoElection() {
-    int expectedCount = countLeaderships();
     createWait()
         .during(options.electionTimeout().multipliedBy(7))
-        .failFast(() -> countLeaderships() != expectedCount)
-        .until(() -> countLeaderships() == expectedCount);
-  }
-
-  private int countLeaderships() {
-    return members.values().stream().mapToInt(member -> member.state().getLeadershipCount()).sum();
+        .failFast(() -> !findLeaders().isEmpty())
+        .until(() -> findLeaders().isEmpty());
   }
 
   static ConditionFactory createWait() {
