@@ -113,7 +113,12 @@ final class BlobAppender {
         .whenComplete(
             (ignored, failure) -> {
               if (failure == null) {
-                context.inventory().extendReplica(replica, byteCount);
+                for (PendingAppend append : batch) {
+                  context
+                      .tailCache()
+                      .addBytes(replica.getId(), replica.getLength(), append.bytes().retain());
+                  context.inventory().extendReplica(replica, append.bytes().readableBytes());
+                }
                 completeAppends(batch, null);
               } else {
                 // The kernel may have dropped the dirty pages, so a later fsync proves nothing.

@@ -46,7 +46,13 @@ public final class BlobServer {
       NodeRuntime runtime, NodeConfig config, BlobDisk disk, BlobServerOptions options)
       throws IOException {
     endpoint = runtime.createEndpoint("blob");
-    context = new BlobContext(endpoint.getLoop(), disk, new Inventory(), options);
+    context =
+        new BlobContext(
+            endpoint.getLoop(),
+            disk,
+            new Inventory(),
+            options,
+            new TailCache(Long.getLong("epochlog.tailCacheBytes", 0)));
     identity =
         BlobHeartbeatRequest.newBuilder()
             .setNode(
