@@ -37,10 +37,6 @@ final class AppendService {
     return appendedBytes;
   }
 
-  boolean hasPendingAppends() {
-    return pendingBytes > 0;
-  }
-
   /**
    * Completes once the blob is durable up to the end of {@code frames}. The caller keeps its
    * reference to them.

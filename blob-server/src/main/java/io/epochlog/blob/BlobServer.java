@@ -70,7 +70,7 @@ public final class BlobServer {
             context,
             runtime.createExecutor("blob-append", options.appends().threadCount()),
             monitor);
-    scheduler = new ReadScheduler(context.loop(), options.reads(), appends::hasPendingAppends);
+    scheduler = new ReadScheduler(context.loop(), options.reads());
     int readThreadCount =
         options.reads().tailConcurrency() + options.reads().backgroundConcurrency();
     reads =

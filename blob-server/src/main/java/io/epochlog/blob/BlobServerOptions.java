@@ -15,7 +15,7 @@ public record BlobServerOptions(
           Long.MAX_VALUE,
           256 << 20,
           new Appends(32, 128 << 20, Duration.ofSeconds(10), Duration.ofSeconds(10)),
-          new Reads(8, 2, 4096, Duration.ofSeconds(2), 48 << 20),
+          new Reads(8, 4, 1 << 20, 4096, Duration.ofSeconds(2), 48 << 20),
           new Maintenance(Duration.ofMillis(250), 2, 2 << 20, 8 << 20, Duration.ofSeconds(60)));
 
   /**
@@ -33,7 +33,8 @@ public record BlobServerOptions(
    * Limits of reads.
    *
    * @param tailConcurrency disk reads at once for tail readers
-   * @param backgroundConcurrency disk reads at once for all other classes, with nothing else to do
+   * @param backgroundConcurrency disk reads at once for all other classes together
+   * @param maxBackgroundBytes the total size of those reads, unless there is only one
    * @param maxQueueLength waiting reads in each class
    * @param maxQueueWait after which a waiting read is refused; below the clients' read timeout
    * @param maxReplyBytes bytes in each class that have been read and not yet sent
@@ -41,6 +42,7 @@ public record BlobServerOptions(
   public record Reads(
       int tailConcurrency,
       int backgroundConcurrency,
+      int maxBackgroundBytes,
       int maxQueueLength,
       Duration maxQueueWait,
       long maxReplyBytes) {}

@@ -11,14 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Orders disk reads by class, and bounds their queues and memory. Tail reads have their own disk
- * slots. The other classes share the background slots, of which only one is used while an append or
- * a tail read is active.
+ * slots. The other classes share a limit on the bytes being read, because those bytes are what an
+ * arriving append waits behind, at the disk and on the loop.
  */
 final class ReadScheduler {
   /** A waiting background class runs after this many reads of higher classes. */
@@ -35,16 +34,14 @@ final class ReadScheduler {
 
   private final EventLoop loop;
   private final BlobServerOptions.Reads options;
-  private final BooleanSupplier appendsActive;
+
   private final Map<ReadClass, ClassQueue> queues = new EnumMap<>(ReadClass.class);
-  private int activeCount;
   private long maxTailWaitNanos;
   private boolean expiryScheduled;
 
-  ReadScheduler(EventLoop loop, BlobServerOptions.Reads options, BooleanSupplier appendsActive) {
+  ReadScheduler(EventLoop loop, BlobServerOptions.Reads options) {
     this.loop = loop;
     this.options = options;
-    this.appendsActive = appendsActive;
   }
 
   /**
@@ -84,11 +81,11 @@ final class ReadScheduler {
       maxTailWaitNanos = Math.max(maxTailWaitNanos, tail.getOldestWaitNanos());
       tail.startRead();
     }
-    boolean contended = tail.activeCount > 0 || appendsActive.getAsBoolean();
-    while (activeCount - tail.activeCount < (contended ? 1 : options.backgroundConcurrency())) {
-      ClassQueue next = selectBackgroundQueue();
-      if (next == null) {
-        return;
+    ClassQueue next;
+    while ((next = selectBackgroundQueue()) != null && hasBackgroundRoom(next.getNextByteCount())) {
+      for (ReadClass readClass : BACKGROUND_CLASSES) {
+        ClassQueue queue = getQueue(readClass);
+        queue.bypassCount += queue.isReady() ? 1 : 0;
       }
       next.startRead();
     }
@@ -98,14 +95,23 @@ final class ReadScheduler {
     ClassQueue selected = null;
     for (ReadClass readClass : BACKGROUND_CLASSES) {
       ClassQueue queue = getQueue(readClass);
-      if (queue.isReady()) {
-        queue.bypassCount++;
-        if (selected == null || queue.bypassCount > MAX_BYPASS_COUNT) {
-          selected = queue;
-        }
+      if (queue.isReady() && (selected == null || queue.bypassCount >= MAX_BYPASS_COUNT)) {
+        selected = queue;
       }
     }
     return selected;
+  }
+
+  private boolean hasBackgroundRoom(int byteCount) {
+    int activeCount = 0;
+    long activeBytes = 0;
+    for (ReadClass readClass : BACKGROUND_CLASSES) {
+      activeCount += getQueue(readClass).activeCount;
+      activeBytes += getQueue(readClass).activeBytes;
+    }
+    return activeCount == 0
+        || (activeCount < options.backgroundConcurrency()
+            && activeBytes + byteCount <= options.maxBackgroundBytes());
   }
 
   private void scheduleExpiry() {
@@ -128,6 +134,7 @@ final class ReadScheduler {
     private final ReadClass readClass;
     private final Queue<QueuedRead> reads = new ArrayDeque<>();
     private long heldBytes;
+    private long activeBytes;
     private int activeCount;
     private int bypassCount;
 
@@ -139,6 +146,10 @@ final class ReadScheduler {
       QueuedRead next = reads.peek();
       return next != null
           && (heldBytes == 0 || heldBytes + next.byteCount() <= options.maxReplyBytes());
+    }
+
+    int getNextByteCount() {
+      return reads.element().byteCount();
     }
 
     long getOldestWaitNanos() {
@@ -161,12 +172,14 @@ final class ReadScheduler {
       QueuedRead read = reads.remove();
       bypassCount = 0;
       heldBytes += read.byteCount();
-      changeActiveCount(1);
+      activeCount++;
+      activeBytes += read.byteCount();
       read.diskRead()
           .get()
           .whenComplete(
               (bytes, failure) -> {
-                changeActiveCount(-1);
+                activeCount--;
+                activeBytes -= read.byteCount();
                 if (failure == null) {
                   startReads();
                   read.result().complete(new ObservedBuffer(bytes, () -> postRelease(read)));
@@ -175,11 +188,6 @@ final class ReadScheduler {
                   read.result().completeExceptionally(failure);
                 }
               });
-    }
-
-    private void changeActiveCount(int change) {
-      activeCount += change;
-      ReadScheduler.this.activeCount += change;
     }
 
     private void postRelease(QueuedRead read) {

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 class BlobNodeTest {
   @AutoClose private final TestCluster cluster = new TestCluster();
   private final List<BlobNode> nodes = new ArrayList<>();
-  private final TestBlob blob = TestBlob.create(1, 40, 100_001);
+  private final TestBlob blob = TestBlob.create(1, 40, 250_001);
 
   @TempDir Path path;
 

@@ -182,8 +182,7 @@ class ReadTest {
     ReadScheduler scheduler =
         new ReadScheduler(
             cluster.endpoint.getLoop(),
-            new BlobServerOptions.Reads(2, 2, 10, Duration.ofMillis(100), 150),
-            () -> false);
+            new BlobServerOptions.Reads(2, 2, 1000, 10, Duration.ofMillis(100), 150));
     ByteBuf unsent = scheduleRead(scheduler, ReadClass.HISTORICAL).join();
 
     assertFailure(scheduleRead(scheduler, ReadClass.HISTORICAL), ErrorCode.OVERLOADED);

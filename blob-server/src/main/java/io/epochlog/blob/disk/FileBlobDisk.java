@@ -5,14 +5,17 @@ import io.epochlog.core.id.BlobId;
 import io.epochlog.core.storage.DataDirectory;
 import io.epochlog.core.storage.DurableFiles;
 import io.epochlog.core.storage.RedundantFile;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +31,8 @@ public final class FileBlobDisk implements BlobDisk {
 
   /** Java exposes no errno, so a failed write with less space than this counts as a full disk. */
   private static final long FULL_DISK_FREE_BYTES = 1 << 20;
+
+  private static final long DELETE_STEP_BYTES = 4 << 20;
 
   private final String diskId;
   private final Path blobDirectory;
@@ -88,7 +93,13 @@ public final class FileBlobDisk implements BlobDisk {
   @Override
   public void readExtents(BlobId id, List<Extent> extents, ByteBuffer destination)
       throws IOException {
-    access.readExtents(getBlobPath(id), extents, destination);
+    Path file = getBlobPath(id);
+    try {
+      access.readExtents(file, extents, destination);
+    } catch (EOFException failure) {
+      // A deletion shrinks the file under its readers.
+      throw Files.exists(file) ? failure : new NoSuchFileException(file.toString());
+    }
   }
 
   @Override
@@ -107,9 +118,19 @@ public final class FileBlobDisk implements BlobDisk {
     Files.deleteIfExists(getReplacementPath(id));
   }
 
+  /** Frees the file in steps, because freeing many blocks at once stalls the fsyncs of others. */
   @Override
   public void deleteBlob(BlobId id) throws IOException {
-    Files.deleteIfExists(getBlobPath(id));
+    Path file = getBlobPath(id);
+    if (!Files.exists(file)) {
+      return;
+    }
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      Files.delete(file);
+      for (long size = channel.size(); size > DELETE_STEP_BYTES; size -= DELETE_STEP_BYTES) {
+        channel.truncate(size - DELETE_STEP_BYTES);
+      }
+    }
   }
 
   /** After a failure the kernel may have dropped entries, so no later success proves anything. */
