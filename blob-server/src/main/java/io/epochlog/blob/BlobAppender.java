@@ -113,12 +113,7 @@ final class BlobAppender {
         .whenComplete(
             (ignored, failure) -> {
               if (failure == null) {
-                for (PendingAppend append : batch) {
-                  context
-                      .tailCache()
-                      .addBytes(replica.getId(), replica.getLength(), append.bytes().retain());
-                  context.inventory().extendReplica(replica, append.bytes().readableBytes());
-                }
+                context.inventory().extendReplica(replica, byteCount);
                 completeAppends(batch, null);
               } else {
                 // The kernel may have dropped the dirty pages, so a later fsync proves nothing.

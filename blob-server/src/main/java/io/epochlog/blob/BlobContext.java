@@ -7,12 +7,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 
 /** What the parts of a blob server share. All of them are confined to {@code loop}. */
-record BlobContext(
-    EventLoop loop,
-    BlobDisk disk,
-    Inventory inventory,
-    BlobServerOptions options,
-    TailCache tailCache) {
+record BlobContext(EventLoop loop, BlobDisk disk, Inventory inventory, BlobServerOptions options) {
   /** Blocking work without a result. */
   @FunctionalInterface
   interface DiskTask {

@@ -46,13 +46,7 @@ public final class BlobServer {
       NodeRuntime runtime, NodeConfig config, BlobDisk disk, BlobServerOptions options)
       throws IOException {
     endpoint = runtime.createEndpoint("blob");
-    context =
-        new BlobContext(
-            endpoint.getLoop(),
-            disk,
-            new Inventory(),
-            options,
-            new TailCache(Long.getLong("epochlog.tailCacheBytes", 0)));
+    context = new BlobContext(endpoint.getLoop(), disk, new Inventory(), options);
     identity =
         BlobHeartbeatRequest.newBuilder()
             .setNode(

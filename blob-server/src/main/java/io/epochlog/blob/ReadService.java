@@ -86,11 +86,6 @@ final class ReadService {
               "blob %s is too short: it has %d bytes and the read ends at %d"
                   .formatted(id, replica.getLength(), end)));
     }
-    ByteBuf cached =
-        readClass == ReadClass.TAIL ? context.tailCache().findExtents(id, extents) : null;
-    if (cached != null) {
-      return CompletableFuture.completedFuture(cached);
-    }
     int byteCount = extents.stream().mapToInt(Extent::length).sum();
     return scheduler.scheduleRead(
         readClass,
