@@ -236,6 +236,9 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     while (!inFlightAppends.isEmpty() && inFlightAppends.element().missingReplicaCount == 0) {
       completeAppend(inFlightAppends.remove(), nowNanos);
     }
+    if (openBlob != null && openBlob.expired) {
+      expireBlob(openBlob);
+    }
     restartHedgeTimer();
   }
 
