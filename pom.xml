@@ -33,6 +33,7 @@
     <module>connectors/digest</module>
     <module>test-support</module>
     <module>cli</module>
+    <module>simulation</module>
     <module>system-tests</module>
     <module>benchmarks</module>
   </modules>

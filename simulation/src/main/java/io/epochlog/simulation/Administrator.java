@@ -1,0 +1,62 @@
+package io.epochlog.simulation;
+
+import io.epochlog.fake.FakeNode;
+import io.epochlog.rpc.CoordinatorClient;
+import io.epochlog.rpc.config.ClusterConfig;
+import io.epochlog.rpc.proto.DrainNodeRequest;
+import io.epochlog.rpc.proto.GetStatusRequest;
+import io.epochlog.rpc.proto.GetStatusResponse;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.UpdateJobRequest;
+import io.epochlog.rpc.proto.UpdateSinkRequest;
+import io.epochlog.simulation.model.SimulatedJob;
+import io.epochlog.simulation.model.SimulatedSink;
+import io.epochlog.simulation.model.World;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Sends administrative requests over the faulty network. Their effect shows in the metadata. */
+final class Administrator {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+  private final CoordinatorClient client;
+
+  Administrator(World world, ClusterConfig config) {
+    FakeNode node = world.getCluster().createNode("administrator");
+    client = new CoordinatorClient(node.createEndpoint("admin"), config, node.createRandom());
+  }
+
+  CompletableFuture<Response> sendRequest(Request.Builder request) {
+    return client.call(request.build(), CALL_TIMEOUT);
+  }
+
+  void updateJob(SimulatedJob job, Consumer<UpdateJobRequest.Builder> change) {
+    Request.Builder request = Request.newBuilder();
+    change.accept(request.getUpdateJobBuilder().setJobName(job.getName()));
+    sendRequest(request);
+  }
+
+  void updateSink(SimulatedSink sink, Consumer<UpdateSinkRequest.Builder> change) {
+    Request.Builder request = Request.newBuilder();
+    change.accept(
+        request
+            .getUpdateSinkBuilder()
+            .setJobName(sink.getJob().getName())
+            .setSinkName(sink.getName()));
+    sendRequest(request);
+  }
+
+  void setDraining(SimulatedHost host, boolean draining) {
+    sendRequest(
+        Request.newBuilder()
+            .setDrainNode(
+                DrainNodeRequest.newBuilder().setNodeId(host.getName()).setDraining(draining)));
+  }
+
+  CompletableFuture<GetStatusResponse> fetchStatus() {
+    return sendRequest(Request.newBuilder().setGetStatus(GetStatusRequest.getDefaultInstance()))
+        .thenApply(Response::getGetStatus);
+  }
+}

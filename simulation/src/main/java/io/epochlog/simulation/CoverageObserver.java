@@ -1,0 +1,106 @@
+package io.epochlog.simulation;
+
+import io.epochlog.client.connector.ProgressUpdate;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.CommandResult;
+import io.epochlog.coordinator.proto.CommitCheckpoint;
+import io.epochlog.coordinator.proto.StartGeneration;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.fake.FakeNode;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.ReadPriority;
+import io.epochlog.rpc.proto.ReaderAssignment;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import io.epochlog.simulation.model.Coverage;
+import io.epochlog.simulation.model.Observer;
+import io.epochlog.simulation.model.SavedRows;
+import io.epochlog.simulation.model.SimulatedJob;
+import io.epochlog.simulation.model.SimulatedSink;
+import io.epochlog.simulation.model.SourceRow;
+import io.epochlog.simulation.model.World;
+import java.util.HashSet;
+import java.util.List;
+
+/** Counts the rare branches that show in commands and messages. */
+final class CoverageObserver implements Observer {
+  private final World world;
+
+  CoverageObserver(World world) {
+    this.world = world;
+  }
+
+  @Override
+  public void observeRefusedCommand(Command command, CommandResult result) {
+    world.recordCoverage(Coverage.COMMAND_REFUSED);
+  }
+
+  @Override
+  public void observeAppliedCommand(Command command) {
+    recordIf(command.hasAddSplits(), Coverage.SPLIT_ADDED);
+    recordIf(command.hasReplaceReplica(), Coverage.REPLICA_MOVED);
+    if (command.hasCommitCheckpoint()) {
+      observeCheckpoint(command.getCommitCheckpoint());
+    }
+    StartGeneration start = command.getStartGeneration();
+    recordIf(
+        !start.getSinkId().isEmpty()
+            && world.getJob(start.getLogId()).getLog().getBacklogRows() > 0,
+        Coverage.READERS_MOVED_WITH_BACKLOG);
+  }
+
+  @Override
+  public void observeResponse(FakeNode server, Request request, Response response) {
+    ErrorCode code = response.getError().getCode();
+    recordIf(code == ErrorCode.FENCED, Coverage.STALE_CALLER_FENCED);
+    recordIf(request.hasReadBlob() && code == ErrorCode.NOT_FOUND, Coverage.MISSING_REPLICA_READ);
+    recordIf(
+        request.hasReadBlob()
+            && response.hasEmpty()
+            && request.getReadBlob().getPriority() == ReadPriority.HISTORICAL,
+        Coverage.HISTORICAL_READ_SERVED);
+    recordIf(
+        response.hasAcquireReadBudget() && response.getAcquireReadBudget().getGrantedBytes() == 0,
+        Coverage.READ_BUDGET_DENIED);
+    recordIf(
+        !response.getReportPhase().getRejectionReason().isEmpty(), Coverage.STALE_REPORT_REJECTED);
+    recordIf(request.getPollWriter().getBackpressured(), Coverage.WRITER_BACKPRESSURED);
+    for (ReaderAssignment lane : response.getPollAssignments().getReadersList()) {
+      recordIf(
+          new HashSet<>(lane.getTruncation().getEpochsList()).size() > 1,
+          Coverage.LANE_STARTED_AT_MIXED_EPOCHS);
+    }
+  }
+
+  @Override
+  public void observeSinkCommit(
+      SimulatedSink sink, SinkClaim claim, List<SourceRow> rows, List<ProgressUpdate> updates) {
+    SavedRows saved = sink.getJob().getSavedRows();
+    recordIf(
+        !rows.isEmpty()
+            && saved.getPosition(rows.getFirst()).epoch()
+                < saved.getPosition(rows.getLast()).epoch(),
+        Coverage.SINK_COMMITTED_SEVERAL_EPOCHS);
+  }
+
+  private void observeCheckpoint(CommitCheckpoint commit) {
+    SimulatedJob job = world.getJob(commit.getPhase().getLogId());
+    LogState log = job.getLog();
+    recordIf(log.hasInputEnded(), Coverage.INPUT_ENDED);
+    recordIf(
+        log.getBacklogBytes() >= log.getSpec().getBacklogCapBytes(), Coverage.CHECKPOINT_AT_CAP);
+    recordIf(
+        job.getActiveSinks().stream().anyMatch(sink -> sink.getMode() != SimulatedSink.Mode.UP),
+        Coverage.CHECKPOINT_WHILE_SINK_DOWN);
+    recordIf(
+        commit.getReportsList().stream().anyMatch(report -> report.getCut().getExtentsCount() > 1),
+        Coverage.CUT_SPANS_BLOBS);
+  }
+
+  private void recordIf(boolean reached, Coverage branch) {
+    if (reached) {
+      world.recordCoverage(branch);
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package io.epochlog.simulation;
+
+import io.epochlog.rpc.proto.ColumnMessage;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.UpdateJobRequest;
+import io.epochlog.rpc.proto.UpdateSinkRequest;
+import io.epochlog.simulation.model.Draws;
+import io.epochlog.simulation.model.SimulatedJob;
+import io.epochlog.simulation.model.SimulatedSink;
+import io.epochlog.simulation.model.World;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** Faults of sinks and sources, and changes by an administrator. None may delay a checkpoint. */
+final class JobFaults {
+  private static final int MAX_SINK_COUNT = 3;
+
+  private final World world;
+  private final Draws draws;
+  private final SimulatedCluster cluster;
+  private final Administrator admin;
+  private int addedColumnCount;
+
+  JobFaults(World world, SimulatedCluster cluster, Administrator admin) {
+    this.world = world;
+    this.draws = world.getDraws();
+    this.cluster = cluster;
+    this.admin = admin;
+  }
+
+  List<Fault> listFaults() {
+    return List.of(
+        new Fault("sink refuses", () -> setSinkMode(SimulatedSink.Mode.REFUSING)),
+        new Fault("sink hangs", () -> setSinkMode(SimulatedSink.Mode.HANGING)),
+        new Fault("sink rejects", () -> setSinkMode(SimulatedSink.Mode.REJECTING)),
+        new Fault("pause a sink", () -> toggleSink(UpdateSinkRequest.Builder::setPaused)),
+        new Fault(
+            "limit a sink",
+            () ->
+                toggleSink(
+                    (update, on) -> update.setRowsPerSecond(on ? draws.drawMagnitude(1, 200) : 0))),
+        new Fault("pause a job", () -> toggleJob(UpdateJobRequest.Builder::setPaused)),
+        new Fault(
+            "limit historical reads",
+            () ->
+                toggleJob(
+                    (update, on) -> update.setHistoricalReadLimit(on ? drawReadLimit() : -1))),
+        new Fault("drain a node", this::drainNode),
+        Fault.createInstant(
+            "rescale a job",
+            () -> admin.updateJob(drawJob(), update -> update.setParallelism(drawParallelism()))),
+        Fault.createInstant(
+            "rescale a sink",
+            () -> admin.updateSink(drawSink(), update -> update.setParallelism(drawParallelism()))),
+        Fault.createInstant(
+            "change the cap",
+            () ->
+                admin.updateJob(
+                    drawJob(), update -> update.setBacklogCapBytes(drawJob().drawBacklogCap()))),
+        Fault.createInstant("add a column", this::addColumn),
+        Fault.createInstant("add or remove a sink", this::addOrRemoveSink),
+        Fault.createInstant("add a split", () -> drawJob().getSource().addSplit()),
+        Fault.createInstant(
+            "offer a burst", () -> drawJob().getSource().offerRows(draws.drawInt(20, 150))));
+  }
+
+  /** Sets the fault rates that last until {@link #endBackgroundFaults}. */
+  void startBackgroundFaults() {
+    for (SimulatedJob job : world.getJobs()) {
+      job.getSource().setFailureProbability(draws.drawProbability(0.05));
+      for (SimulatedSink sink : job.getSinks()) {
+        sink.setFaults(
+            new SimulatedSink.Faults(
+                draws.drawProbability(0.1),
+                draws.drawProbability(0.3),
+                draws.drawProbability(0.5),
+                draws.drawProbability(0.5)));
+      }
+    }
+  }
+
+  void endBackgroundFaults() {
+    for (SimulatedJob job : world.getJobs()) {
+      job.getSource().setFailureProbability(0);
+      job.getSinks().forEach(sink -> sink.setFaults(SimulatedSink.Faults.NONE));
+    }
+  }
+
+  private Runnable setSinkMode(SimulatedSink.Mode mode) {
+    SimulatedSink sink = drawSink();
+    sink.setMode(mode);
+    return () -> sink.setMode(SimulatedSink.Mode.UP);
+  }
+
+  private Runnable toggleSink(BiConsumer<UpdateSinkRequest.Builder, Boolean> setting) {
+    SimulatedSink sink = drawSink();
+    admin.updateSink(sink, update -> setting.accept(update, true));
+    return () -> admin.updateSink(sink, update -> setting.accept(update, false));
+  }
+
+  private Runnable toggleJob(BiConsumer<UpdateJobRequest.Builder, Boolean> setting) {
+    SimulatedJob job = drawJob();
+    admin.updateJob(job, update -> setting.accept(update, true));
+    return () -> admin.updateJob(job, update -> setting.accept(update, false));
+  }
+
+  private Runnable drainNode() {
+    SimulatedHost host =
+        draws.drawChance(0.5)
+            ? draws.drawElement(cluster.workers)
+            : draws.drawElement(cluster.blobNodes);
+    admin.setDraining(host, true);
+    return () -> admin.setDraining(host, false);
+  }
+
+  private void addColumn() {
+    ColumnMessage.Builder column =
+        ColumnMessage.newBuilder().setName("added" + addedColumnCount++).setType("int64");
+    admin.updateJob(drawJob(), update -> update.setAddedColumn(column));
+  }
+
+  private void addOrRemoveSink() {
+    SimulatedJob job = drawJob();
+    Request.Builder request = Request.newBuilder();
+    if (job.getSinks().size() < MAX_SINK_COUNT && draws.drawChance(0.6)) {
+      request.getAddSinkBuilder().setJobName(job.getName()).setSink(job.drawSink());
+    } else {
+      request
+          .getRemoveSinkBuilder()
+          .setJobName(job.getName())
+          .setSinkName(draws.drawElement(job.getSinks()).getName())
+          .setDiscardUndelivered(true);
+    }
+    admin.sendRequest(request);
+  }
+
+  private long drawReadLimit() {
+    return draws.drawChance(0.3) ? 0 : draws.drawMagnitude(100, 20_000);
+  }
+
+  private int drawParallelism() {
+    return draws.drawInt(1, SimulatedJob.MAX_PARALLELISM);
+  }
+
+  private SimulatedJob drawJob() {
+    return draws.drawElement(world.getJobs());
+  }
+
+  private SimulatedSink drawSink() {
+    return draws.drawElement(drawJob().getActiveSinks());
+  }
+}

@@ -1,0 +1,110 @@
+package io.epochlog.simulation;
+
+import io.epochlog.blob.BlobServerOptions;
+import io.epochlog.client.reader.ReaderOptions;
+import io.epochlog.client.writer.BufferOptions;
+import io.epochlog.client.writer.UploadOptions;
+import io.epochlog.coordinator.term.CoordinatorOptions;
+import io.epochlog.simulation.model.Draws;
+import io.epochlog.worker.SourceOptions;
+import io.epochlog.worker.WorkerOptions;
+import java.time.Duration;
+
+/** The options of each role. Sizes are tiny, so that a few rows reach every limit. */
+record NodeSettings(CoordinatorOptions coordinator, BlobServerOptions blob, WorkerOptions worker) {
+  static NodeSettings drawSettings(Draws draws) {
+    return new NodeSettings(
+        drawCoordinatorOptions(draws),
+        drawBlobOptions(draws),
+        new WorkerOptions(
+            new SourceOptions(
+                draws.drawMagnitude(1, 100),
+                Duration.ofMillis(20),
+                Duration.ofMillis(500),
+                Duration.ofMillis(300),
+                Duration.ofSeconds(1)),
+            drawBufferOptions(draws),
+            drawUploadOptions(draws),
+            drawReaderOptions(draws)));
+  }
+
+  private static CoordinatorOptions drawCoordinatorOptions(Draws draws) {
+    CoordinatorOptions defaults = CoordinatorOptions.DEFAULTS;
+    return new CoordinatorOptions(
+        defaults.tickInterval(),
+        defaults.heartbeatPollTimeout(),
+        defaults.readerPollTimeout(),
+        defaults.workerTimeout(),
+        defaults.blobNodeTimeout(),
+        draws.drawMillis(2000, 5000),
+        draws.drawMillis(2000, 10_000),
+        defaults.rebalanceDelay(),
+        draws.drawMillis(1500, 5000),
+        draws.drawMillis(200, 5000));
+  }
+
+  private static BlobServerOptions drawBlobOptions(Draws draws) {
+    return new BlobServerOptions(
+        Long.MAX_VALUE,
+        0,
+        new BlobServerOptions.Appends(
+            draws.drawInt(1, 4),
+            draws.drawMagnitude(20_000, 1_000_000),
+            draws.drawMillis(100, 10_000),
+            Duration.ofSeconds(1)),
+        new BlobServerOptions.Reads(
+            draws.drawInt(1, 4),
+            draws.drawInt(1, 2),
+            draws.drawMagnitude(2, 100),
+            Duration.ofSeconds(2),
+            draws.drawMagnitude(5000, 1_000_000)),
+        new BlobServerOptions.Maintenance(
+            Duration.ofMillis(250),
+            draws.drawInt(1, 2),
+            draws.drawMagnitude(500, 50_000),
+            1 << 20,
+            draws.drawMillis(3000, 10_000)));
+  }
+
+  private static BufferOptions drawBufferOptions(Draws draws) {
+    int minPendingBytes = draws.drawMagnitude(500, 100_000);
+    return new BufferOptions(
+        draws.drawMagnitude(100, 10_000),
+        draws.drawInt(1, 4),
+        draws.drawMagnitude(100, 1_000_000),
+        draws.drawMagnitude(1000, 10_000_000),
+        minPendingBytes,
+        4L * minPendingBytes,
+        draws.drawMagnitude(8, 10_000));
+  }
+
+  private static UploadOptions drawUploadOptions(Draws draws) {
+    UploadOptions defaults = UploadOptions.DEFAULT;
+    return new UploadOptions(
+        draws.drawMagnitude(100, 100_000),
+        defaults.lingerDelay(),
+        draws.drawMillis(1000, 5000),
+        defaults.minHedgeDelay(),
+        defaults.maxHedgeDelay(),
+        draws.drawMagnitude(1000, 1_000_000),
+        draws.drawMillis(500, 4000),
+        draws.drawMagnitude(1, 100));
+  }
+
+  private static ReaderOptions drawReaderOptions(Draws draws) {
+    ReaderOptions defaults = ReaderOptions.DEFAULT;
+    return new ReaderOptions(
+        draws.drawMagnitude(2000, 2_000_000),
+        defaults.maxLaneMemoryBytes(),
+        draws.drawMagnitude(1, 10_000),
+        draws.drawMagnitude(100, 100_000),
+        draws.drawMillis(10, 1000),
+        draws.drawMillis(1000, 5000),
+        Duration.ofSeconds(1),
+        draws.drawMillis(1000, 4000),
+        defaults.errorDelay(),
+        defaults.maxRetryDelay(),
+        Duration.ofSeconds(2),
+        defaults.reportInterval());
+  }
+}

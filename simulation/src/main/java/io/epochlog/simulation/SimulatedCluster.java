@@ -1,0 +1,74 @@
+package io.epochlog.simulation;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import io.epochlog.core.id.NodeId;
+import io.epochlog.rpc.config.ClusterConfig;
+import io.epochlog.rpc.config.CoordinatorAddress;
+import io.epochlog.rpc.config.NodeConfig;
+import io.epochlog.simulation.model.ConsensusGroup;
+import io.epochlog.simulation.model.Draws;
+import io.epochlog.simulation.model.World;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The hosts of one simulation, in numbers that the seed determines. */
+final class SimulatedCluster {
+  final ConsensusGroup consensus;
+  final List<CoordinatorHost> coordinators = new ArrayList<>();
+  final List<BlobHost> blobNodes = new ArrayList<>();
+  final List<WorkerHost> workers = new ArrayList<>();
+  final ClusterConfig config;
+
+  SimulatedCluster(World world) {
+    Draws draws = world.getDraws();
+    NodeSettings settings = NodeSettings.drawSettings(draws);
+    int coordinatorCount = draws.drawElement(List.of(1, 3, 3, 3));
+    List<String> coordinatorNames =
+        IntStream.rangeClosed(1, coordinatorCount)
+            .mapToObj(number -> "coordinator-" + number)
+            .toList();
+    config =
+        new ClusterConfig(
+            "simulation",
+            coordinatorNames.stream()
+                .map(
+                    name ->
+                        new CoordinatorAddress(
+                            new NodeId(name), formatAddress(name), formatAddress(name)))
+                .toList(),
+            null);
+    consensus = new ConsensusGroup(world, coordinatorCount);
+    for (String name : coordinatorNames) {
+      coordinators.add(
+          new CoordinatorHost(world, createConfig(name, name), consensus, settings.coordinator()));
+    }
+    int blobNodeCount = draws.drawInt(3, 5);
+    int domainCount = draws.drawInt(3, blobNodeCount);
+    for (int number = 1; number <= blobNodeCount; number++) {
+      NodeConfig node = createConfig("blob-" + number, "domain-" + number % domainCount);
+      blobNodes.add(new BlobHost(world, node, settings.blob()));
+    }
+    int workerCount = draws.drawInt(1, 3);
+    for (int number = 1; number <= workerCount; number++) {
+      workers.add(
+          new WorkerHost(world, createConfig("worker-" + number, "workers"), settings.worker()));
+    }
+  }
+
+  List<SimulatedHost> getHosts() {
+    return ImmutableList.copyOf(Iterables.concat(coordinators, blobNodes, workers));
+  }
+
+  private NodeConfig createConfig(String name, String failureDomain) {
+    String address = formatAddress(name);
+    return new NodeConfig(
+        new NodeId(name), failureDomain, address, address, Path.of(name), null, config);
+  }
+
+  private static String formatAddress(String name) {
+    return name + ":1";
+  }
+}

@@ -1,0 +1,188 @@
+package io.epochlog.simulation;
+
+import com.google.common.base.Throwables;
+import com.google.protobuf.TextFormat;
+import io.epochlog.fake.FakeCluster;
+import io.epochlog.fake.FakeNode;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import io.epochlog.simulation.invariant.BacklogStaysWithinCap;
+import io.epochlog.simulation.invariant.BarriersFollowTheirRows;
+import io.epochlog.simulation.invariant.CheckpointsIgnoreSinks;
+import io.epochlog.simulation.invariant.CheckpointsMatchSource;
+import io.epochlog.simulation.invariant.NoInternalErrors;
+import io.epochlog.simulation.invariant.PhasesNeedPlannedActors;
+import io.epochlog.simulation.invariant.ReadersResumeAtTruncation;
+import io.epochlog.simulation.invariant.ReclamationFollowsCommit;
+import io.epochlog.simulation.invariant.RowsCommitOnceInOrder;
+import io.epochlog.simulation.invariant.SavedRowsAreDurable;
+import io.epochlog.simulation.invariant.SinksSeeOnlySavedRows;
+import io.epochlog.simulation.model.Coverage;
+import io.epochlog.simulation.model.Draws;
+import io.epochlog.simulation.model.SimulatedJob;
+import io.epochlog.simulation.model.SimulatedSource;
+import io.epochlog.simulation.model.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One seed: starts a cluster and its jobs, injects faults, and then demands recovery. */
+final class Simulation {
+  static final Duration MAX_MESSAGE_DELAY = Duration.ofSeconds(4);
+
+  /** The simulation that the current thread runs, for the time stamps of log lines. */
+  static final ThreadLocal<@Nullable FakeCluster> CURRENT_CLOCK = new ThreadLocal<>();
+
+  private static final Logger LOG = LoggerFactory.getLogger(Simulation.class);
+  private static final Duration OFFER_INTERVAL = Duration.ofMillis(100);
+
+  private final World world;
+  private final Draws draws;
+  private final SimulatedCluster cluster;
+  private final Administrator admin;
+  private final RecoveryCheck recovery;
+  private final boolean hasInfrastructureFaults;
+  private boolean offering = true;
+
+  private Simulation(World world) {
+    this.world = world;
+    draws = world.getDraws();
+    hasInfrastructureFaults = draws.drawChance(0.85);
+    cluster = new SimulatedCluster(world);
+    admin = new Administrator(world, cluster.config);
+    RowsCommitOnceInOrder output = new RowsCommitOnceInOrder(world);
+    List.of(
+            new PhasesNeedPlannedActors(world),
+            new CheckpointsMatchSource(world),
+            new SavedRowsAreDurable(world),
+            new SinksSeeOnlySavedRows(world),
+            output,
+            new BarriersFollowTheirRows(world, output),
+            new ReclamationFollowsCommit(world, output),
+            new ReadersResumeAtTruncation(world),
+            new BacklogStaysWithinCap(world),
+            new NoInternalErrors(world),
+            new CoverageObserver(world))
+        .forEach(world::addObserver);
+    if (!hasInfrastructureFaults) {
+      world.addObserver(new CheckpointsIgnoreSinks(world));
+    }
+    recovery = new RecoveryCheck(world, cluster, admin, output);
+  }
+
+  static SeedResult runSeed(long seed) {
+    World world = new World(seed);
+    FakeCluster clock = world.getCluster();
+    CURRENT_CLOCK.set(clock);
+    try {
+      new Simulation(world).runPhases();
+    } catch (RuntimeException | Error failure) {
+      world.recordViolation("a task threw " + Throwables.getStackTraceAsString(failure));
+    } finally {
+      CURRENT_CLOCK.remove();
+    }
+    return new SeedResult(
+        seed,
+        world.getViolation(),
+        clock.getTraceHash(),
+        clock.getEventCount(),
+        Duration.ofNanos(clock.getNanoTime()),
+        world.getCoverage());
+  }
+
+  private void runPhases() {
+    world.getCluster().getNetwork().setObserver(this::observeResponse);
+    cluster.getHosts().forEach(SimulatedHost::startIfStopped);
+    int jobCount = draws.drawChance(0.15) ? 2 : 1;
+    for (int number = 1; number <= jobCount; number++) {
+      submitJob(new SimulatedJob(world, "job" + number));
+    }
+    if (world.getViolation() == null) {
+      injectFaults();
+      recovery.checkRecovery(draws.drawChance(0.3));
+    }
+    for (SimulatedJob job : world.getJobs()) {
+      if (job.getSource().getProducedRows().size() > job.getSavedRows().getRowCount()) {
+        world.recordCoverage(Coverage.PRODUCED_ROW_ABORTED);
+      }
+    }
+  }
+
+  private void submitJob(SimulatedJob job) {
+    world.addJob(job);
+    admin.sendRequest(Request.newBuilder().setSubmitJob(job.drawSubmission()));
+    recovery.waitUntil(
+        "JobsAreAccepted",
+        () -> world.getMetadata().findLog(job.getLogId()) == null ? job.getName() : "");
+    offerRows(job.getSource(), draws.drawMagnitude(2, 100) / 100.0, draws.drawInt(1, 10));
+    if (draws.drawChance(0.3)) {
+      world
+          .getCluster()
+          .schedule(
+              Duration.ofMillis(draws.drawInt(500, 12_000)),
+              () -> {
+                if (offering) {
+                  job.getSource().endInput();
+                }
+              });
+    }
+  }
+
+  private void offerRows(SimulatedSource source, double probability, int maxRowCount) {
+    if (offering) {
+      if (draws.drawChance(probability)) {
+        source.offerRows(draws.drawInt(1, maxRowCount));
+      }
+      world
+          .getCluster()
+          .schedule(OFFER_INTERVAL, () -> offerRows(source, probability, maxRowCount));
+    }
+  }
+
+  private void injectFaults() {
+    JobFaults jobFaults = new JobFaults(world, cluster, admin);
+    InfrastructureFaults infrastructure = new InfrastructureFaults(world, cluster);
+    List<Fault> faults = new ArrayList<>(jobFaults.listFaults());
+    jobFaults.startBackgroundFaults();
+    if (hasInfrastructureFaults) {
+      faults.addAll(infrastructure.listFaults());
+      infrastructure.startBackgroundFaults();
+    }
+    FaultInjector injector = new FaultInjector(world, faults);
+    world
+        .getCluster()
+        .getNetwork()
+        .setInterceptor(
+            message -> {
+              injector.observeMessage(message);
+              return infrastructure.isCut(message) ? null : Duration.ZERO;
+            });
+    injector.scheduleNextFault();
+    world.getCluster().runUntil(() -> world.getViolation() != null, draws.drawMillis(4000, 20_000));
+    injector.stopFaults();
+    jobFaults.endBackgroundFaults();
+    infrastructure.endBackgroundFaults();
+    offering = false;
+    world.getJobs().forEach(job -> job.getSource().offerRows(1));
+  }
+
+  private void observeResponse(
+      FakeNode server, Request request, Response response, @Nullable Throwable failure) {
+    if (LOG.isDebugEnabled()) {
+      TextFormat.Printer printer = TextFormat.printer().emittingSingleLine(true);
+      LOG.debug(
+          "{}: {} => {}",
+          server.getName(),
+          printer.printToString(request),
+          printer.printToString(response));
+    }
+    if (response.hasError() && response.getError().getCode() == ErrorCode.INTERNAL) {
+      LOG.info("{} failed a request", server.getName(), failure);
+    }
+    world.notifyObservers(observer -> observer.observeResponse(server, request, response));
+  }
+}

@@ -1,0 +1,62 @@
+package io.epochlog.simulation.invariant;
+
+import io.epochlog.client.connector.ProgressUpdate;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.rpc.proto.PhaseId;
+import io.epochlog.simulation.model.SimulatedSink;
+import io.epochlog.simulation.model.SourceRow;
+import io.epochlog.simulation.model.World;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Epochs only increase, and a transaction ends an epoch only after all the rows of that epoch. */
+public final class BarriersFollowTheirRows extends Invariant {
+  private final RowsCommitOnceInOrder output;
+  private final Map<String, Long> lastEpochsByLogId = new HashMap<>();
+
+  /** Creates the invariant, which must be notified after {@code output}. */
+  public BarriersFollowTheirRows(World world, RowsCommitOnceInOrder output) {
+    super(world);
+    this.output = output;
+  }
+
+  @Override
+  public void observeAppliedCommand(Command command) {
+    if (command.hasCommitCheckpoint()) {
+      PhaseId phase = command.getCommitCheckpoint().getPhase();
+      long lastEpoch = lastEpochsByLogId.getOrDefault(phase.getLogId(), 0L);
+      require(phase.getEpoch() > lastEpoch, "epoch %d follows %d", phase.getEpoch(), lastEpoch);
+      lastEpochsByLogId.put(phase.getLogId(), phase.getEpoch());
+    }
+  }
+
+  @Override
+  public void observeSinkCommit(
+      SimulatedSink sink, SinkClaim claim, List<SourceRow> rows, List<ProgressUpdate> updates) {
+    long lastEpoch = 0;
+    for (SourceRow row : rows) {
+      long epoch = sink.getJob().getSavedRows().getPosition(row).epoch();
+      require(epoch >= lastEpoch, "%s got epoch %d after %d", sink.getName(), epoch, lastEpoch);
+      lastEpoch = epoch;
+    }
+    long barrierEpoch =
+        updates.stream().mapToLong(update -> update.progress().epoch().value()).max().orElse(0);
+    require(
+        barrierEpoch >= lastEpoch
+            && barrierEpoch <= lastEpochsByLogId.getOrDefault(sink.getJob().getLogId(), 0L),
+        "%s committed rows of epoch %d under the barrier of epoch %d",
+        sink.getName(),
+        lastEpoch,
+        barrierEpoch);
+    for (int vnode = claim.vnodes().start(); vnode < claim.vnodes().end(); vnode++) {
+      require(
+          output.hasCommitted(sink, vnode, barrierEpoch),
+          "%s committed epoch %d without all its rows of vnode %d",
+          sink.getName(),
+          barrierEpoch,
+          vnode);
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package io.epochlog.simulation.invariant;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.epochlog.coordinator.proto.ActorGroup;
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.StartGeneration;
+import io.epochlog.fake.FakeNode;
+import io.epochlog.rpc.proto.Actor;
+import io.epochlog.rpc.proto.PhaseId;
+import io.epochlog.rpc.proto.PhaseKind;
+import io.epochlog.rpc.proto.PollAssignmentsResponse;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.WorkerIdentity;
+import io.epochlog.rpc.proto.WriterId;
+import io.epochlog.simulation.model.World;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A checkpoint is proposed, and a generation's first barrier is issued, only when exactly the
+ * planned actors have reported. A report of an earlier generation is rejected.
+ */
+public final class PhasesNeedPlannedActors extends Invariant {
+  private record GenerationKey(String logId, String sinkId, long generation) {
+    GenerationKey(PhaseId phase) {
+      this(phase.getLogId(), phase.getSinkId(), phase.getGeneration());
+    }
+  }
+
+  private record PlacedActor(WorkerIdentity worker, Actor actor) {}
+
+  private record ServerView(FakeNode server, String logId, String sinkId) {}
+
+  private final Map<GenerationKey, Multiset<PlacedActor>> plans = new HashMap<>();
+  private final Map<GenerationKey, Set<PlacedActor>> unstartedActors = new HashMap<>();
+  private final Map<ServerView, Long> announcedGenerations = new HashMap<>();
+
+  /** Creates the invariant. */
+  public PhasesNeedPlannedActors(World world) {
+    super(world);
+  }
+
+  /** Checks the leader's proposal, so that a refusal by the state machine hides nothing. */
+  @Override
+  public void observeBeforeCommand(Command command) {
+    if (!command.hasCommitCheckpoint()) {
+      return;
+    }
+    PhaseId phase = command.getCommitCheckpoint().getPhase();
+    Multiset<PlacedActor> reported = HashMultiset.create();
+    for (ReportPhaseRequest report : command.getCommitCheckpoint().getReportsList()) {
+      require(
+          report.getPhase().equals(phase),
+          "epoch %d counts a report of another phase",
+          phase.getEpoch());
+      reported.addAll(placeActors(report.getWorker(), report.getActorsList()));
+    }
+    require(
+        reported.equals(plans.get(new GenerationKey(phase))),
+        "the %d reported actors of epoch %d are not those of its plan",
+        reported.size(),
+        phase.getEpoch());
+  }
+
+  @Override
+  public void observeAppliedCommand(Command command) {
+    if (command.hasStartGeneration()) {
+      StartGeneration start = command.getStartGeneration();
+      Multiset<PlacedActor> actors = HashMultiset.create();
+      for (ActorGroup group : start.getPlan().getGroupsList()) {
+        actors.addAll(placeActors(group.getWorker(), group.getActorsList()));
+      }
+      GenerationKey key =
+          new GenerationKey(start.getLogId(), start.getSinkId(), start.getGeneration());
+      plans.put(key, actors);
+      unstartedActors.put(key, new HashSet<>(actors));
+    } else if (command.hasCommitCheckpoint()) {
+      PhaseId phase = command.getCommitCheckpoint().getPhase();
+      require(
+          !plans.containsKey(new GenerationKey(phase.getLogId(), "", phase.getGeneration() + 1)),
+          "epoch %d was committed by the replaced generation %d",
+          phase.getEpoch(),
+          phase.getGeneration());
+    }
+  }
+
+  @Override
+  public void observeResponse(FakeNode server, Request request, Response response) {
+    PollAssignmentsResponse assignments = response.getPollAssignments();
+    assignments
+        .getWritersList()
+        .forEach(writer -> recordAnnouncement(server, writer.getStartPhase()));
+    assignments
+        .getReadersList()
+        .forEach(reader -> recordAnnouncement(server, reader.getStartPhase()));
+    if (response.hasReportPhase() && response.getReportPhase().getRejectionReason().isEmpty()) {
+      checkAcceptedReport(server, request.getReportPhase());
+    }
+    if (response.getPollWriter().getBarrierEpoch() > request.getPollWriter().getBarrierEpoch()) {
+      // Deferred, because the last report releases the barrier before it is answered itself.
+      world
+          .getCluster()
+          .schedule(Duration.ZERO, () -> checkStarted(request.getPollWriter().getWriter()));
+    }
+  }
+
+  private void recordAnnouncement(FakeNode server, PhaseId phase) {
+    announcedGenerations.put(
+        new ServerView(server, phase.getLogId(), phase.getSinkId()), phase.getGeneration());
+  }
+
+  private void checkAcceptedReport(FakeNode server, ReportPhaseRequest report) {
+    PhaseId phase = report.getPhase();
+    long announced =
+        announcedGenerations.getOrDefault(
+            new ServerView(server, phase.getLogId(), phase.getSinkId()), 0L);
+    require(
+        phase.getGeneration() >= announced,
+        "%s accepted a report of generation %d after it announced generation %d",
+        server.getName(),
+        phase.getGeneration(),
+        announced);
+    Set<PlacedActor> unstarted = unstartedActors.get(new GenerationKey(phase));
+    if (unstarted != null && phase.getKind() != PhaseKind.CHECKPOINT) {
+      placeActors(report.getWorker(), report.getActorsList()).forEach(unstarted::remove);
+    }
+  }
+
+  private void checkStarted(WriterId writer) {
+    Set<PlacedActor> unstarted =
+        unstartedActors.getOrDefault(
+            new GenerationKey(writer.getLogId(), "", writer.getGeneration()), Set.of());
+    require(
+        unstarted.isEmpty(),
+        "generation %d got a barrier before %d of its actors had reported their start",
+        writer.getGeneration(),
+        unstarted.size());
+  }
+
+  private static List<PlacedActor> placeActors(WorkerIdentity worker, List<Actor> actors) {
+    return actors.stream().map(actor -> new PlacedActor(worker, actor)).toList();
+  }
+}

@@ -1,0 +1,74 @@
+package io.epochlog.simulation.invariant;
+
+import com.google.common.primitives.Longs;
+import io.epochlog.client.connector.ProgressUpdate;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.simulation.model.SimulatedSink;
+import io.epochlog.simulation.model.SourceRow;
+import io.epochlog.simulation.model.World;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** In each vnode, a sink's committed output is the saved rows in order, with no gap or repeat. */
+public final class RowsCommitOnceInOrder extends Invariant {
+  private final Map<String, long[]> nextSequencesBySinkId = new HashMap<>();
+
+  /** Creates the invariant. */
+  public RowsCommitOnceInOrder(World world) {
+    super(world);
+  }
+
+  @Override
+  public void observeAppliedCommand(Command command) {
+    if (command.hasSubmitJob() || command.hasAddSink()) {
+      for (LogState log : world.getMetadata().getLogs()) {
+        for (SinkState sink : log.getSinks()) {
+          nextSequencesBySinkId.putIfAbsent(
+              sink.getId().toString(),
+              Longs.toArray(sink.getStartingSequences(log.getAllVnodes())));
+        }
+      }
+    }
+  }
+
+  @Override
+  public void observeSinkCommit(
+      SimulatedSink sink, SinkClaim claim, List<SourceRow> rows, List<ProgressUpdate> updates) {
+    long[] nextSequences = getNextSequences(sink);
+    for (SourceRow row : rows) {
+      long sequence = sink.getJob().getSavedRows().getPosition(row).sequence();
+      require(
+          sequence == nextSequences[row.vnode()],
+          "%s committed sequence %d of vnode %d; expected %d",
+          sink.getName(),
+          sequence,
+          row.vnode(),
+          nextSequences[row.vnode()]);
+      nextSequences[row.vnode()]++;
+    }
+    for (int vnode = claim.vnodes().start(); vnode < claim.vnodes().end(); vnode++) {
+      require(
+          sink.findNextSequence(vnode).orElse(-1) == nextSequences[vnode],
+          "%s holds %d rows of vnode %d, and its progress is %s",
+          sink.getName(),
+          nextSequences[vnode],
+          vnode,
+          sink.findNextSequence(vnode));
+    }
+  }
+
+  /** Returns whether the sink holds every row that {@code vnode} has up to {@code epoch}. */
+  public boolean hasCommitted(SimulatedSink sink, int vnode, long epoch) {
+    return getNextSequences(sink)[vnode]
+        >= sink.getJob().getSavedRows().countRowsThrough(vnode, epoch);
+  }
+
+  private long[] getNextSequences(SimulatedSink sink) {
+    return Objects.requireNonNull(nextSequencesBySinkId.get(sink.getId()));
+  }
+}

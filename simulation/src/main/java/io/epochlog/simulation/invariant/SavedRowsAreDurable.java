@@ -1,0 +1,48 @@
+package io.epochlog.simulation.invariant;
+
+import io.epochlog.coordinator.proto.BlobNodeRecord;
+import io.epochlog.coordinator.proto.BlobRecord;
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.state.BlobTable;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.simulation.model.World;
+import java.util.Objects;
+
+/** A checkpoint completes only after its bytes were synced in three failure domains. */
+public final class SavedRowsAreDurable extends Invariant {
+  /** Creates the invariant. */
+  public SavedRowsAreDurable(World world) {
+    super(world);
+  }
+
+  @Override
+  public void observeAppliedCommand(Command command) {
+    for (ReportPhaseRequest report : command.getCommitCheckpoint().getReportsList()) {
+      report.getCut().getExtentsList().forEach(extent -> checkReplicas(extent.getBlobId()));
+    }
+    if (command.hasReplaceReplica()) {
+      checkReplicas(command.getReplaceReplica().getBlobId());
+    }
+  }
+
+  private void checkReplicas(long blobId) {
+    BlobRecord blob = Objects.requireNonNull(world.getMetadata().getBlobs().findBlob(blobId));
+    long domainCount =
+        blob.getNodeIdsList().stream()
+            .filter(
+                nodeId ->
+                    world.getDisk(nodeId).getHighestDurableLength(blobId)
+                        >= blob.getCommittedLength())
+            .map(nodeId -> Objects.requireNonNull(world.getMetadata().getBlobNodes().get(nodeId)))
+            .map(BlobNodeRecord::getFailureDomain)
+            .distinct()
+            .count();
+    require(
+        domainCount == BlobTable.REPLICA_COUNT,
+        "blob %d on %s: its %d committed bytes were synced in %d failure domains",
+        blobId,
+        blob.getNodeIdsList(),
+        blob.getCommittedLength(),
+        domainCount);
+  }
+}

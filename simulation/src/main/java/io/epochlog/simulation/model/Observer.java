@@ -1,0 +1,36 @@
+package io.epochlog.simulation.model;
+
+import io.epochlog.client.connector.ProgressUpdate;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.CommandResult;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.fake.FakeNode;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import java.util.List;
+
+/** Watches what happens at the edges of the production code. */
+public interface Observer {
+  /** A committed command is about to be applied to {@link World#getMetadata}. */
+  default void observeBeforeCommand(Command command) {}
+
+  /** The command was applied without a refusal. */
+  default void observeAppliedCommand(Command command) {}
+
+  /** The command was refused. */
+  default void observeRefusedCommand(Command command, CommandResult result) {}
+
+  /** A server has answered a request. */
+  default void observeResponse(FakeNode server, Request request, Response response) {}
+
+  /** A reader passes rows to an open transaction. */
+  default void observeSinkWrite(SimulatedSink sink, RowBatch rows) {}
+
+  /** A sink has committed {@code rows}, which are in the order of their writes. */
+  default void observeSinkCommit(
+      SimulatedSink sink, SinkClaim claim, List<SourceRow> rows, List<ProgressUpdate> updates) {}
+
+  /** A blob node deletes its replica. */
+  default void observeReplicaDeletion(String nodeId, long blobId) {}
+}

@@ -1,0 +1,109 @@
+package io.epochlog.simulation.model;
+
+import io.epochlog.client.connector.ProgressUpdate;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkConnection;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.row.RowBatch;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A connection to a {@link SimulatedSink}, with the faults of a network between them. */
+final class SimulatedConnection implements SinkConnection {
+  private final World world;
+  private final Draws draws;
+  private final SimulatedSink sink;
+  private final SinkClaim claim;
+  private List<SourceRow> writtenRows = new ArrayList<>();
+  private @Nullable Runnable unblockCall;
+  private boolean broken;
+  private boolean open = true;
+
+  SimulatedConnection(World world, SimulatedSink sink, SinkClaim claim) {
+    this.world = world;
+    this.draws = world.getDraws();
+    this.sink = sink;
+    this.claim = claim;
+  }
+
+  boolean isOpen() {
+    return open;
+  }
+
+  @Override
+  public List<VnodeProgress> claimVnodes(List<VnodeProgress> initial) throws SinkException {
+    injectCallFaults();
+    return sink.claimVnodes(claim, initial);
+  }
+
+  @Override
+  public void writeRows(RowBatch rows) throws SinkException {
+    injectCallFaults();
+    if (sink.getMode() == SimulatedSink.Mode.REJECTING) {
+      throw breakConnection(SinkException.Kind.REJECTED);
+    }
+    world.notifyObservers(observer -> observer.observeSinkWrite(sink, rows));
+    List<SourceRow> producedRows = sink.getJob().getSource().getProducedRows();
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      writtenRows.add(producedRows.get((int) rows.getColumn(0).getLong(row)));
+    }
+  }
+
+  @Override
+  public void commitRows(List<ProgressUpdate> updates) throws SinkException {
+    injectCallFaults();
+    SimulatedSink.Transaction transaction =
+        new SimulatedSink.Transaction(claim, writtenRows, List.copyOf(updates));
+    writtenRows = new ArrayList<>();
+    if (draws.drawChance(sink.getFaults().lateCommit())) {
+      sink.scheduleLateCommit(transaction);
+      throw breakConnection(SinkException.Kind.RETRYABLE);
+    }
+    if (!sink.commitTransaction(transaction)) {
+      throw breakConnection(SinkException.Kind.FENCED);
+    }
+    if (draws.drawChance(sink.getFaults().lostReply())) {
+      world.recordCoverage(Coverage.SINK_COMMIT_REPLY_LOST);
+      throw breakConnection(SinkException.Kind.RETRYABLE);
+    }
+  }
+
+  @Override
+  public void abort() {
+    broken = true;
+    if (unblockCall != null) {
+      world.recordCoverage(Coverage.SINK_CALL_ABORTED);
+      unblockCall.run();
+      unblockCall = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    open = false;
+    broken = true;
+  }
+
+  private void injectCallFaults() throws SinkException {
+    SimulatedSink.Mode mode = sink.getMode();
+    if (mode == SimulatedSink.Mode.HANGING && !broken) {
+      unblockCall = world.getCluster().blockCurrentTask();
+    }
+    if (broken
+        || mode == SimulatedSink.Mode.HANGING
+        || mode == SimulatedSink.Mode.REFUSING
+        || draws.drawChance(sink.getFaults().disconnect())) {
+      throw breakConnection(SinkException.Kind.RETRYABLE);
+    }
+    if (draws.drawChance(sink.getFaults().slowCall())) {
+      world.getCluster().delayCurrentTask(draws.drawMillis(1, 1000));
+    }
+  }
+
+  private SinkException breakConnection(SinkException.Kind kind) {
+    broken = true;
+    return new SinkException(kind, SimulatedSource.INJECTED_FAULT, null);
+  }
+}

@@ -1,0 +1,64 @@
+package io.epochlog.simulation.model;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.Sink;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkConnection;
+import io.epochlog.client.connector.SinkFactory;
+import io.epochlog.client.connector.Source;
+import io.epochlog.client.connector.SourceFactory;
+import io.epochlog.core.schema.Schema;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The connectors of one run of a worker. */
+public final class SimulatedConnectors implements SourceFactory, SinkFactory {
+  private final World world;
+  private final List<SimulatedConnection> connections = new ArrayList<>();
+
+  /** Creates connectors for the jobs of {@code world}. */
+  public SimulatedConnectors(World world) {
+    this.world = world;
+  }
+
+  /** Returns the number of sink connections that the worker has not closed. */
+  public long countOpenConnections() {
+    return connections.stream().filter(SimulatedConnection::isOpen).count();
+  }
+
+  @Override
+  public String getType() {
+    return SimulatedJob.CONNECTOR_TYPE;
+  }
+
+  @Override
+  public Source createSource(ConnectorOptions options, Schema schema, int vnodeCount) {
+    return getJob(options).getSource();
+  }
+
+  @Override
+  public Sink createSink(ConnectorOptions options, Schema schema) {
+    SimulatedSink sink = getJob(options).getSink(options.getString(SimulatedJob.SINK_OPTION));
+    return new Sink() {
+      @Override
+      public int getShardCount() {
+        return sink.getShardCount();
+      }
+
+      @Override
+      public int getMaxConnections() {
+        return sink.getMaxConnections();
+      }
+
+      @Override
+      public SinkConnection createConnection(SinkClaim claim) {
+        connections.add(new SimulatedConnection(world, sink, claim));
+        return connections.getLast();
+      }
+    };
+  }
+
+  private SimulatedJob getJob(ConnectorOptions options) {
+    return world.getJob(options.getString(SimulatedJob.LOG_OPTION));
+  }
+}

@@ -1,0 +1,173 @@
+package io.epochlog.simulation.model;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import io.epochlog.client.connector.Source;
+import io.epochlog.client.connector.SourceReader;
+import io.epochlog.client.connector.Split;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.RowBatch;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** A source whose replay has the same number of rows as the first attempt, and other contents. */
+public final class SimulatedSource implements Source {
+  /** Marks the exceptions that the simulation throws on purpose. */
+  public static final String INJECTED_FAULT = "injected fault";
+
+  public static final int MAX_PADDING_BYTES = 3000;
+
+  private static final double LARGE_ROW_PROBABILITY = 0.02;
+
+  private final World world;
+  private final Draws draws;
+  private final boolean canAddSplits;
+  private final List<SourceRow> rows = new ArrayList<>();
+  private final List<Integer> offeredRowCounts = new ArrayList<>();
+  private double failureProbability;
+  private boolean ended;
+
+  SimulatedSource(World world, int splitCount) {
+    this.world = world;
+    this.draws = world.getDraws();
+    this.canAddSplits = draws.drawChance(0.3);
+    IntStream.range(0, splitCount).forEach(_ -> offeredRowCounts.add(0));
+  }
+
+  /** Returns the id of the last row before {@code offset}, or {@link SourceRow#NONE}. */
+  public static int parseOffset(ByteString offset) {
+    return offset.isEmpty() ? SourceRow.NONE : Ints.fromByteArray(offset.toByteArray());
+  }
+
+  /** Makes rows available in a random split; low splits get the most. */
+  public void offerRows(int rowCount) {
+    if (!ended) {
+      int split = draws.drawInt(0, draws.drawInt(0, offeredRowCounts.size() - 1));
+      offeredRowCounts.set(split, offeredRowCounts.get(split) + rowCount);
+    }
+  }
+
+  /** Adds a split, if this source is of the kind that finds splits later. */
+  public void addSplit() {
+    if (canAddSplits && !ended) {
+      offeredRowCounts.add(0);
+    }
+  }
+
+  /** Makes each split end after the rows that it has now, unless splits can be added. */
+  public void endInput() {
+    ended = !canAddSplits;
+  }
+
+  /** Returns whether {@link #endInput} has taken effect. */
+  public boolean hasEnded() {
+    return ended;
+  }
+
+  public void setFailureProbability(double probability) {
+    failureProbability = probability;
+  }
+
+  public long getOfferedRowCount() {
+    return offeredRowCounts.stream().mapToLong(Integer::longValue).sum();
+  }
+
+  /** Returns the rows of all attempts, indexed by id. */
+  public List<SourceRow> getProducedRows() {
+    return rows;
+  }
+
+  @Override
+  public List<String> discoverSplits() {
+    return IntStream.range(0, offeredRowCounts.size()).mapToObj(Integer::toString).toList();
+  }
+
+  @Override
+  public boolean canAddSplits() {
+    return canAddSplits;
+  }
+
+  @Override
+  public SourceReader createReader(List<Split> splits) {
+    return new Reader(splits.stream().map(Cursor::new).toList());
+  }
+
+  private final class Cursor {
+    private final String splitId;
+    private final int splitIndex;
+    private final VnodeRange vnodes;
+    private int lastRowId;
+
+    Cursor(Split split) {
+      splitId = split.id();
+      splitIndex = Integer.parseInt(splitId);
+      vnodes = split.vnodes();
+      lastRowId = parseOffset(split.offset());
+    }
+
+    int getPosition() {
+      return lastRowId == SourceRow.NONE ? 0 : rows.get(lastRowId).position() + 1;
+    }
+
+    boolean hasRows() {
+      return getPosition() < offeredRowCounts.get(splitIndex);
+    }
+
+    SourceRow produceRow(int columnCount) {
+      int vnode = draws.drawInt(vnodes.start(), vnodes.end() - 1);
+      int paddingBytes =
+          draws.drawInt(1, draws.drawChance(LARGE_ROW_PROBABILITY) ? MAX_PADDING_BYTES : 40);
+      rows.add(
+          new SourceRow(rows.size(), lastRowId, getPosition(), vnode, paddingBytes, columnCount));
+      lastRowId = rows.getLast().id();
+      return rows.getLast();
+    }
+  }
+
+  private final class Reader implements SourceReader {
+    private final List<Cursor> cursors;
+
+    Reader(List<Cursor> cursors) {
+      this.cursors = cursors;
+    }
+
+    @Override
+    public void pollRows(RowBatch output, int maxRowCount, long maxBytes) {
+      int rowCount = 0;
+      long byteCount = 0;
+      for (Cursor cursor : cursors) {
+        for (; cursor.hasRows() && rowCount < maxRowCount; rowCount++) {
+          if (rowCount > 0 && byteCount >= maxBytes) {
+            break;
+          }
+          cursor.produceRow(output.getSchema().getColumnCount()).appendTo(output);
+          byteCount += output.getValueBytes(output.getRowCount() - 1);
+        }
+      }
+      if (rowCount > 0 && draws.drawChance(failureProbability)) {
+        world.recordCoverage(Coverage.SOURCE_POLL_FAILED);
+        throw new IllegalStateException(INJECTED_FAULT);
+      }
+    }
+
+    @Override
+    public Map<String, ByteString> getOffsets() {
+      Map<String, ByteString> offsets = new LinkedHashMap<>();
+      for (Cursor cursor : cursors) {
+        offsets.put(cursor.splitId, ByteString.copyFrom(Ints.toByteArray(cursor.lastRowId)));
+      }
+      return offsets;
+    }
+
+    @Override
+    public int getUnfinishedSplitCount() {
+      return ended ? (int) cursors.stream().filter(Cursor::hasRows).count() : cursors.size();
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,59 @@
+package io.epochlog.simulation.model;
+
+import io.epochlog.core.row.Operation;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.row.RowBuilder;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row that a source has produced once. A replay produces other rows at the same positions, so the
+ * rows of a split form a tree, and an offset names one path through it.
+ *
+ * @param id unique in the job, and increasing in the order of production
+ * @param previousId the row before this one in its split, or {@link #NONE}
+ * @param position the number of earlier rows in its split
+ * @param columnCount the size of the schema that the row was written with
+ */
+public record SourceRow(
+    int id, int previousId, int position, int vnode, int paddingBytes, int columnCount) {
+  public static final int NONE = -1;
+
+  private static final int PADDING_COLUMN = 1;
+
+  /** Returns whether {@code row} of {@code rows} has this row's vnode, operation and values. */
+  public boolean matchesRow(RowBatch rows, int row) {
+    boolean matches =
+        rows.getVnode(row) == vnode
+            && rows.getOperation(row) == getOperation()
+            && rows.getSchema().getColumnCount() >= columnCount
+            && Arrays.equals(
+                (byte @Nullable []) rows.getColumn(PADDING_COLUMN).getObject(row), createPadding());
+    for (int column = PADDING_COLUMN + 1; column < rows.getSchema().getColumnCount(); column++) {
+      matches &=
+          column < columnCount
+              ? rows.getColumn(column).getLong(row) == id + column
+              : rows.getColumn(column).isNull(row);
+    }
+    return matches;
+  }
+
+  void appendTo(RowBatch rows) {
+    RowBuilder builder = rows.beginRow().setLong(0, id).setBytes(PADDING_COLUMN, createPadding());
+    for (int column = PADDING_COLUMN + 1; column < columnCount; column++) {
+      builder.setLong(column, (long) id + column);
+    }
+    builder.endRow(getOperation(), vnode);
+  }
+
+  private Operation getOperation() {
+    return Operation.fromCode((byte) (id % 4));
+  }
+
+  private byte[] createPadding() {
+    byte[] padding = new byte[paddingBytes];
+    new SplittableRandom(id).nextBytes(padding);
+    return padding;
+  }
+}

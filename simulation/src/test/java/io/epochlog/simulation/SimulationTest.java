@@ -1,0 +1,45 @@
+package io.epochlog.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.simulation.model.Coverage;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+  private static final int SEED_COUNT = 600;
+  private static final int REPLAYED_SEED_COUNT = 30;
+
+  private static List<SeedResult> results;
+
+  @BeforeAll
+  static void runFixedSeeds() {
+    results =
+        LongStream.rangeClosed(1, SEED_COUNT).parallel().mapToObj(Simulation::runSeed).toList();
+  }
+
+  @Test
+  void keepsEveryInvariant() {
+    assertThat(results)
+        .filteredOn(result -> result.violation() != null)
+        .extracting(
+            result -> "simulation/run --replay " + result.seed() + ": " + result.violation())
+        .isEmpty();
+  }
+
+  @Test
+  void reachesEveryRareBranch() {
+    assertThat(
+            results.stream().flatMap(result -> result.coverage().elementSet().stream()).distinct())
+        .containsExactlyInAnyOrder(Coverage.values());
+  }
+
+  @Test
+  void replaysSeedsExactly() {
+    for (SeedResult result : results.subList(0, REPLAYED_SEED_COUNT)) {
+      assertThat(Simulation.runSeed(result.seed())).isEqualTo(result);
+    }
+  }
+}
