@@ -57,7 +57,9 @@ public final class Worker {
     writers = new WriterHost(runtime, writerContext, connectors, options.sources());
     readers =
         new ReaderHost(
-            new ReaderContext(runtime, clientFactory, identity, options.readers()), connectors);
+            new ReaderContext(
+                runtime, clientFactory, identity, options.readers(), this::handleFailure),
+            connectors);
     PollAssignmentsRequest registration =
         PollAssignmentsRequest.newBuilder()
             .setWorker(identity)

@@ -157,7 +157,7 @@ final class BlockPrefetcher {
               blocks.stream().map(block -> block.range).toList(),
               blocks.get(0).cut.epoch,
               lastBlock.cut.epoch)
-          .thenAccept(frames -> acceptFrames(chunk, blocks, frames));
+          .thenAccept(frames -> lane.loop.runGuarded(() -> acceptFrames(chunk, blocks, frames)));
     }
   }
 

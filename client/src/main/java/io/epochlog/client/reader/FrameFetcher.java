@@ -117,13 +117,14 @@ final class FrameFetcher {
         tailPoll = client.pollLog(firstEpoch - 1);
       }
       tailPoll.whenComplete(
-          (response, failure) -> {
-            if (failure == null) {
-              startAttempt();
-            } else {
-              backoff.scheduleRetry(context.getLoop(), this::startAttempt);
-            }
-          });
+          context.guardCallback(
+              (response, failure) -> {
+                if (failure == null) {
+                  startAttempt();
+                } else {
+                  backoff.scheduleRetry(context.getLoop(), this::startAttempt);
+                }
+              }));
     }
 
     private void sendRead(ReadPriority priority) {
@@ -131,18 +132,19 @@ final class FrameFetcher {
           .getBlobClient()
           .readFrames(blob.getId(), blob.getReplicas(), ranges, priority)
           .whenComplete(
-              (frames, failure) -> {
-                if (failure != null) {
-                  handleFailure(RpcException.convertFailure(failure));
-                } else if (closed) {
-                  frames.release();
-                } else {
-                  recordProgress();
-                  activeReads.remove(this);
-                  startQueuedReads();
-                  result.complete(frames);
-                }
-              });
+              context.guardCallback(
+                  (frames, failure) -> {
+                    if (failure != null) {
+                      handleFailure(RpcException.convertFailure(failure));
+                    } else if (closed) {
+                      frames.release();
+                    } else {
+                      recordProgress();
+                      activeReads.remove(this);
+                      startQueuedReads();
+                      result.complete(frames);
+                    }
+                  }));
     }
 
     private void handleFailure(RpcException failure) {
@@ -178,12 +180,13 @@ final class FrameFetcher {
       client
           .pollLog(firstEpoch - 1)
           .whenComplete(
-              (response, failure) -> {
-                if (failure == null) {
-                  blob.updateReplicas(response);
-                }
-                startAttempt();
-              });
+              context.guardCallback(
+                  (response, failure) -> {
+                    if (failure == null) {
+                      blob.updateReplicas(response);
+                    }
+                    startAttempt();
+                  }));
     }
   }
 }

@@ -10,7 +10,7 @@ import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
-import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.core.runtime.TaskExecutor;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.VnodeRanges;
@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 /** The identity of a lane, and the parts of it that outlive a sink connection. */
 final class Lane {
   final ReaderContext context;
-  final EventLoop loop;
+  final GuardedLoop loop;
   final ReaderOptions options;
   final String name;
   final LogId logId;

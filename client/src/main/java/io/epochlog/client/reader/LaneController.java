@@ -155,14 +155,16 @@ final class LaneController implements LaneReporter.Listener, TransactionWriter.L
         .claimVnodes()
         .thenAccept(progress -> createWriter(caller, progress))
         .whenComplete(
-            (result, failure) -> {
-              if (failure == null) {
-                advance();
-              } else {
-                handleFailure(
-                    caller.convertFailure(failure, "the claim of vnodes " + lane.vnodes), false);
-              }
-            });
+            lane.context.guardCallback(
+                (result, failure) -> {
+                  if (failure == null) {
+                    advance();
+                  } else {
+                    handleFailure(
+                        caller.convertFailure(failure, "the claim of vnodes " + lane.vnodes),
+                        false);
+                  }
+                }));
   }
 
   private void createWriter(SinkCaller caller, List<VnodeProgress> progress) {
@@ -197,13 +199,14 @@ final class LaneController implements LaneReporter.Listener, TransactionWriter.L
     caller
         .closeConnection()
         .whenComplete(
-            (result, failure) -> {
-              if (failure != null) {
-                LOG.debug("{}: closing the sink connection failed", lane.name, failure);
-              }
-              sink = null;
-              disconnecting = false;
-              advance();
-            });
+            lane.context.guardCallback(
+                (result, failure) -> {
+                  if (failure != null) {
+                    LOG.debug("{}: closing the sink connection failed", lane.name, failure);
+                  }
+                  sink = null;
+                  disconnecting = false;
+                  advance();
+                }));
   }
 }

@@ -80,11 +80,12 @@ final class LaneReporter {
     lane.client
         .reportStartPhase()
         .whenComplete(
-            (response, failure) -> {
-              if (failure != null) {
-                backoff.scheduleRetry(lane.loop, () -> reportStartPhase(backoff));
-              }
-            });
+            lane.context.guardCallback(
+                (response, failure) -> {
+                  if (failure != null) {
+                    backoff.scheduleRetry(lane.loop, () -> reportStartPhase(backoff));
+                  }
+                }));
   }
 
   private void sendReport() {
@@ -97,7 +98,7 @@ final class LaneReporter {
     if (truncationEpoch > acknowledgedEpoch) {
       report.setTruncation(truncation);
     }
-    lane.client.reportLane(report).whenComplete(this::handleReply);
+    lane.client.reportLane(report).whenComplete(lane.context.guardCallback(this::handleReply));
   }
 
   private void handleReply(ReportLaneResponse response, @Nullable Throwable failure) {

@@ -56,19 +56,19 @@ final class LogScanner {
             ? planNextWindow(finder)
             : pollLog(plannedEpoch);
     // Asynchronous, because a step that needs no read completes inside this call.
-    step.whenCompleteAsync(
-        (result, stepFailure) -> {
-          busy = false;
-          if (stepFailure != null) {
-            failure = LaneFailure.convertFailure(stepFailure);
-          }
-          onChange.run();
-        },
-        context.getLoop());
+    step.whenComplete((result, stepFailure) -> lane.loop.execute(() -> finishStep(stepFailure)));
   }
 
   void close() {
     closed = true;
+  }
+
+  private void finishStep(@Nullable Throwable stepFailure) {
+    busy = false;
+    if (stepFailure != null) {
+      failure = LaneFailure.convertFailure(stepFailure);
+    }
+    onChange.run();
   }
 
   private CompletableFuture<Void> planNextWindow(CutFinder currentFinder) {

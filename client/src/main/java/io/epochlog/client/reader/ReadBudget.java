@@ -46,17 +46,18 @@ final class ReadBudget {
     client
         .acquireReadBudget(computeRequestBytes(), waitingReads.element().epoch())
         .whenComplete(
-            (byteCount, failure) -> {
-              if (failure == null) {
-                backoff.resetDelay();
-              }
-              if (failure == null && byteCount > 0) {
-                startReads(byteCount);
-                requestBudget();
-              } else {
-                backoff.scheduleRetry(context.getLoop(), this::requestBudget);
-              }
-            });
+            context.guardCallback(
+                (byteCount, failure) -> {
+                  if (failure == null) {
+                    backoff.resetDelay();
+                  }
+                  if (failure == null && byteCount > 0) {
+                    startReads(byteCount);
+                    requestBudget();
+                  } else {
+                    backoff.scheduleRetry(context.getLoop(), this::requestBudget);
+                  }
+                }));
   }
 
   /** Covers the first waiting read, and the following ones that fit in one request. */

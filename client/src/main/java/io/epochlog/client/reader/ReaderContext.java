@@ -1,7 +1,7 @@
 package io.epochlog.client.reader;
 
 import io.epochlog.client.blob.BlobClient;
-import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.core.runtime.TaskExecutor;
 import io.epochlog.rpc.Backoff;
 import io.epochlog.rpc.CoordinatorClient;
@@ -9,6 +9,8 @@ import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import java.time.Duration;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
@@ -20,7 +22,7 @@ public final class ReaderContext {
   private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(40);
 
   private final NodeRuntime runtime;
-  private final EventLoop loop;
+  private final GuardedLoop loop;
   private final CoordinatorClient coordinator;
   private final BlobClient blobClient;
   private final WorkerIdentity worker;
@@ -28,15 +30,21 @@ public final class ReaderContext {
   private final ReadMemory memory;
   private final RandomGenerator random;
 
-  /** Creates the read side's endpoint, and its coordinator client with {@code clientFactory}. */
+  /**
+   * Creates the read side's endpoint, and its coordinator client with {@code clientFactory}.
+   *
+   * @param failureHandler receives a bug or an {@link OutOfMemoryError} on the reader loop, which
+   *     has stopped every lane
+   */
   public ReaderContext(
       NodeRuntime runtime,
       Function<Endpoint, CoordinatorClient> clientFactory,
       WorkerIdentity worker,
-      ReaderOptions options) {
+      ReaderOptions options,
+      Consumer<Throwable> failureHandler) {
     Endpoint endpoint = runtime.createEndpoint("reader");
     this.runtime = runtime;
-    this.loop = endpoint.getLoop();
+    this.loop = new GuardedLoop(endpoint.getLoop(), failureHandler);
     this.coordinator = clientFactory.apply(endpoint);
     this.blobClient = new BlobClient(endpoint);
     this.worker = worker;
@@ -45,7 +53,7 @@ public final class ReaderContext {
     this.random = runtime.createRandom();
   }
 
-  EventLoop getLoop() {
+  GuardedLoop getLoop() {
     return loop;
   }
 
@@ -71,6 +79,11 @@ public final class ReaderContext {
 
   TaskExecutor createLaneExecutor(String name) {
     return runtime.createExecutor(name, 1);
+  }
+
+  /** Keeps a future from swallowing an exception of {@code callback}, which would hang a lane. */
+  <T> BiConsumer<T, Throwable> guardCallback(BiConsumer<T, Throwable> callback) {
+    return (value, failure) -> loop.runGuarded(() -> callback.accept(value, failure));
   }
 
   Backoff createBackoff() {

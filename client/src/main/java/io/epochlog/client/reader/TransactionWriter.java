@@ -252,14 +252,15 @@ final class TransactionWriter {
     }
     sink.deliverItems(delivery, items)
         .whenComplete(
-            (result, failure) -> {
-              if (failure == null) {
-                recordStep(current, result);
-              } else {
-                failTransaction(current, failure);
-              }
-              listener.handleIdleSink();
-            });
+            lane.context.guardCallback(
+                (result, failure) -> {
+                  if (failure == null) {
+                    recordStep(current, result);
+                  } else {
+                    failTransaction(current, failure);
+                  }
+                  listener.handleIdleSink();
+                }));
   }
 
   private void recordStep(Transaction current, RowDelivery.StepResult result) {
@@ -292,21 +293,22 @@ final class TransactionWriter {
                 current.epochCount, current.storedBytes, ageNanos);
     sink.commitRows(updates)
         .whenComplete(
-            (commitNanos, failure) -> {
-              if (failure == null) {
-                for (ProgressUpdate update : updates) {
-                  VnodeProgress progress = update.progress();
-                  committedSequences[progress.vnode() - lane.vnodes.start()] =
-                      progress.nextSequence();
-                }
-                transaction = null;
-                lane.commitPolicy.recordCommit(current.startNanos, commitNanos, leftDueEpoch);
-                publishProgress();
-              } else {
-                failTransaction(current, failure);
-              }
-              listener.handleIdleSink();
-            });
+            lane.context.guardCallback(
+                (commitNanos, failure) -> {
+                  if (failure == null) {
+                    for (ProgressUpdate update : updates) {
+                      VnodeProgress progress = update.progress();
+                      committedSequences[progress.vnode() - lane.vnodes.start()] =
+                          progress.nextSequence();
+                    }
+                    transaction = null;
+                    lane.commitPolicy.recordCommit(current.startNanos, commitNanos, leftDueEpoch);
+                    publishProgress();
+                  } else {
+                    failTransaction(current, failure);
+                  }
+                  listener.handleIdleSink();
+                }));
   }
 
   private List<ProgressUpdate> listProgressUpdates() {

@@ -39,6 +39,7 @@ abstract class LaneFixture {
 
   private final List<LogReader> readers = new ArrayList<>();
   private final List<ScriptedSink> sinks = new ArrayList<>();
+  private final List<Throwable> failures = new ArrayList<>();
   private ReaderContext context;
 
   int getVnodeCount() {
@@ -49,6 +50,7 @@ abstract class LaneFixture {
   void checkResourcesReleased() {
     readers.forEach(LogReader::close);
     runForSeconds(60);
+    assertThat(failures).isEmpty();
     assertThat(readers).allMatch(reader -> reader.getTermination().isDone());
     assertThat(worker.getLiveBufferCount()).isZero();
     assertThat(sink.violations).isEmpty();
@@ -69,7 +71,8 @@ abstract class LaneFixture {
               worker,
               endpoint -> new CoordinatorClient(endpoint, config, worker.createRandom()),
               WorkerIdentity.getDefaultInstance(),
-              options);
+              options,
+              failures::add);
     }
     if (!sinks.contains(target)) {
       sinks.add(target);

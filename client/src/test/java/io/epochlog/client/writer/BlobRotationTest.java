@@ -85,6 +85,42 @@ class BlobRotationTest {
   }
 
   @Test
+  void closesBlobThatExpiredWhileBusyWithoutStandby() {
+    try (WriterFixture fixture = createFixture(3, 1 << 20, 1)) {
+      fixture.runForMillis(2000);
+      fixture
+          .cluster
+          .getNetwork()
+          .setInterceptor(
+              message ->
+                  message.request().hasAllocateBlobs()
+                      ? null
+                      : Duration.ofMillis(message.request().hasAppendBlob() ? 50 : 0));
+      List<Long> blobIds = List.of();
+      for (int epoch = 0; epoch < 2; epoch++) {
+        fixture.appendRow(0, 10);
+        blobIds = getBlobIds(fixture.completeCheckpoint());
+      }
+      fixture.runForMillis(29_850);
+      fixture.appendRow(0, 10);
+      CutReport busyAtExpiry = fixture.completeCheckpoint();
+
+      assertThat(getBlobIds(busyAtExpiry)).isEqualTo(blobIds);
+      assertThat(fixture.completeCheckpoint().getClosedBlobIdsList()).containsAll(blobIds);
+    }
+  }
+
+  @Test
+  void sendsFewerAppendsAtOnceToOverloadedReplicas() {
+    try (WriterFixture fixture = new WriterFixture(4)) {
+      fixture.blobNodes.limitPendingAppends(2);
+      fixture.appendBlocks(60);
+
+      assertThat(fixture.completeCheckpoint(Duration.ofSeconds(3)).getExtentsList()).isNotEmpty();
+    }
+  }
+
+  @Test
   void resendsLaterBlobWhenRotatedBlobFails() {
     try (WriterFixture fixture = createFixture(5, 1, 256)) {
       fixture.dropAppendMessages(
