@@ -26,7 +26,7 @@ final class FakeLoop implements EventLoop {
 
   @Override
   public long getWallTimeMillis() {
-    return WALL_ORIGIN_MILLIS + cluster.getNanoTime() / 1_000_000;
+    return WALL_ORIGIN_MILLIS + node.getWallClockOffsetMillis() + cluster.getNanoTime() / 1_000_000;
   }
 
   @Override

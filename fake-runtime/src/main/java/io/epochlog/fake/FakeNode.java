@@ -22,7 +22,8 @@ public final class FakeNode implements NodeRuntime {
   private final List<FakeEndpoint> endpoints = new ArrayList<>();
   private final List<FakeCluster.Event> deferredEvents = new ArrayList<>();
   private int processorCount = 2;
-  private long maxTaskDelayNanos = Duration.ofNanos(100_000).toNanos();
+  private long maxTaskDelayNanos = 100_000;
+  private long wallClockOffsetMillis;
   private boolean frozen;
   private boolean stopped;
 
@@ -71,6 +72,11 @@ public final class FakeNode implements NodeRuntime {
   /** Sets the limit of the random time that an executor's thread takes before each task. */
   public void setMaxTaskDelay(Duration delay) {
     maxTaskDelayNanos = delay.toNanos();
+  }
+
+  /** Makes this node's wall clock jump to {@code offset} from the true time. */
+  public void setWallClockOffset(Duration offset) {
+    wallClockOffsetMillis = offset.toMillis();
   }
 
   /** Returns the number of buffers from this node's allocators that have not been released. */
@@ -122,6 +128,10 @@ public final class FakeNode implements NodeRuntime {
 
   long getNanoTime() {
     return clockOriginNanos + cluster.getNanoTime();
+  }
+
+  long getWallClockOffsetMillis() {
+    return wallClockOffsetMillis;
   }
 
   long drawTaskDelayNanos() {

@@ -8,6 +8,7 @@ import io.epochlog.simulation.model.SimulatedDisk;
 import io.epochlog.simulation.model.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Set;
 
 /** Runs a {@link BlobServer} on a simulated disk. */
 final class BlobHost extends SimulatedHost {
@@ -29,6 +30,13 @@ final class BlobHost extends SimulatedHost {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  @Override
+  String describeLeaks() {
+    Set<Long> blobIds = getDisk().getBlobIds();
+    return super.describeLeaks()
+        + (blobIds.isEmpty() ? "" : getName() + " stores " + blobIds + ". ");
   }
 
   @Override

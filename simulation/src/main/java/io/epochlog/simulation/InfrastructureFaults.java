@@ -2,6 +2,7 @@ package io.epochlog.simulation;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.epochlog.coordinator.state.BlobTable;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.fake.FakeNetwork;
 import io.epochlog.fake.FakeNode;
@@ -9,12 +10,15 @@ import io.epochlog.simulation.model.ConsensusMember;
 import io.epochlog.simulation.model.Draws;
 import io.epochlog.simulation.model.SimulatedDisk;
 import io.epochlog.simulation.model.World;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Faults of processes, disks, the network and the consensus log. Durable bytes are destroyed on at
@@ -22,6 +26,8 @@ import java.util.function.Supplier;
  */
 final class InfrastructureFaults {
   private record Link(String sender, String receiver) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(InfrastructureFaults.class);
 
   private final World world;
   private final Draws draws;
@@ -46,6 +52,12 @@ final class InfrastructureFaults {
         faults,
         new Fault("stop a worker", this::stopWorker),
         new Fault("power loss of all hosts", this::cutAllPower),
+        new Fault(
+            "starve a worker's threads", () -> starveThreads(draws.drawElement(cluster.workers))),
+        new Fault(
+            "starve any host's threads",
+            () -> starveThreads(draws.drawElement(cluster.getHosts()))),
+        Fault.createInstant("move a wall clock", this::moveWallClock),
         new Fault("cut a link", this::cutLink),
         new Fault("degrade the network", this::degradeNetwork),
         new Fault("isolate a Raft member", this::isolateMember),
@@ -74,8 +86,48 @@ final class InfrastructureFaults {
     world.getDisks().forEach(disk -> disk.setMaxSyncMillis(2));
   }
 
+  /** Stops or freezes, for good, at most one host of each role that the cluster can spare. */
+  void retireHosts() {
+    BlobHost blobNode = unreliableNodes.getFirst();
+    long remainingDomainCount =
+        cluster.blobNodes.stream()
+            .filter(host -> !host.equals(blobNode))
+            .map(host -> host.config.failureDomain())
+            .distinct()
+            .count();
+    retireIf(remainingDomainCount >= BlobTable.REPLICA_COUNT, blobNode);
+    retireIf(cluster.workers.size() > 1, draws.drawElement(cluster.workers));
+    retireIf(cluster.coordinators.size() > 1, drawCoordinator());
+  }
+
   boolean isCut(FakeNetwork.Message message) {
     return !cutLinks.isEmpty() && cutLinks.contains(new Link(message.sender(), message.receiver()));
+  }
+
+  private void retireIf(boolean isSpare, SimulatedHost host) {
+    if (isSpare && draws.drawChance(0.2)) {
+      LOG.info("FAULT {} never returns", host.getName());
+      if (draws.drawChance(0.5)) {
+        host.losePower();
+      } else {
+        host.getProcess().freeze();
+      }
+    }
+  }
+
+  /** The loops run on, so a task of an old generation can outlast the start of the next one. */
+  private Runnable starveThreads(SimulatedHost host) {
+    FakeNode process = host.getProcess();
+    process.setMaxTaskDelay(draws.drawMillis(100, 4000));
+    return () -> process.setMaxTaskDelay(Duration.ofMillis(1));
+  }
+
+  private void moveWallClock() {
+    Duration offset = Duration.ofMillis(draws.drawMagnitude(10, 2_000_000));
+    draws
+        .drawElement(cluster.getHosts())
+        .getProcess()
+        .setWallClockOffset(draws.drawChance(0.5) ? offset : offset.negated());
   }
 
   private void addProcessFaults(List<Fault> faults, String role, Supplier<SimulatedHost> target) {

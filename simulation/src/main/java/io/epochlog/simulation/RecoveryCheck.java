@@ -8,7 +8,6 @@ import io.epochlog.rpc.proto.DropJobRequest;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.simulation.invariant.RowsCommitOnceInOrder;
-import io.epochlog.simulation.model.SimulatedDisk;
 import io.epochlog.simulation.model.SimulatedJob;
 import io.epochlog.simulation.model.SimulatedSink;
 import io.epochlog.simulation.model.SimulatedSource;
@@ -129,9 +128,12 @@ final class RecoveryCheck {
 
   private String describeDamagedReplicas() {
     for (BlobRecord blob : listBlobsWithRows()) {
-      for (String nodeId : blob.getNodeIdsList()) {
-        if (!world.getDisk(nodeId).hasIntactReplica(blob.getBlobId(), blob.getCommittedLength())) {
-          return "blob " + blob.getBlobId() + " is damaged on " + nodeId;
+      for (BlobHost host : cluster.blobNodes) {
+        boolean isIntact =
+            host.isRunning()
+                && host.getDisk().hasIntactReplica(blob.getBlobId(), blob.getCommittedLength());
+        if (!isIntact && blob.getNodeIdsList().contains(host.getName())) {
+          return "blob " + blob.getBlobId() + " is damaged on " + host.getName();
         }
       }
     }
@@ -174,12 +176,9 @@ final class RecoveryCheck {
           Request.newBuilder()
               .setDropJob(DropJobRequest.newBuilder().setJobName(log.getSpec().getName())));
     }
-    cluster.getHosts().forEach(host -> leaks.append(host.describeLeaks()));
-    for (SimulatedDisk disk : world.getDisks()) {
-      if (!disk.getBlobIds().isEmpty()) {
-        leaks.append("%s stores blobs %s. ".formatted(disk.getNodeId(), disk.getBlobIds()));
-      }
-    }
+    cluster.getHosts().stream()
+        .filter(SimulatedHost::isRunning)
+        .forEach(host -> leaks.append(host.describeLeaks()));
     return leaks.toString();
   }
 

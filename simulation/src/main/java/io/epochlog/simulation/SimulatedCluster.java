@@ -34,10 +34,7 @@ final class SimulatedCluster {
         new ClusterConfig(
             "simulation",
             coordinatorNames.stream()
-                .map(
-                    name ->
-                        new CoordinatorAddress(
-                            new NodeId(name), formatAddress(name), formatAddress(name)))
+                .map(name -> new CoordinatorAddress(new NodeId(name), formatAddress(name)))
                 .toList(),
             null);
     consensus = new ConsensusGroup(world, coordinatorCount);
@@ -45,13 +42,13 @@ final class SimulatedCluster {
       coordinators.add(
           new CoordinatorHost(world, createConfig(name, name), consensus, settings.coordinator()));
     }
-    int blobNodeCount = draws.drawInt(3, 5);
+    int blobNodeCount = draws.drawInt(3, 6);
     int domainCount = draws.drawInt(3, blobNodeCount);
     for (int number = 1; number <= blobNodeCount; number++) {
       NodeConfig node = createConfig("blob-" + number, "domain-" + number % domainCount);
       blobNodes.add(new BlobHost(world, node, settings.blob()));
     }
-    int workerCount = draws.drawInt(1, 3);
+    int workerCount = draws.drawInt(1, 4);
     for (int number = 1; number <= workerCount; number++) {
       workers.add(
           new WorkerHost(world, createConfig("worker-" + number, "workers"), settings.worker()));

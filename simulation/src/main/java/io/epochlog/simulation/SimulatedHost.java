@@ -29,6 +29,10 @@ abstract class SimulatedHost {
     return Objects.requireNonNull(process);
   }
 
+  final boolean isRunning() {
+    return !getProcess().isStopped() && !getProcess().isFrozen();
+  }
+
   final void startIfStopped() {
     if (process == null || process.isStopped()) {
       process = world.getCluster().createNode(getName());

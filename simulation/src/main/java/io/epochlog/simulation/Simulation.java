@@ -162,10 +162,13 @@ final class Simulation {
               return infrastructure.isCut(message) ? null : Duration.ZERO;
             });
     injector.scheduleNextFault();
-    world.getCluster().runUntil(() -> world.getViolation() != null, draws.drawMillis(4000, 20_000));
+    world.getCluster().runUntil(() -> world.getViolation() != null, draws.drawMillis(5000, 30_000));
     injector.stopFaults();
     jobFaults.endBackgroundFaults();
     infrastructure.endBackgroundFaults();
+    if (hasInfrastructureFaults) {
+      infrastructure.retireHosts();
+    }
     offering = false;
     world.getJobs().forEach(job -> job.getSource().offerRows(1));
   }

@@ -40,7 +40,10 @@ public interface BlobDisk {
   /** Returns the id that the disk received when it was formatted. */
   String getDiskId();
 
-  /** Discards unfinished replacements and lists the blobs. Called once, before any write. */
+  /**
+   * Discards unfinished replacements, syncs the directory and lists the blobs. Called once, before
+   * any write.
+   */
   List<StoredBlob> loadBlobs() throws IOException;
 
   /** Creates an empty blob. Fails if it exists. */

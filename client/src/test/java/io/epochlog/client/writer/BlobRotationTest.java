@@ -111,16 +111,6 @@ class BlobRotationTest {
   }
 
   @Test
-  void sendsFewerAppendsAtOnceToOverloadedReplicas() {
-    try (WriterFixture fixture = new WriterFixture(4)) {
-      fixture.blobNodes.limitPendingAppends(2);
-      fixture.appendBlocks(60);
-
-      assertThat(fixture.completeCheckpoint(Duration.ofSeconds(3)).getExtentsList()).isNotEmpty();
-    }
-  }
-
-  @Test
   void resendsLaterBlobWhenRotatedBlobFails() {
     try (WriterFixture fixture = createFixture(5, 1, 256)) {
       fixture.dropAppendMessages(

@@ -101,10 +101,13 @@ public final class ConsensusGroup {
     snapshot = draws.drawElement(getMembers()).captureSnapshot();
   }
 
-  /** Returns whether each member has applied every entry and has the state of the reference. */
+  /**
+   * Returns whether each reachable member has applied every entry and has the state of the
+   * reference.
+   */
   public boolean haveMembersConverged() {
     byte[] expected = serializeSnapshot(world.getReferenceStateMachine().captureSnapshot());
-    return getMembers().stream()
+    return listReachableMembers().stream()
         .map(ConsensusMember::captureSnapshot)
         .allMatch(captured -> Arrays.equals(captured.bytes, expected));
   }

@@ -146,6 +146,7 @@ public final class SimulatedDisk implements BlobDisk {
   @Override
   public List<StoredBlob> loadBlobs() {
     replacements.clear();
+    makeDurable(List.copyOf(unsyncedChanges));
     return files.entrySet().stream()
         .map(
             entry ->
@@ -218,14 +219,7 @@ public final class SimulatedDisk implements BlobDisk {
   @Override
   public void syncDirectory() {
     List<DirectoryChange> changes = List.copyOf(unsyncedChanges);
-    runSync(
-        () -> {
-          while (!unsyncedChanges.isEmpty() && changes.contains(unsyncedChanges.element())) {
-            DirectoryChange change = unsyncedChanges.remove();
-            applyChange(change, durableFiles);
-            recordDurableLength(change.blobId);
-          }
-        });
+    runSync(() -> makeDurable(changes));
   }
 
   @Override
@@ -263,6 +257,14 @@ public final class SimulatedDisk implements BlobDisk {
       directory.remove(change.blobId);
     } else {
       directory.put(change.blobId, change.file);
+    }
+  }
+
+  private void makeDurable(List<DirectoryChange> changes) {
+    while (!unsyncedChanges.isEmpty() && changes.contains(unsyncedChanges.element())) {
+      DirectoryChange change = unsyncedChanges.remove();
+      applyChange(change, durableFiles);
+      recordDurableLength(change.blobId);
     }
   }
 
