@@ -1,0 +1,127 @@
+package io.epochlog.connector.file;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.DateTimeException;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The options of a file source. Null means that the files decide; see docs/connectors/file.md. */
+record FileOptions(
+    Path baseDirectory,
+    List<String> patterns,
+    @Nullable FileFormat format,
+    boolean partitionedByKey,
+    Charset encoding,
+    @Nullable Character delimiter,
+    @Nullable Integer skipLineCount,
+    @Nullable Boolean trim,
+    List<String> nullValues,
+    @Nullable Character decimalSeparator,
+    @Nullable DateOrder dateOrder,
+    ZoneId timeZone,
+    @Nullable TimestampUnit timestampUnit) {
+
+  /** The order of the fields in a date such as 01/02/2026. */
+  enum DateOrder {
+    DMY,
+    MDY
+  }
+
+  /** The unit of a timestamp that is given as a number since 1970 UTC. */
+  enum TimestampUnit {
+    SECONDS(6),
+    MILLISECONDS(3),
+    MICROSECONDS(0);
+
+    private final int exponent;
+
+    TimestampUnit(int exponent) {
+      this.exponent = exponent;
+    }
+
+    BigDecimal convertToMicros(BigDecimal count) {
+      return count.scaleByPowerOfTen(exponent);
+    }
+  }
+
+  static FileOptions parse(ConnectorOptions options) {
+    List<String> patterns = options.getList("path");
+    if (patterns.isEmpty() || patterns.stream().anyMatch(String::isBlank)) {
+      throw options.createMissingKeyError("path");
+    }
+    return new FileOptions(
+        options.getBaseDirectory(),
+        patterns,
+        options.findValue("format", FileOptions::parseFormat).orElse(null),
+        options.getBoolean("partitioned_by_key", false),
+        options.findValue("encoding", FileOptions::parseEncoding).orElse(StandardCharsets.UTF_8),
+        options.findValue("delimiter", FileOptions::parseDelimiter).orElse(null),
+        options.findString("skip_lines").isPresent()
+            ? (int) options.getLong("skip_lines", 0, 0, 10_000)
+            : null,
+        options.findString("trim").isPresent() ? options.getBoolean("trim", false) : null,
+        options.getList("null_values"),
+        options.findValue("decimal_separator", FileOptions::parseDecimalSeparator).orElse(null),
+        options.findEnum("date_order", DateOrder.class).orElse(null),
+        options.findValue("time_zone", FileOptions::parseTimeZone).orElse(ZoneOffset.UTC),
+        options.findEnum("timestamp_unit", TimestampUnit.class).orElse(null));
+  }
+
+  FileFormat getFormat(Path file) throws IOException {
+    return Optional.ofNullable(format)
+        .or(() -> FileFormat.findByExtension(file))
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "the extension of " + file + " names no format; set format to jsonl or csv"));
+  }
+
+  private static FileFormat parseFormat(String text) {
+    return FileFormat.findByName(text).orElseThrow(() -> createError("jsonl or csv", text));
+  }
+
+  private static Charset parseEncoding(String text) {
+    try {
+      return Charset.forName(text.strip().replaceFirst("(?i)^latin-", "latin"));
+    } catch (IllegalArgumentException e) {
+      throw createError("an encoding such as UTF-8, UTF-16, windows-1252 or latin1", text);
+    }
+  }
+
+  private static char parseDelimiter(String text) {
+    if (text.equalsIgnoreCase("tab") || text.equals("\\t")) {
+      return '\t';
+    }
+    if (text.length() != 1 || "\"\r\n".contains(text)) {
+      throw createError("tab, or one character other than a quote or a line break", text);
+    }
+    return text.charAt(0);
+  }
+
+  private static char parseDecimalSeparator(String text) {
+    if (!text.equals(".") && !text.equals(",")) {
+      throw createError("\".\" or \",\"", text);
+    }
+    return text.charAt(0);
+  }
+
+  private static ZoneId parseTimeZone(String text) {
+    try {
+      return ZoneId.of(text.strip());
+    } catch (DateTimeException e) {
+      throw createError("a time zone such as UTC, +02:00 or Europe/Paris", text);
+    }
+  }
+
+  private static IllegalArgumentException createError(String expected, String text) {
+    return new IllegalArgumentException("expected " + expected + ", but got \"" + text + "\"");
+  }
+}

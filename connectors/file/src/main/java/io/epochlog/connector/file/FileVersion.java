@@ -1,0 +1,22 @@
+package io.epochlog.connector.file;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import org.jspecify.annotations.Nullable;
+
+/** The attributes that change when a file is edited or replaced. */
+record FileVersion(@Nullable Object fileKey, long sizeBytes, FileTime modifiedAt) {
+  /** Returns the file's current version, or null if it is inaccessible. */
+  static @Nullable FileVersion readVersion(Path file) {
+    try {
+      BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+      return new FileVersion(
+          attributes.fileKey(), attributes.size(), attributes.lastModifiedTime());
+    } catch (IOException e) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.epochlog.connector.file;
+
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.json.JsonFactory;
+
+/** The JSON parser's configuration and errors. */
+final class JsonText {
+  private static final int MAX_NESTING_DEPTH = 500;
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxStringLength(LineReader.MAX_RECORD_BYTES)
+                  .maxNestingDepth(MAX_NESTING_DEPTH)
+                  .build())
+          .build();
+
+  private JsonText() {}
+
+  static JsonParser createParser(byte[] utf8, int offset, int length) {
+    return FACTORY.createParser(ObjectReadContext.empty(), utf8, offset, length);
+  }
+
+  /** Throws unless the characters are exactly one JSON value. */
+  static void validateValue(char[] text, int offset, int length) {
+    try (JsonParser parser =
+        FACTORY.createParser(ObjectReadContext.empty(), text, offset, length)) {
+      parser.nextToken();
+      if (parser.skipChildren().nextToken() != null) {
+        throw InputException.createMismatch("one JSON value", new String(text, offset, length));
+      }
+    } catch (JacksonException e) {
+      throw new InputException(describeError(e));
+    }
+  }
+
+  /** Returns the parser's message without its references to Java classes and source locations. */
+  static String describeError(JacksonException error) {
+    return "invalid JSON: "
+        + error
+            .getOriginalMessage()
+            .replaceAll(
+                "(?s) \\((start marker|for \\w+ starting) at .*|, from `[^`]*`|: enable `.*", "");
+  }
+}

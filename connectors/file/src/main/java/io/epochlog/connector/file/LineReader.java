@@ -1,0 +1,226 @@
+package io.epochlog.connector.file;
+
+import com.google.common.base.Utf8;
+import com.google.common.io.CharSource;
+import io.epochlog.core.row.RowBatch;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.Reader;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a file as UTF-8 lines that end in LF, CRLF or CR. The lines since {@link #markConsumed}
+ * form the current record, and {@link #getOffset} is the position before them.
+ */
+final class LineReader implements Closeable {
+  /** Twice the limit of a row's values, which leaves room for base64, escapes and field names. */
+  static final int MAX_RECORD_BYTES = 2 * RowBatch.MAX_ROW_BYTES;
+
+  private static final int READ_BYTES = 128 << 10;
+  private static final int FINGERPRINT_BYTES = 1024;
+  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
+
+  private final Path file;
+  private final Charset encoding;
+  private final @Nullable FileVersion version;
+  private final InputStream input;
+
+  /** The first bytes of the file, up to {@link #FINGERPRINT_BYTES}. */
+  private byte[] head = new byte[0];
+
+  /** Also holds up to {@link #FINGERPRINT_BYTES} before {@link #mark}. */
+  private byte[] buffer = new byte[FINGERPRINT_BYTES + READ_BYTES];
+
+  private long bufferOffset;
+  private int mark;
+  private int lineStart;
+  private int lineEnd;
+  private int position;
+  private int limit;
+  private long markedLineCount;
+  private long lineCount;
+  private boolean endOfInput;
+
+  LineReader(Path file, Charset encoding) throws IOException {
+    this.file = file;
+    this.encoding = encoding;
+    version = FileVersion.readVersion(file);
+    input = encoding.equals(StandardCharsets.UTF_8) ? Files.newInputStream(file) : openTranscoded();
+  }
+
+  /** Moves a new reader to {@code offset}, and checks that the input before it is unchanged. */
+  void seekOffset(FileOffset offset) throws IOException {
+    head = input.readNBytes((int) Math.min(offset.byteCount(), FINGERPRINT_BYTES));
+    bufferOffset = Math.max(0, offset.byteCount() - FINGERPRINT_BYTES);
+    int overlapBytes = (int) Math.max(0, head.length - bufferOffset);
+    System.arraycopy(head, head.length - overlapBytes, buffer, 0, overlapBytes);
+    int tailBytes = (int) (offset.byteCount() - bufferOffset);
+    try {
+      input.skipNBytes(bufferOffset - head.length);
+      limit = overlapBytes + input.readNBytes(buffer, overlapBytes, tailBytes - overlapBytes);
+    } catch (EOFException e) {
+      limit = -1;
+    }
+    position = limit;
+    lineCount = offset.lineCount();
+    markConsumed();
+    if (limit != tailBytes || getOffset(false).fingerprint() != offset.fingerprint()) {
+      throw new InputException(
+          "the file was %s after its first %d lines were saved; restore those lines"
+              .formatted(limit == tailBytes ? "changed" : "truncated", offset.lineCount()));
+    }
+  }
+
+  /** Moves to the next line, or returns false at the end of the file. */
+  boolean readLine() throws IOException {
+    int length = 0;
+    while (true) {
+      int end = findLineBreak(position + length);
+      length = end - position;
+      if (end - mark > MAX_RECORD_BYTES) {
+        throw new InputException(
+            "the record exceeds the limit of %d MiB; check for an unclosed quote or missing line breaks"
+                .formatted(MAX_RECORD_BYTES >> 20));
+      }
+      // A CR needs the next byte, which may be its LF.
+      if (endOfInput || (end < limit && (buffer[end] == '\n' || end + 1 < limit))) {
+        return takeLine(end);
+      }
+      fillBuffer();
+    }
+  }
+
+  /** Throws unless the current line is valid UTF-8. */
+  void validateLine() {
+    if (!Utf8.isWellFormed(buffer, lineStart, lineEnd - lineStart)) {
+      throw createEncodingError();
+    }
+  }
+
+  byte[] getBuffer() {
+    return buffer;
+  }
+
+  int getLineStart() {
+    return lineStart;
+  }
+
+  /** Returns the index of the current line's terminator. */
+  int getLineEnd() {
+    return lineEnd;
+  }
+
+  /** Returns the index after the current line's terminator. */
+  int getTerminatorEnd() {
+    return position;
+  }
+
+  /** Returns the number, from 1, of the current record's first line. */
+  long getRecordLineNumber() {
+    return markedLineCount + 1;
+  }
+
+  /** Ends the current record. */
+  void markConsumed() {
+    mark = position;
+    markedLineCount = lineCount;
+  }
+
+  FileOffset getOffset(boolean finished) {
+    long byteCount = bufferOffset + mark;
+    int length = (int) Math.min(byteCount, FINGERPRINT_BYTES);
+    CRC32C checksum = new CRC32C();
+    checksum.update(head, 0, length);
+    checksum.update(buffer, mark - length, length);
+    return new FileOffset(byteCount, markedLineCount, (int) checksum.getValue(), finished);
+  }
+
+  @Override
+  public void close() throws IOException {
+    input.close();
+  }
+
+  private int findLineBreak(int start) {
+    for (int index = start; index < limit; index++) {
+      if (buffer[index] == '\n' || buffer[index] == '\r') {
+        return index;
+      }
+    }
+    return limit;
+  }
+
+  private boolean takeLine(int end) {
+    if (position == limit) {
+      return false;
+    }
+    int markLength = BYTE_ORDER_MARK.length;
+    boolean hasByteOrderMark =
+        end - position >= markLength
+            && buffer[position] == BYTE_ORDER_MARK[0]
+            && mark == position
+            && Arrays.equals(
+                buffer, position, position + markLength, BYTE_ORDER_MARK, 0, markLength);
+    lineStart = hasByteOrderMark ? position + markLength : position;
+    lineEnd = end;
+    boolean isCrLf = end + 1 < limit && buffer[end] == '\r' && buffer[end + 1] == '\n';
+    position = Math.min(limit, end + (isCrLf ? 2 : 1));
+    lineCount++;
+    return true;
+  }
+
+  private void fillBuffer() throws IOException {
+    int discardedBytes = Math.max(0, mark - FINGERPRINT_BYTES);
+    if (discardedBytes > 0) {
+      System.arraycopy(buffer, discardedBytes, buffer, 0, limit - discardedBytes);
+      bufferOffset += discardedBytes;
+      mark -= discardedBytes;
+      position -= discardedBytes;
+      limit -= discardedBytes;
+    }
+    if (limit == buffer.length) {
+      buffer = Arrays.copyOf(buffer, Math.min(2 * limit, MAX_RECORD_BYTES + READ_BYTES));
+    }
+    int byteCount;
+    try {
+      byteCount = input.read(buffer, limit, Math.min(READ_BYTES, buffer.length - limit));
+    } catch (CharacterCodingException e) {
+      throw createEncodingError();
+    }
+    // The check follows the read, so that no record joins the bytes of two versions.
+    FileVersion currentVersion = FileVersion.readVersion(file);
+    if (currentVersion != null && !currentVersion.equals(version)) {
+      throw new IOException("it is being modified; reading resumes when that ends");
+    }
+    endOfInput = byteCount < 0;
+    limit += Math.max(0, byteCount);
+    if (head.length < FINGERPRINT_BYTES) {
+      head = Arrays.copyOf(buffer, Math.min(limit, FINGERPRINT_BYTES));
+    }
+  }
+
+  private InputStream openTranscoded() throws IOException {
+    CharSource characters =
+        new CharSource() {
+          @Override
+          public Reader openStream() throws IOException {
+            return Files.newBufferedReader(file, encoding);
+          }
+        };
+    return characters.asByteSource(StandardCharsets.UTF_8).openStream();
+  }
+
+  private InputException createEncodingError() {
+    return new InputException(
+        "the text is not valid %s; convert the file, or set encoding, such as to UTF-16 or windows-1252"
+            .formatted(encoding));
+  }
+}

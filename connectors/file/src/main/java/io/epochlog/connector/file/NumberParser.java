@@ -1,0 +1,126 @@
+package io.epochlog.connector.file;
+
+import java.math.BigDecimal;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.io.NumberInput;
+
+/** Parses numbers, with a decimal comma or grouped digits where they have only one reading. */
+final class NumberParser {
+  private static final Pattern NON_FINITE_PATTERN = Pattern.compile("(?i)nan|[+-]?inf(inity)?");
+  private static final Pattern POINT_PATTERN = compileNumberPattern('.', ',');
+  private static final Pattern COMMA_PATTERN = compileNumberPattern(',', '.');
+  private static final Pattern NONZERO_PATTERN = Pattern.compile("[^eE]*[1-9].*");
+
+  private final @Nullable Character decimalSeparator;
+  private final boolean suspectsDecimalComma;
+
+  /**
+   * Creates a parser.
+   *
+   * @param decimalSeparator null if unknown
+   * @param suspectsDecimalComma whether to treat 1.234 as ambiguous if the separator is unknown
+   */
+  NumberParser(@Nullable Character decimalSeparator, boolean suspectsDecimalComma) {
+    this.decimalSeparator = decimalSeparator;
+    this.suspectsDecimalComma =
+        decimalSeparator == null ? suspectsDecimalComma : decimalSeparator == ',';
+  }
+
+  static boolean isNonFinite(String text) {
+    return NON_FINITE_PATTERN.matcher(text).matches();
+  }
+
+  long parseInteger(char[] text, int start, int end) {
+    boolean negative = text[start] == '-';
+    long magnitude = ValueParser.parseDigits(text, negative ? start + 1 : start, end);
+    if (magnitude >= 0) {
+      return negative ? -magnitude : magnitude;
+    }
+    String number = new String(text, start, end - start);
+    try {
+      // In an integer column, 1.000 is as likely a thousand as one.
+      return new BigDecimal(normalizeNumber(number, true)).longValueExact();
+    } catch (ArithmeticException | NumberFormatException e) {
+      throw InputException.createMismatch("an integer within 64 bits", number);
+    }
+  }
+
+  BigDecimal parseDecimal(char[] text, int start, int end) {
+    if (isPlainNumber(text, start, end)) {
+      return new BigDecimal(text, start, end - start);
+    }
+    String number = new String(text, start, end - start);
+    try {
+      return new BigDecimal(normalizeNumber(number, suspectsDecimalComma));
+    } catch (NumberFormatException e) {
+      throw InputException.createMismatch("a number within range", number);
+    }
+  }
+
+  /** Returns the nearest float32 or float64, and refuses overflow and underflow to zero. */
+  double parseFloating(char[] text, int start, int end, boolean isFloat32) {
+    if (isPlainNumber(text, start, end)) {
+      double value =
+          isFloat32
+              ? NumberInput.parseFloat(text, start, end - start, true)
+              : NumberInput.parseDouble(text, start, end - start, true);
+      if (value != 0 && Double.isFinite(value)) {
+        return value;
+      }
+    }
+    String number = new String(text, start, end - start);
+    if (isNonFinite(number)) {
+      double infinity = text[start] == '-' ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
+      return number.equalsIgnoreCase("nan") ? Double.NaN : infinity;
+    }
+    String normalized = normalizeNumber(number, suspectsDecimalComma);
+    double value = isFloat32 ? Float.parseFloat(normalized) : Double.parseDouble(normalized);
+    if (Double.isInfinite(value) || (value == 0 && NONZERO_PATTERN.matcher(normalized).matches())) {
+      throw InputException.createMismatch("a number within range", number);
+    }
+    return value;
+  }
+
+  /** Returns whether the text is digits with at most a minus sign and a decimal point. */
+  private boolean isPlainNumber(char[] text, int start, int end) {
+    int digitCount = 0;
+    boolean allowsPoint = !suspectsDecimalComma;
+    for (int index = text[start] == '-' ? start + 1 : start; index < end; index++) {
+      if (text[index] >= '0' && text[index] <= '9') {
+        digitCount++;
+      } else if (text[index] == '.' && allowsPoint) {
+        allowsPoint = false;
+      } else {
+        return false;
+      }
+    }
+    return digitCount > 0;
+  }
+
+  /** Returns the number with a decimal point and without grouping. */
+  private String normalizeNumber(String text, boolean pointMayGroup) {
+    String number = text.replace('\u2212', '-');
+    boolean fitsPoint =
+        !Objects.equals(decimalSeparator, ',') && POINT_PATTERN.matcher(number).matches();
+    boolean fitsComma =
+        !Objects.equals(decimalSeparator, '.') && COMMA_PATTERN.matcher(number).matches();
+    if (fitsPoint && fitsComma && (text.contains(",") || (pointMayGroup && text.contains(".")))) {
+      throw new InputException(
+          InputException.quoteText(text)
+              + " is ambiguous; set decimal_separator to \".\" or \",\"");
+    }
+    if (!fitsPoint && !fitsComma) {
+      throw InputException.createMismatch("a number", text);
+    }
+    return number.replaceAll(fitsPoint ? "[^\\d.eE+-]" : "[^\\d,eE+-]", "").replace(',', '.');
+  }
+
+  private static Pattern compileNumberPattern(char decimalSeparator, char groupSeparator) {
+    String grouped = "[1-9]\\d{0,2}([%c\\p{Z}'\u2019_]\\d{3})+".formatted(groupSeparator);
+    return Pattern.compile(
+        "[+-]?((%2$s|\\d+)([%1$c]\\d*)?|[%1$c]\\d+)([eE][+-]?\\d+)?"
+            .formatted(decimalSeparator, grouped));
+  }
+}

@@ -1,0 +1,21 @@
+package io.epochlog.connector.file;
+
+import io.epochlog.core.row.RowBuilder;
+import java.io.IOException;
+
+/** Turns the records of one open file into rows. */
+interface RecordParser {
+  /** What one record held. */
+  enum Result {
+    ROW,
+    BLANK,
+    END_OF_FILE
+  }
+
+  /**
+   * Parses the next record into {@code row}. The caller ends the row and marks it consumed.
+   *
+   * @throws InputException if the record is malformed or does not fit the schema
+   */
+  Result parseRecord(RowBuilder row) throws IOException;
+}
