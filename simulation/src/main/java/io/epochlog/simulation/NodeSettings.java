@@ -55,6 +55,7 @@ record NodeSettings(CoordinatorOptions coordinator, BlobServerOptions blob, Work
         new BlobServerOptions.Reads(
             draws.drawInt(1, 4),
             draws.drawInt(1, 2),
+            draws.drawMagnitude(100, 100_000),
             draws.drawMagnitude(2, 100),
             Duration.ofSeconds(2),
             draws.drawMagnitude(5000, 1_000_000)),
