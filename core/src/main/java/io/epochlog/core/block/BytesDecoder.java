@@ -1,6 +1,5 @@
 package io.epochlog.core.block;
 
-import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import io.epochlog.core.frame.CorruptDataException;
 import io.epochlog.core.row.ColumnVector;
@@ -11,6 +10,7 @@ final class BytesDecoder {
   private final LanePool pool;
   private final LaneDecoder laneDecoder;
   private final ByteWriter entryData = new ByteWriter();
+  private final ZstdCodec zstd = new ZstdCodec();
   private int availableBytes;
 
   BytesDecoder(ByteReader input, LanePool pool, LaneDecoder laneDecoder) {
@@ -111,8 +111,8 @@ final class BytesDecoder {
     int sourceOffset = input.consumeBytes(compressedBytes);
     try {
       long decompressedBytes =
-          Zstd.decompressByteArray(
-              target, offset, totalBytes, input.getData(), sourceOffset, compressedBytes);
+          zstd.decompressBytes(
+              input.getData(), sourceOffset, compressedBytes, target, offset, totalBytes);
       ByteReader.checkRange("decompressed length", decompressedBytes, totalBytes, totalBytes);
     } catch (ZstdException e) {
       throw new CorruptDataException("zstd: " + e.getMessage(), e);

@@ -6,7 +6,6 @@ import java.util.Arrays;
 
 /** Encodes non-null variable-width values. */
 final class BytesEncoder {
-  private static final int ZSTD_LEVEL = 1;
   private static final int MIN_COMPRESSED_BYTES = 256;
 
   /** Longer values are not hashed; zstd finds their repeats. */
@@ -19,6 +18,7 @@ final class BytesEncoder {
   private final LaneEncoder laneEncoder;
   private final DictionaryBuilder dictionary;
   private final ByteWriter gathered = new ByteWriter();
+  private final ZstdCodec zstd = new ZstdCodec();
 
   BytesEncoder(
       ByteWriter output, LanePool pool, LaneEncoder laneEncoder, DictionaryBuilder dictionary) {
@@ -162,8 +162,7 @@ final class BytesEncoder {
     int capacity = (int) Zstd.compressBound(byteCount);
     byte[] target = output.reserveBytes(Long.BYTES + capacity);
     long compressedBytes =
-        Zstd.compressByteArray(
-            target, dataPosition, capacity, source, offset, byteCount, ZSTD_LEVEL);
+        zstd.compressBytes(source, offset, byteCount, target, dataPosition, capacity);
     if (compressedBytes + Long.BYTES > byteCount - byteCount / 16) {
       output.setPosition(tagPosition);
       return false;
