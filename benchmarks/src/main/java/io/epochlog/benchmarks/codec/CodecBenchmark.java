@@ -33,17 +33,14 @@ public class CodecBenchmark {
   @Param({"100", "2000"})
   public int rowCount;
 
-  /**
-   * Also {@code only:ENCODING}, {@code without:ENCODING}, {@code arrow-} or {@code
-   * planes-lz4|zstd}.
-   */
+  /** Also {@code only:ENCODING} or {@code without:ENCODING}. */
   @Param("all")
-  public String codecName;
+  public String encodings;
 
   @Param("false")
   public boolean sorted;
 
-  private CandidateCodec codec;
+  private ProductCodec codec;
   private List<RowBatch> batches;
   private List<List<ByteBuffer>> encodedBatches;
   private RowBatch decoded;
@@ -52,14 +49,7 @@ public class CodecBenchmark {
   /** Encodes every batch once, checks a round trip, and prints the stored bytes per row. */
   @Setup
   public void createBatches() {
-    codec =
-        switch (codecName) {
-          case "arrow-lz4", "arrow-zstd" ->
-              new ArrowCodec(new Compressor(codecName.endsWith("zstd")));
-          case "planes-lz4", "planes-zstd" ->
-              new BytePlaneCodec(new Compressor(codecName.endsWith("zstd")));
-          default -> new ProductCodec(codecName);
-        };
+    codec = new ProductCodec(encodings);
     batches = ActorBatches.createBatches(shape, rowCount, sorted);
     encodedBatches = batches.stream().map(codec::encodeRows).toList();
     decoded = new RowBatch(batches.getFirst().getSchema());

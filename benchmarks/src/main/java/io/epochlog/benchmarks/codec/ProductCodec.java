@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.UUID;
 
 /** The product's block codec, with all encodings or a subset. */
-final class ProductCodec implements CandidateCodec {
+final class ProductCodec {
   private static final BlockTag TAG =
       new BlockTag(new LogId(new UUID(1, 2)), new Generation(3), 1000);
 
@@ -35,8 +35,7 @@ final class ProductCodec implements CandidateCodec {
     encoder = new BlockEncoder(ByteBuffer::allocate, encodings);
   }
 
-  @Override
-  public List<ByteBuffer> encodeRows(RowBatch rows) {
+  List<ByteBuffer> encodeRows(RowBatch rows) {
     List<EncodedBlock> blocks =
         encoder.encodeBlocks(
             rows, TAG, ActorBatches.ALL_VNODES, nextSequences, BlockEncoder.MAX_TARGET_BLOCK_BYTES);
@@ -48,8 +47,7 @@ final class ProductCodec implements CandidateCodec {
     return blocks.stream().map(EncodedBlock::frame).toList();
   }
 
-  @Override
-  public void decodeRows(ByteBuffer block, RowBatch output) {
+  void decodeRows(ByteBuffer block, RowBatch output) {
     decoder.decodeBlock(block, 0, output);
   }
 }
