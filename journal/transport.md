@@ -28,3 +28,7 @@ I expected the pooled allocator to win on large buffers. The differences are wit
 
 - Every TLS handshake hung at first. A flush before the socket had connected made `SslHandler` emit its first record into nothing. A connection now flushes only when it has written a frame.
 - If the server speaks first, a plaintext client of a TLS server waits for the handshake timeout. If the client speaks first, a rejected certificate can show as a reset instead of an alert. So a plaintext client sends its hello at once, and a TLS client waits for the server's.
+
+## Failover, measured
+
+On a local cluster with 100 ms checkpoints, the leader was frozen with SIGSTOP three times. The longest checkpoints took 1,196, 916 and 983 ms. In the last two, the first checkpoint completed 82 and 143 ms after the new leader's log line, so the election is most of the time.

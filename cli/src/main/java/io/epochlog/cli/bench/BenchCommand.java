@@ -59,7 +59,7 @@ public final class BenchCommand extends BaseCommand implements Callable<Integer>
   @Option(
       names = "--backlog-cap",
       paramLabel = "SIZE",
-      description = "The job's backlog cap (default: 1TiB, or 2GiB with --rate max).")
+      description = "The job's backlog cap (default: 1TiB, or 16GiB with --rate max).")
   @Nullable String backlogCap;
 
   @Option(names = "--coordinators", paramLabel = "N", description = "Default: 3.")
@@ -140,8 +140,8 @@ public final class BenchCommand extends BaseCommand implements Callable<Integer>
 
   private GeneratorJob createJob(Path directory, BenchSink sink, long startMillis)
       throws IOException {
-    // Without a rate, a low cap keeps the writers from running ahead of the sink.
-    String defaultCap = load.isPaced() ? "1TiB" : "2GiB";
+    // Without a rate, the cap stops writers that outrun the sink. A lower one would limit the rate.
+    String defaultCap = load.isPaced() ? "1TiB" : "16GiB";
     return GeneratorJob.create(
         directory.resolve("job.yaml"),
         ImmutableMap.<String, Object>builder()
