@@ -3,6 +3,7 @@ package io.epochlog.coordinator.state;
 import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 
+import com.google.common.collect.EvictingQueue;
 import io.epochlog.coordinator.proto.BlobNodeRecord;
 import io.epochlog.coordinator.proto.SnapshotHeader;
 import io.epochlog.rpc.proto.DrainNodeRequest;
@@ -11,6 +12,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -18,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /** All replicated metadata. Only {@link MetadataStateMachine} changes it. */
 public final class ClusterState {
+  /** Far more than can be retired while one request is delayed or retried. */
+  private static final int MAX_RETIRED_ID_COUNT = 1000;
+
+  private final Queue<String> retiredIds = EvictingQueue.create(MAX_RETIRED_ID_COUNT);
   private final NavigableMap<String, LogState> logsById = new TreeMap<>();
   private final NavigableMap<String, BlobNodeRecord> blobNodes = new TreeMap<>();
   private final SortedSet<String> drainingNodeIds = new TreeSet<>();
@@ -28,6 +34,7 @@ public final class ClusterState {
     metadataId = stored.getMetadataId();
     blobs = new BlobTable(stored);
     stored.getBlobNodesList().forEach(this::putBlobNode);
+    retiredIds.addAll(stored.getRetiredIdsList());
     drainingNodeIds.addAll(stored.getDrainingNodeIdsList());
   }
 
@@ -37,6 +44,7 @@ public final class ClusterState {
             .setMetadataId(metadataId)
             .addAllBlobNodes(blobNodes.values())
             .addAllDrainingNodeIds(drainingNodeIds)
+            .addAllRetiredIds(retiredIds)
             .setLogCount(logsById.size());
     blobs.writeTo(header);
     return header;
@@ -100,6 +108,20 @@ public final class ClusterState {
   void removeLog(LogState log) {
     blobs.deleteBlobs(log);
     logsById.remove(log.getId().toString());
+    retiredIds.add(log.getId().toString());
+  }
+
+  void removeSink(LogState log, SinkState sink) {
+    log.removeSink(sink);
+    retiredIds.add(sink.getId().toString());
+  }
+
+  /**
+   * Returns whether a log or a sink with {@code id} has existed. A repeated request must not create
+   * it again, because sinks still store progress and generations under that id.
+   */
+  boolean isRetired(String id) {
+    return retiredIds.contains(id);
   }
 
   void putBlobNode(BlobNodeRecord node) {

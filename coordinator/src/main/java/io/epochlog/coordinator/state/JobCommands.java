@@ -39,7 +39,7 @@ final class JobCommands {
   }
 
   void submitJob(SubmitJobRequest request) {
-    if (state.findLog(request.getLogId()) != null) {
+    if (state.findLog(request.getLogId()) != null || state.isRetired(request.getLogId())) {
       return;
     }
     JobSpec spec = request.getJob();
@@ -122,7 +122,8 @@ final class JobCommands {
 
   void addSink(AddSinkRequest request) {
     LogState log = state.getJob(request.getJobName());
-    if (log.findSink(request.getSink().getSinkId()) == null) {
+    String sinkId = request.getSink().getSinkId();
+    if (log.findSink(sinkId) == null && !state.isRetired(sinkId)) {
       addSink(log, request.getSink());
     }
   }
@@ -192,7 +193,7 @@ final class JobCommands {
         request.getJobName());
     checkDiscard(
         request.getDiscardUndelivered(), log.getBacklogRows(sink), "sink " + request.getSinkName());
-    log.removeSink(sink);
+    state.removeSink(log, sink);
   }
 
   private static Optional<SinkState> findSink(LogState log, String name) {

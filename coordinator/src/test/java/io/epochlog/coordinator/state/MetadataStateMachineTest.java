@@ -33,6 +33,7 @@ import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PhaseKind;
+import io.epochlog.rpc.proto.RemoveSinkRequest;
 import io.epochlog.rpc.proto.Replica;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.SinkSpec;
@@ -242,6 +243,31 @@ class MetadataStateMachineTest {
     assertRefused(Command.newBuilder().setDropJob(drop), "job job has 10 undelivered rows");
     applyCommand(Command.newBuilder().setDropJob(drop.setDiscardUndelivered(true)));
     assertThat(machine.getState().getBlobs().isDeleted(blobId)).isTrue();
+  }
+
+  @Test
+  void ignoresDelayedRepeatThatWouldRecreateARemovedSinkOrADroppedJob() throws IOException {
+    Command.Builder addSink =
+        Command.newBuilder()
+            .setAddSink(
+                AddSinkRequest.newBuilder().setJobName("job").setSink(createSink(SECOND_SINK_ID)));
+    SubmitJobRequest.Builder submit =
+        SubmitJobRequest.newBuilder()
+            .setLogId(LOG_ID)
+            .setJob(getLog().getSpec())
+            .addSinks(createSink(SINK_ID));
+    applyCommand(addSink);
+    applyCommand(
+        Command.newBuilder()
+            .setRemoveSink(
+                RemoveSinkRequest.newBuilder().setJobName("job").setSinkName(SECOND_SINK_ID)));
+    machine.restoreSnapshot(new ByteArrayInputStream(writeSnapshot(machine)));
+
+    applyCommand(addSink);
+    assertThat(getLog().getSinks()).hasSize(1);
+    applyCommand(Command.newBuilder().setDropJob(DropJobRequest.newBuilder().setJobName("job")));
+    applyCommand(Command.newBuilder().setSubmitJob(submit));
+    assertThat(machine.getState().getLogs()).isEmpty();
   }
 
   @Test
