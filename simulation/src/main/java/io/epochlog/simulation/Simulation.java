@@ -11,6 +11,7 @@ import io.epochlog.simulation.invariant.BacklogStaysWithinCap;
 import io.epochlog.simulation.invariant.BarriersFollowTheirRows;
 import io.epochlog.simulation.invariant.CheckpointsIgnoreSinks;
 import io.epochlog.simulation.invariant.CheckpointsMatchSource;
+import io.epochlog.simulation.invariant.HistoricalReadsObeyBudget;
 import io.epochlog.simulation.invariant.NoInternalErrors;
 import io.epochlog.simulation.invariant.PhasesNeedPlannedActors;
 import io.epochlog.simulation.invariant.ReadersResumeAtTruncation;
@@ -70,6 +71,7 @@ final class Simulation {
         .forEach(world::addObserver);
     if (!hasInfrastructureFaults) {
       world.addObserver(new CheckpointsIgnoreSinks(world));
+      world.addObserver(new HistoricalReadsObeyBudget(world));
     }
     recovery = new RecoveryCheck(world, cluster, admin, output);
   }

@@ -1,0 +1,71 @@
+package io.epochlog.simulation.invariant;
+
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.fake.FakeNode;
+import io.epochlog.rpc.proto.ReadBlobRequest;
+import io.epochlog.rpc.proto.ReadPriority;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import io.epochlog.simulation.model.World;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Blob nodes serve no more historical bytes than were granted, and grants obey a job's ceiling. */
+public final class HistoricalReadsObeyBudget extends Invariant {
+  /** Unused budget of this age may still be granted. */
+  private static final double BURST_SECONDS = 0.11;
+
+  /** The grants since a job's settings last changed. */
+  private record Window(long startNanos, long grantedBytes) {}
+
+  private final Map<String, Window> windowsByLogId = new HashMap<>();
+  private long unspentBytes;
+
+  /** Creates the invariant, for a simulation in which no read is repeated or hedged. */
+  public HistoricalReadsObeyBudget(World world) {
+    super(world);
+  }
+
+  @Override
+  public void observeAppliedCommand(Command command) {
+    if (command.hasUpdateJob()) {
+      windowsByLogId.clear();
+    }
+  }
+
+  @Override
+  public void observeResponse(FakeNode server, Request request, Response response) {
+    long grantedBytes = response.getAcquireReadBudget().getGrantedBytes();
+    if (grantedBytes > 0) {
+      unspentBytes += grantedBytes;
+      checkCeiling(request.getAcquireReadBudget().getLane().getLogId(), grantedBytes);
+    }
+    ReadBlobRequest read = request.getReadBlob();
+    if (request.hasReadBlob()
+        && !response.hasError()
+        && read.getPriority() == ReadPriority.HISTORICAL) {
+      unspentBytes -= read.getLengthsList().stream().mapToLong(Integer::longValue).sum();
+      require(unspentBytes >= 0, "%d historical bytes were read without budget", -unspentBytes);
+    }
+  }
+
+  /** A grant is never split, so the limit applies to the bytes before it. */
+  private void checkCeiling(String logId, long grantedBytes) {
+    LogState log = world.getMetadata().findLog(logId);
+    if (log == null || !log.getSpec().hasHistoricalReadLimit()) {
+      return;
+    }
+    long nowNanos = world.getCluster().getNanoTime();
+    Window window = windowsByLogId.getOrDefault(logId, new Window(nowNanos, 0));
+    double seconds = (nowNanos - window.startNanos) / 1e9;
+    long limit = log.getSpec().getHistoricalReadLimit();
+    require(
+        window.grantedBytes <= (double) limit * (seconds + BURST_SECONDS),
+        "%d bytes were granted in %.3f s; the ceiling is %d bytes per second",
+        window.grantedBytes,
+        seconds,
+        limit);
+    windowsByLogId.put(logId, new Window(window.startNanos, window.grantedBytes + grantedBytes));
+  }
+}
