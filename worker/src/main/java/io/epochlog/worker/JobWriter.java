@@ -79,8 +79,9 @@ final class JobWriter implements LogWriter.Listener, AutoCloseable {
 
   /** Creates the source on an actor thread, with retries, and then starts to poll it. */
   void startSource(Callable<Source> sourceCreator) {
-    loop.handleOutcome(
-        executor.submit(loop, sourceCreator),
+    loop.submitTask(
+        executor,
+        sourceCreator,
         this::startPolling,
         failure -> {
           String error = "the source cannot be created on this worker: " + failure;

@@ -14,6 +14,7 @@ import io.epochlog.rpc.proto.SplitOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -166,7 +167,7 @@ final class SourceActor {
         && rowCount < maxRowCount
         && polledBytes < maxBytes);
     // Inside the append, so that an exception here discards the rows too.
-    polledOffsets = current.getOffsets();
+    polledOffsets = Objects.requireNonNull(current.getOffsets(), "getOffsets returned null");
   }
 
   private void acceptPolledOffsets() {

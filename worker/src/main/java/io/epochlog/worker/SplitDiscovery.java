@@ -31,10 +31,8 @@ final class SplitDiscovery implements AutoCloseable {
     loop.schedule(
         interval,
         () ->
-            loop.handleOutcome(
-                executor.submit(loop, source::discoverSplits),
-                this::handleSplits,
-                this::handleFailure));
+            loop.submitTask(
+                executor, source::discoverSplits, this::handleSplits, this::handleFailure));
   }
 
   /** Returns why the last search failed, or an empty string. */

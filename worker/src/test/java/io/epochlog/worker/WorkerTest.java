@@ -2,6 +2,7 @@ package io.epochlog.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.core.row.RowBatch;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.WriterAssignment;
@@ -107,6 +108,30 @@ class WorkerTest {
     assertThat(source.openReaderCount).isZero();
     List<Request> heartbeats = fixture.coordinator.getRequests(Request.BodyCase.POLL_ASSIGNMENTS);
     assertThat(heartbeats.getLast().getPollAssignments().getLeaving()).isTrue();
+  }
+
+  @Test
+  void failsWhenSourceCreationThrowsError() {
+    source.beforeCreation =
+        () -> {
+          throw new OutOfMemoryError("scripted");
+        };
+    fixture.startGeneration(1, 1);
+
+    assertThat(fixture.worker.getFailure()).isCompleted();
+  }
+
+  @Test
+  void reportsNoCutAfterSourceRemovesAcceptedRows() {
+    source.rowsPerSplit = 1;
+    fixture.startGeneration(1, 1);
+    source.afterPoll = RowBatch::clear;
+    fixture.runForMillis(500);
+    fixture.coordinator.updateWriters(state -> state.setBarrierEpoch(1));
+    fixture.runForMillis(500);
+
+    assertThat(fixture.worker.getFailure()).isCompleted();
+    assertThat(fixture.coordinator.getCheckpointReports(1)).isEmpty();
   }
 
   @Test

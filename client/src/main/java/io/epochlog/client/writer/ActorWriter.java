@@ -66,6 +66,9 @@ public final class ActorWriter {
    * Lets {@code producer} append rows to the current cut. If it throws or appends an invalid row,
    * none of its rows are kept and the writer remains usable.
    *
+   * <p>Any positive credit admits a call. A writer therefore exceeds its credit by at most one row
+   * for each actor that is inside this method, plus the block headers of the rows in its buffers.
+   *
    * @return the number of rows appended, or {@link #NO_CAPACITY} without a call to {@code producer}
    * @throws InvalidRowException if a row has a foreign vnode, a null key or too many bytes
    */
@@ -83,6 +86,9 @@ public final class ActorWriter {
       writer.validator.validateRows(rows, firstRow, vnodes);
       validRowCount = rows.getRowCount();
     } finally {
+      if (rows.getRowCount() < firstRow) {
+        failWriter("the producer removed rows that actor " + id + " had already accepted");
+      }
       if (rows.getRowCount() > validRowCount) {
         rows.removeRows(validRowCount, rows.getRowCount());
       }
@@ -124,6 +130,13 @@ public final class ActorWriter {
     writer.submitActorCut(tag.cutNumber(), id, changedOffsets, inputEnded);
     tag = new BlockTag(tag.logId(), tag.generation(), tag.cutNumber() + 1);
     Arrays.fill(nextSequences, 0);
+  }
+
+  private void failWriter(String message) {
+    writer.loop.runGuarded(
+        () -> {
+          throw new IllegalStateException(message);
+        });
   }
 
   private boolean retainBuffer(RowBatch rows) {

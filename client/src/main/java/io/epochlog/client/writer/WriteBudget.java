@@ -7,9 +7,7 @@ import java.time.Duration;
  * Decides whether a writer's actors may take rows: credit from the coordinator, and memory for
  * frames that are not yet durable. Thread-safe.
  *
- * <p>An actor reserves credit before it takes rows, so the writer exceeds its credit by at most one
- * row for each actor that is appending at that moment, plus what encoding adds to the buffered rows
- * (block headers; compression usually more than offsets them).
+ * <p>An actor reserves credit before it takes rows, so that actors do not spend it twice.
  */
 final class WriteBudget {
   /** A barrier waits behind the pending frames, so their limit falls when appends take longer. */
