@@ -10,10 +10,13 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the records of a CSV file, which may span lines within quotes. */
 final class CsvParser implements RecordParser {
+  private static final Pattern TOTALS_PATTERN = Pattern.compile("(Grand [Tt]otal|Total|TOTAL)s?:?");
+
   private final LineReader lines;
   private final Schema schema;
   private final FileOptions options;
@@ -56,6 +59,7 @@ final class CsvParser implements RecordParser {
               .formatted(
                   fieldCount, expectedCount, InputException.quoteText("" + header.delimiter())));
     }
+    rejectTotalsRow();
     for (int field = 0; field < expectedCount; field++) {
       parseField(row, field, columnsByField[field]);
     }
@@ -97,6 +101,17 @@ final class CsvParser implements RecordParser {
       // The parser counts lines from where this reader resumed.
       String reason = String.valueOf(e.getMessage()).replaceAll(" \\(record starting at .*", "");
       throw new InputException("invalid CSV: " + reason + "; write a quote within quotes as \"\"");
+    }
+  }
+
+  /** A spreadsheet's last row of totals can fit the schema, and would double every sum. */
+  private void rejectTotalsRow() throws IOException {
+    if (lines.isAtEnd()
+        && !fields.isQuoted(0)
+        && TOTALS_PATTERN.matcher(fields.getString(0)).matches()
+        && fields.getStrings().contains("")) {
+      throw new InputException(
+          "the last row looks like totals; delete it, or quote its first field if it is data");
     }
   }
 

@@ -16,6 +16,8 @@ final class JsonLinesParser implements RecordParser {
   private static final String FORMAT_ADVICE = "JSON Lines has one whole object on each line";
 
   private final LineReader lines;
+  private final LineInputStream input;
+  private final JsonParser parser;
   private final Schema schema;
   private final FieldNames fieldNames;
   private final ValueParser values;
@@ -29,6 +31,8 @@ final class JsonLinesParser implements RecordParser {
   JsonLinesParser(LineReader lines, Schema schema, FileOptions options) {
     this.lines = lines;
     this.schema = schema;
+    input = new LineInputStream(lines);
+    parser = JsonText.createParser(input);
     fieldNames = new FieldNames(schema);
     values = new ValueParser(schema, options, new NumberParser('.', false));
     seenColumns = new boolean[schema.getColumnCount()];
@@ -42,19 +46,17 @@ final class JsonLinesParser implements RecordParser {
       return Result.END_OF_FILE;
     }
     lines.validateLine();
-    int length = lines.getLineEnd() - lines.getLineStart();
-    try (JsonParser parser =
-        JsonText.createParser(lines.getBuffer(), lines.getLineStart(), length)) {
-      JsonToken first = parser.nextToken();
-      if (first == null) {
-        return Result.BLANK;
-      }
-      if (first != JsonToken.START_OBJECT) {
+    if (isBlankFrom(lines.getLineStart())) {
+      return Result.BLANK;
+    }
+    input.beginLine();
+    try {
+      if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw new InputException(
-            "expected an object, but got %s; %s".formatted(describeValue(parser), FORMAT_ADVICE));
+            "expected an object, but got %s; %s".formatted(describeValue(), FORMAT_ADVICE));
       }
-      parseFields(parser, row);
-      if (parser.nextToken() != null) {
+      parseFields(row);
+      if (!isBlankFrom(getParserIndex())) {
         throw new InputException("another value follows the object; " + FORMAT_ADVICE);
       }
       return Result.ROW;
@@ -63,7 +65,7 @@ final class JsonLinesParser implements RecordParser {
     }
   }
 
-  private void parseFields(JsonParser parser, RowBuilder row) {
+  private void parseFields(RowBuilder row) {
     Arrays.fill(seenColumns, false);
     int position = 0;
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
@@ -77,7 +79,7 @@ final class JsonLinesParser implements RecordParser {
           throw new InputException("the object has this field twice");
         }
         seenColumns[column] = true;
-        parseValue(parser, row, column);
+        parseValue(row, column);
       } catch (InputException e) {
         throw e.addField(schema.getColumn(column));
       } catch (JacksonException e) {
@@ -86,15 +88,15 @@ final class JsonLinesParser implements RecordParser {
     }
   }
 
-  private void parseValue(JsonParser parser, RowBuilder row, int column) {
+  private void parseValue(RowBuilder row, int column) {
     JsonToken token = parser.nextToken();
     Kind kind = schema.getColumn(column).type().kind();
     if (token == JsonToken.VALUE_NULL) {
       return;
     }
     if (kind == Kind.JSON) {
-      copyRawValue(parser, row, column);
-    } else if (acceptsToken(kind, token, parser)) {
+      copyRawValue(row, column);
+    } else if (acceptsToken(kind, token)) {
       values.parseValue(
           row,
           column,
@@ -102,11 +104,11 @@ final class JsonLinesParser implements RecordParser {
           parser.getStringOffset(),
           parser.getStringLength());
     } else {
-      throw new InputException("got " + describeValue(parser) + ", which has another JSON type");
+      throw new InputException("got " + describeValue() + ", which has another JSON type");
     }
   }
 
-  private static boolean acceptsToken(Kind kind, JsonToken token, JsonParser parser) {
+  private boolean acceptsToken(Kind kind, JsonToken token) {
     boolean isString = token == JsonToken.VALUE_STRING;
     return switch (kind) {
       case BOOLEAN -> token.isBoolean();
@@ -119,14 +121,33 @@ final class JsonLinesParser implements RecordParser {
   }
 
   /** Keeps the value's own text, so that no number is rounded. */
-  private void copyRawValue(JsonParser parser, RowBuilder row, int column) {
-    int start = (int) parser.currentTokenLocation().getByteOffset();
-    parser.skipChildren().finishToken();
-    int end = (int) parser.currentLocation().getByteOffset();
-    row.setBytes(column, lines.getBuffer(), lines.getLineStart() + start, end - start);
+  private void copyRawValue(RowBuilder row, int column) {
+    int start = input.getBufferIndex(parser.currentTokenLocation().getByteOffset());
+    while (!parser.isNaN() && parser.streamReadContext().getNestingDepth() > 1) {
+      parser.nextToken();
+    }
+    if (parser.isNaN()) {
+      throw InputException.createMismatch("standard JSON", parser.getString());
+    }
+    parser.finishToken();
+    row.setBytes(column, lines.getBuffer(), start, getParserIndex() - start);
   }
 
-  private static String describeValue(JsonParser parser) {
+  private int getParserIndex() {
+    return input.getBufferIndex(parser.currentLocation().getByteOffset());
+  }
+
+  private boolean isBlankFrom(int start) {
+    byte[] buffer = lines.getBuffer();
+    for (int index = start; index < lines.getLineEnd(); index++) {
+      if (buffer[index] != ' ' && buffer[index] != '\t') {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private String describeValue() {
     return switch (parser.currentToken()) {
       case START_OBJECT -> "an object";
       case START_ARRAY -> "an array";

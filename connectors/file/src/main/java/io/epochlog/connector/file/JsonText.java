@@ -1,10 +1,12 @@
 package io.epochlog.connector.file;
 
+import java.io.InputStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonReadFeature;
 
 /** The JSON parser's configuration and errors. */
 final class JsonText {
@@ -19,10 +21,14 @@ final class JsonText {
                   .build())
           .build();
 
+  private static final JsonFactory LINE_FACTORY =
+      FACTORY.rebuild().enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS).build();
+
   private JsonText() {}
 
-  static JsonParser createParser(byte[] utf8, int offset, int length) {
-    return FACTORY.createParser(ObjectReadContext.empty(), utf8, offset, length);
+  /** Creates a parser that also accepts the NaN and Infinity that Python writes. */
+  static JsonParser createParser(InputStream utf8) {
+    return LINE_FACTORY.createParser(ObjectReadContext.empty(), utf8);
   }
 
   /** Throws unless the characters are exactly one JSON value. */

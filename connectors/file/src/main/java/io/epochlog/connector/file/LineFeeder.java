@@ -15,7 +15,7 @@ final class LineFeeder extends Reader {
   private final LineReader lines;
   private final boolean replacesLoneCr;
   private final CharsetDecoder decoder = StandardCharsets.UTF_8.newDecoder();
-  
+
   private CharBuffer line = CharBuffer.allocate(0);
 
   /**
@@ -47,7 +47,11 @@ final class LineFeeder extends Reader {
   }
 
   private void decodeLine() {
-    ByteBuffer bytes = ByteBuffer.wrap(lines.getBuffer(), lines.getLineStart(), lines.getTerminatorEnd() - lines.getLineStart());
+    ByteBuffer bytes =
+        ByteBuffer.wrap(
+            lines.getBuffer(),
+            lines.getLineStart(),
+            lines.getTerminatorEnd() - lines.getLineStart());
     if (line.capacity() <= bytes.remaining()) {
       line = CharBuffer.allocate(Math.max(bytes.remaining() + 1, 2 * line.capacity()));
     }

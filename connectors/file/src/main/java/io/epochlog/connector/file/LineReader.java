@@ -8,6 +8,9 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Reader;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -28,6 +31,9 @@ final class LineReader implements Closeable {
   private static final int READ_BYTES = 128 << 10;
   private static final int FINGERPRINT_BYTES = 1024;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
+
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   private final Path file;
   private final Charset encoding;
@@ -99,6 +105,14 @@ final class LineReader implements Closeable {
     }
   }
 
+  /** Returns whether no line follows. It invalidates the current line's indexes. */
+  boolean isAtEnd() throws IOException {
+    while (position == limit && !endOfInput) {
+      fillBuffer();
+    }
+    return position == limit;
+  }
+
   /** Throws unless the current line is valid UTF-8. */
   void validateLine() {
     if (!Utf8.isWellFormed(buffer, lineStart, lineEnd - lineStart)) {
@@ -150,7 +164,15 @@ final class LineReader implements Closeable {
   }
 
   private int findLineBreak(int start) {
-    for (int index = start; index < limit; index++) {
+    int index = start;
+    // Skips eight bytes at a time while none is below 0x0e, and so none is LF or CR.
+    for (; index + Long.BYTES <= limit; index += Long.BYTES) {
+      long word = (long) LONG_VIEW.get(buffer, index);
+      if (((word - 0x0e0e0e0e0e0e0e0eL) & ~word & 0x8080808080808080L) != 0) {
+        break;
+      }
+    }
+    for (; index < limit; index++) {
       if (buffer[index] == '\n' || buffer[index] == '\r') {
         return index;
       }

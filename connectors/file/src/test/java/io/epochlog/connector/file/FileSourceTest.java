@@ -89,6 +89,7 @@ final class FileSourceTest {
         Arguments.of(json + "[{\"id\":2}]", "an array"),
         Arguments.of(csv + "x,b\n", "field \"id\""),
         Arguments.of(csv + "2,b,c\n", "3 fields"),
+        Arguments.of(csv + "Total,\n", "looks like totals"),
         Arguments.of(csv + "2\n", "1 fields"),
         Arguments.of(csv + "2,\"b\n3,c\n", "Unclosed"),
         Arguments.of(csv + "2,\"b\"c\n", "closing quote"));

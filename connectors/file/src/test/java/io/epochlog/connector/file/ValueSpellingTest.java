@@ -92,6 +92,18 @@ final class ValueSpellingTest {
   }
 
   @Test
+  void acceptsBareNanOnlyInFloatColumn() throws IOException {
+    FileFixture files = new FileFixture(directory, "a float64", "b json");
+    String padding = " ".repeat(20_000);
+    files.writeFile(
+        "a.jsonl",
+        "{\"a\":NaN}%s\n{\"a\":1,%s\"b\":[2]}\n{\"a\":1,\"b\":[NaN]}".formatted(padding, padding));
+    FileFixture.Outcome outcome = files.readAll();
+    assertThat(outcome.rows()).containsExactly("NaN|null", "1.0|[2]");
+    assertThat(outcome.getErrorMessage()).contains("line 3", "standard JSON");
+  }
+
+  @Test
   void parsesEveryTypeFromJson() throws IOException {
     FileFixture files =
         new FileFixture(

@@ -149,15 +149,17 @@ final class MergeWriter implements RowWriter {
 
   /**
    * Updates the existing keys first, because an insert would check the table's constraints against
-   * the delta. The conflict clause covers a key that another reader inserts meanwhile.
+   * the delta. The conflict clause covers a key that another reader inserts meanwhile. The join is
+   * FULL because that rules out a nested loop, which takes quadratic time.
    */
   private String buildIncrementSql() {
     String keyNames = ColumnMapping.joinNames(keyColumns);
     return """
         WITH epochlog_change AS (SELECT %3$s FROM %2$s GROUP BY %4$s),
         epochlog_updated AS (UPDATE %1$s target SET %5$s FROM epochlog_change WHERE %6$s RETURNING %7$s)
-        INSERT INTO %1$s AS target (%8$s) SELECT %8$s
-        FROM epochlog_change WHERE NOT EXISTS (SELECT FROM epochlog_updated target WHERE %6$s) ORDER BY %4$s
+        INSERT INTO %1$s AS target (%8$s) SELECT epochlog_change.*
+        FROM epochlog_change FULL JOIN epochlog_updated target ON %6$s
+        WHERE (%7$s) IS NULL ORDER BY %10$s
         ON CONFLICT (%4$s) DO UPDATE SET %9$s
         """
         .formatted(
@@ -169,7 +171,8 @@ final class MergeWriter implements RowWriter {
             buildKeyMatch(),
             ColumnMapping.joinColumns(keyColumns, "target.%s", ", "),
             ColumnMapping.joinNames(columns),
-            buildAssignments("excluded"));
+            buildAssignments("excluded"),
+            ColumnMapping.joinColumns(keyColumns, "epochlog_change.%s", ", "));
   }
 
   private String buildAggregate(ColumnMapping column) {

@@ -6,6 +6,7 @@ import com.google.common.base.Throwables;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.connector.sql.ColumnMapping;
+import io.epochlog.connector.sql.ProgressStore;
 import io.epochlog.connector.sql.RowWriter;
 import io.epochlog.connector.sql.SqlSession;
 import io.epochlog.connector.sql.Statements;
@@ -152,6 +153,11 @@ final class PostgresSession implements SqlSession {
     return options.sql().mode() == WriteMode.APPEND
         ? new CopyWriter(opened, socketGuard, table, columns, types)
         : new MergeWriter(opened, socketGuard, table, columns, types, options.sql());
+  }
+
+  @Override
+  public ProgressStore createProgressStore(TableName table, SinkClaim claim) {
+    return new PostgresProgressStore(requireNonNull(connection), table, claim);
   }
 
   @Override

@@ -18,7 +18,7 @@ import java.util.Optional;
  *
  * <p>Rows are written in ascending vnode order, so two transactions cannot deadlock on them.
  */
-public final class ProgressStore {
+public class ProgressStore {
   /** The name of the table unless the user chooses another. */
   public static final String DEFAULT_TABLE_NAME = "epochlog_progress";
 
@@ -186,7 +186,8 @@ public final class ProgressStore {
         claim.vnodes().end());
   }
 
-  private SinkException createFencedError(String reason) {
+  /** Returns the error for progress that is not the claim's. */
+  protected final SinkException createFencedError(String reason) {
     return new SinkException(
         SinkException.Kind.FENCED,
         "generation %s is fenced by %s: %s".formatted(claim.generation(), table, reason),

@@ -1,5 +1,6 @@
 package io.epochlog.connector.sql;
 
+import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.schema.Column;
@@ -28,6 +29,9 @@ public interface SqlSession {
    */
   RowWriter createRowWriter(TableName table, List<ColumnMapping> columns)
       throws SQLException, SinkException;
+
+  /** Creates the store of the claim's progress. */
+  ProgressStore createProgressStore(TableName table, SinkClaim claim);
 
   /** Runs first in each transaction that writes rows to {@code table}. */
   void prepareTransaction(TableName table) throws SQLException;

@@ -102,7 +102,7 @@ public final class SqlSinkConnection implements SinkConnection {
         options.progressTable() == null
             ? new TableName(table.schema(), ProgressStore.DEFAULT_TABLE_NAME)
             : catalog.resolveName(options.progressTable());
-    ProgressStore store = new ProgressStore(opened, progressTable, claim);
+    ProgressStore store = session.createProgressStore(progressTable, claim);
     catalog.createTableIfMissing(progressTable, store.getCreateTableSql());
     catalog.prepareTarget(table, store.readHistory());
     DeadLetterTable deadLetters = null;

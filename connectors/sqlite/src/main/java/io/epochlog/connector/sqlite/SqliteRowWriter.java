@@ -59,14 +59,22 @@ final class SqliteRowWriter implements RowWriter {
       for (int row = fromRow; row < toRow; row++) {
         if (deletion != null && rows.isRetraction(row)) {
           executeRow(deletion, rows, row);
+        } else if (mode == WriteMode.APPEND) {
+          bindRow(insertion, rows, row).addBatch();
         } else if (update == null || executeRow(update, rows, row) == 0) {
           executeRow(insertion, rows, row);
         }
       }
+      insertion.statement().executeBatch();
     }
   }
 
   private int executeRow(RowStatement prepared, RowBuffer rows, int row) throws SQLException {
+    return bindRow(prepared, rows, row).executeUpdate();
+  }
+
+  private PreparedStatement bindRow(RowStatement prepared, RowBuffer rows, int row)
+      throws SQLException {
     PreparedStatement statement = prepared.statement();
     for (int index = 0; index < prepared.parameterCount(); index++) {
       if (index < converters.length) {
@@ -75,7 +83,7 @@ final class SqliteRowWriter implements RowWriter {
         statement.setInt(index + 1, rows.isRetraction(row) ? -1 : 1);
       }
     }
-    return statement.executeUpdate();
+    return statement;
   }
 
   private RowStatement prepareStatement(String sql) throws SQLException {

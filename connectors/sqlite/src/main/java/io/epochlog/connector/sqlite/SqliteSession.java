@@ -2,8 +2,10 @@ package io.epochlog.connector.sqlite;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.connector.sql.ColumnMapping;
+import io.epochlog.connector.sql.ProgressStore;
 import io.epochlog.connector.sql.RowWriter;
 import io.epochlog.connector.sql.SqlSession;
 import io.epochlog.connector.sql.SqlSinkOptions;
@@ -106,6 +108,11 @@ final class SqliteSession implements SqlSession {
       checkNotAborted();
       writer.writeRows(rows, fromRow, toRow);
     };
+  }
+
+  @Override
+  public ProgressStore createProgressStore(TableName table, SinkClaim claim) {
+    return new ProgressStore(requireNonNull(connection), table, claim);
   }
 
   @Override
