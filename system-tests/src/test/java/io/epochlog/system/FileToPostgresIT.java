@@ -1,0 +1,147 @@
+package io.epochlog.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.cli.cluster.LocalNode;
+import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.testing.PostgresServer;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The main job as a user runs it: JSON Lines files into PostgreSQL, through the command line. */
+class FileToPostgresIT {
+  private static final int FILE_COUNT = 8;
+  private static final int ROWS_PER_FILE = 640_000;
+  private static final long ROW_COUNT = (long) FILE_COUNT * ROWS_PER_FILE;
+  private static final int CARDS_PER_FILE = 5_000;
+
+  @RegisterExtension final TestCluster cluster = new TestCluster();
+  @AutoClose private final PostgresServer postgres = PostgresServer.startNew("max_wal_size = 4GB");
+
+  FileToPostgresIT() throws IOException {}
+
+  @Test
+  void deliversEveryRowOnceAndInOrderThroughAnOutageAndKills() throws Exception {
+    submitJob();
+    cluster.waitForJob("rows in the sink", job -> job.getSinks(0).getCommittedRows() > 0);
+
+    postgres.stopImmediately();
+    long outageMillis = System.currentTimeMillis();
+    JobStatus duringOutage = cluster.waitForCheckpoints(8);
+    cluster.assertCheckpointsWithinBound("while the sink is down", outageMillis);
+    assertThat(duringOutage.getSinks(0).getState()).isEqualTo("retrying");
+    assertThat(duringOutage.getBacklogRows()).isGreaterThan(300_000);
+
+    killAndRestart("worker-1");
+    killAndRestart("blob-0");
+    postgres.start();
+    killAndRestart(cluster.getAdmin().getStatus().getLeader());
+
+    assertThat(cluster.getJob().getSavedRows()).isLessThan(ROW_COUNT);
+    cluster.getCluster().killNodes();
+    cluster.getCluster().startNodes();
+
+    cluster.runCommand("job", "wait", TestCluster.JOB_NAME, "--timeout", "10m");
+    assertExactTable();
+    cluster.waitForEmptyBlobDisks();
+  }
+
+  private void killAndRestart(String nodeId) throws IOException {
+    LocalNode node = cluster.getCluster().getNode(nodeId);
+    node.killProcess();
+    cluster.waitForCheckpoints(3);
+    node.startProcess();
+    cluster.waitForCheckpoints(2);
+  }
+
+  private void submitJob() throws IOException, SQLException {
+    Path input = Files.createDirectory(cluster.getDirectory().resolve("input"));
+    for (int file = 0; file < FILE_COUNT; file++) {
+      try (BufferedWriter writer = Files.newBufferedWriter(input.resolve(file + ".jsonl"))) {
+        for (int line = 0; line < ROWS_PER_FILE; line++) {
+          writer.write(
+              "{\"card_id\": \""
+                  + createCardId(file, line)
+                  + "\", \"file\": "
+                  + file
+                  + ", \"line\": "
+                  + line
+                  + "}\n");
+        }
+      }
+    }
+    // The identity column records the order of insertion.
+    postgres.executeSql(
+        "CREATE TABLE events (id bigint GENERATED ALWAYS AS IDENTITY, card_id text, file int, line bigint, _epoch bigint, _vnode int, _seq bigint)");
+    Path jobFile =
+        Files.writeString(
+            cluster.getDirectory().resolve("job.yaml"),
+            """
+            name: events
+            parallelism: 8
+            backlog_cap: 10GiB
+            schema:
+              key: [card_id]
+              columns:
+                - {name: card_id, type: string}
+                - {name: file, type: int32}
+                - {name: line, type: int64}
+            source: {type: file, path: "input/*.jsonl", format: jsonl, rows_per_second: 100000}
+            sinks:
+              - {name: warehouse, type: postgres, url: "%s", user: postgres, table: events}
+            """
+                .formatted(postgres.getUrl()));
+    cluster.runCommand("job", "submit", jobFile.toString());
+  }
+
+  /** Squaring makes the low card numbers far busier than the rest. */
+  private static String createCardId(int file, int line) {
+    double position = new SplittableRandom(line).nextDouble();
+    return "card-" + file + "-" + (int) (position * position * CARDS_PER_FILE);
+  }
+
+  private void assertExactTable() throws SQLException {
+    BitSet seenRows = new BitSet();
+    long[] nextSequences = new long[4096];
+    long[] lastEpochs = new long[4096];
+    long[] nextPositions = new long[4096];
+    Map<String, Integer> vnodesByCard = new HashMap<>();
+    try (Connection connection = postgres.openConnection();
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.setFetchSize(50_000);
+      ResultSet rows =
+          statement.executeQuery(
+              "SELECT card_id, file, line, _epoch, _vnode, _seq FROM events ORDER BY id");
+      while (rows.next()) {
+        int position = rows.getInt(2) * ROWS_PER_FILE + rows.getInt(3);
+        int vnode = rows.getInt(5);
+        boolean correct =
+            rows.getString(1).equals(createCardId(rows.getInt(2), rows.getInt(3)))
+                && !seenRows.get(position)
+                && position >= nextPositions[vnode]
+                && rows.getLong(4) >= lastEpochs[vnode]
+                && rows.getLong(6) == nextSequences[vnode]++
+                && vnodesByCard.computeIfAbsent(rows.getString(1), _ -> vnode) == vnode;
+        assertThat(correct).as("row %d in vnode %d", position, vnode).isTrue();
+        seenRows.set(position);
+        nextPositions[vnode] = position + 1L;
+        lastEpochs[vnode] = rows.getLong(4);
+      }
+    }
+    assertThat((long) seenRows.cardinality()).isEqualTo(ROW_COUNT);
+  }
+}

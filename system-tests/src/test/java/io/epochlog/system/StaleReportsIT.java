@@ -1,0 +1,236 @@
+package io.epochlog.system;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.epochlog.cli.cluster.LocalNode;
+import io.epochlog.cli.verify.GeneratorJob;
+import io.epochlog.rpc.CoordinatorClient;
+import io.epochlog.rpc.Endpoint;
+import io.epochlog.rpc.config.ClusterConfig;
+import io.epochlog.rpc.netty.NettyRuntime;
+import io.epochlog.rpc.proto.Actor;
+import io.epochlog.rpc.proto.CutReport;
+import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.LaneId;
+import io.epochlog.rpc.proto.PhaseId;
+import io.epochlog.rpc.proto.PhaseKind;
+import io.epochlog.rpc.proto.PollAssignmentsRequest;
+import io.epochlog.rpc.proto.PollAssignmentsResponse;
+import io.epochlog.rpc.proto.PollWriterRequest;
+import io.epochlog.rpc.proto.ReaderAssignment;
+import io.epochlog.rpc.proto.ReportLaneRequest;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.UpdateJobRequest;
+import io.epochlog.rpc.proto.WorkerIdentity;
+import io.epochlog.rpc.proto.WriterAssignment;
+import io.epochlog.rpc.proto.WriterId;
+import io.epochlog.rpc.tls.Role;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A scripted worker sends real coordinators the wrong 400 reports, for each kind of phase. */
+class StaleReportsIT {
+  private static final int ACTOR_COUNT = 400;
+  private static final int WRONG_REPORT_COUNT = 4;
+  private static final WorkerIdentity WORKER =
+      WorkerIdentity.newBuilder().setNodeId("worker-0").setIncarnation(2).build();
+
+  @RegisterExtension final TestCluster cluster = new TestCluster();
+  private final AtomicLong pollNumber = new AtomicLong();
+  private Endpoint endpoint;
+  private CoordinatorClient coordinator;
+  private volatile PollAssignmentsResponse assignments =
+      PollAssignmentsResponse.getDefaultInstance();
+  private volatile long barrierEpoch;
+
+  @Test
+  void keepsEachPhaseOpenUntilItsLastPlannedActorReports() throws Exception {
+    for (LocalNode worker : cluster.getCluster().getNodes(Role.WORKER)) {
+      worker.stopProcess();
+    }
+    ClusterConfig credentials = cluster.getCluster().getNode("worker-0").readConfig().cluster();
+    try (NettyRuntime runtime = new NettyRuntime(credentials)) {
+      endpoint = runtime.createEndpoint("scripted-worker");
+      coordinator = new CoordinatorClient(endpoint, credentials, runtime.createRandom());
+      endpoint.getLoop().execute(this::sendHeartbeats);
+      submitJob(ACTOR_COUNT);
+
+      runStartPhases(PhaseKind.RECOVERY, ACTOR_COUNT);
+      runCheckpoint(ACTOR_COUNT, _ -> false);
+      cluster
+          .getAdmin()
+          .updateJob(
+              UpdateJobRequest.newBuilder()
+                  .setJobName(TestCluster.JOB_NAME)
+                  .setParallelism(ACTOR_COUNT + 1)
+                  .build());
+      runCheckpoint(ACTOR_COUNT, _ -> false);
+      runStartPhases(PhaseKind.RESCALE, ACTOR_COUNT + 1);
+
+      // The wrong reports claim that the last actor's input has ended too.
+      runCheckpoint(ACTOR_COUNT + 1, id -> id < ACTOR_COUNT);
+      assertThat(cluster.getJob().getState()).isEqualTo("running");
+      runCheckpoint(ACTOR_COUNT + 1, _ -> true);
+      assertThat(cluster.getJob().getState()).isEqualTo("draining");
+    }
+  }
+
+  private void submitJob(int parallelism) throws IOException {
+    Map<String, Object> job =
+        Map.of(
+            "name",
+            TestCluster.JOB_NAME,
+            "parallelism",
+            parallelism,
+            "backlog_cap",
+            "1GiB",
+            "source",
+            Map.of("type", "generator"),
+            "sinks",
+            List.of(CardEventJob.TestSink.createOnSqlite("warehouse", cluster).createJobFields()));
+    cluster
+        .getAdmin()
+        .submitJob(GeneratorJob.create(cluster.getDirectory().resolve("job.yaml"), job).request());
+  }
+
+  private void runStartPhases(PhaseKind kind, int actorCount) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () ->
+                assignments.getWritersCount() == 1
+                    && assignments.getWriters(0).getActorsCount() == actorCount
+                    && getReaderActors().size() == actorCount);
+    WriterAssignment writer = assignments.getWriters(0);
+    assertThat(List.of(writer.getStartPhase(), assignments.getReaders(0).getStartPhase()))
+        .allMatch(phase -> phase.getKind() == kind);
+    sendWrongThenRightReports(
+        createReports(assignments.getReaders(0).getStartPhase(), getReaderActors()),
+        job -> job.getSinks(0).getWaitingForCount());
+    assertThat(cluster.getJob().getSinks(0).getWaitingForList()).isEmpty();
+    sendWrongThenRightReports(
+        createReports(writer.getStartPhase(), writer.getActorsList()),
+        JobStatus::getWaitingForCount);
+    assertThat(cluster.getJob().getState()).isEqualTo("running");
+  }
+
+  private void runCheckpoint(int actorCount, Predicate<Integer> hasEnded) {
+    long previousEpoch = cluster.getJob().getCommittedEpoch();
+    await().atMost(Duration.ofMinutes(1)).until(() -> barrierEpoch > previousEpoch);
+    long epoch = barrierEpoch;
+    WriterAssignment writer = assignments.getWriters(0);
+    List<ReportPhaseRequest.Builder> reports =
+        createReports(
+            writer.getStartPhase().toBuilder()
+                .setKind(PhaseKind.CHECKPOINT)
+                .setEpoch(epoch)
+                .build(),
+            writer.getActorsList());
+    for (int id = 0; id < actorCount; id++) {
+      reports
+          .get(id)
+          .setCut(CutReport.newBuilder().setCutNumber(epoch))
+          .addAllEndedActorIds(hasEnded.test(id) ? List.of(id) : List.of());
+    }
+    sendWrongThenRightReports(
+        reports, job -> job.getCommittedEpoch() == previousEpoch ? job.getWaitingForCount() : -1);
+    cluster.waitForJob("the checkpoint", job -> job.getCommittedEpoch() == epoch);
+  }
+
+  /** Sends as many reports as there are actors, of which the last four are wrong. */
+  private void sendWrongThenRightReports(
+      List<ReportPhaseRequest.Builder> reports, Function<JobStatus, Integer> countMissingActors) {
+    int rightCount = reports.size() - WRONG_REPORT_COUNT;
+    long rejectedBefore = cluster.getJob().getRejectedReports();
+    List<ReportPhaseRequest.Builder> wrong =
+        Stream.generate(() -> reports.getLast().clone().addEndedActorIds(reports.size() - 1))
+            .limit(WRONG_REPORT_COUNT - 1)
+            .toList();
+    wrong.get(0).getPhaseBuilder().setGeneration(wrong.get(0).getPhase().getGeneration() - 1);
+    wrong.get(1).getWorkerBuilder().setIncarnation(WORKER.getIncarnation() - 1);
+    wrong.get(2).getActorsBuilder(0).setActorId(reports.size());
+
+    assertThat(sendReports(reports.subList(0, rightCount))).containsOnly("");
+    assertThat(sendReports(reports.subList(0, 1))).containsExactly("");
+    assertThat(sendReports(wrong))
+        .containsExactly("WRONG_GENERATION", "WRONG_INCARNATION", "UNPLANNED_ACTOR");
+    assertThat(cluster.getJob().getRejectedReports()).isEqualTo(rejectedBefore + wrong.size());
+    for (int id = rightCount; id < reports.size(); id++) {
+      assertThat(countMissingActors.apply(cluster.getJob())).isEqualTo(reports.size() - id);
+      assertThat(sendReports(reports.subList(id, id + 1))).containsExactly("");
+    }
+  }
+
+  private List<Actor> getReaderActors() {
+    return assignments.getReadersList().stream()
+        .flatMap(lane -> lane.getActorsList().stream())
+        .toList();
+  }
+
+  private static List<ReportPhaseRequest.Builder> createReports(PhaseId phase, List<Actor> actors) {
+    return actors.stream()
+        .map(
+            actor ->
+                ReportPhaseRequest.newBuilder().setPhase(phase).setWorker(WORKER).addActors(actor))
+        .toList();
+  }
+
+  private List<String> sendReports(List<ReportPhaseRequest.Builder> reports) {
+    List<CompletableFuture<Response>> replies =
+        reports.stream().map(report -> call(Request.newBuilder().setReportPhase(report))).toList();
+    return replies.stream()
+        .map(reply -> reply.join().getReportPhase().getRejectionReason())
+        .toList();
+  }
+
+  private void sendHeartbeats() {
+    endpoint.getLoop().schedule(Duration.ofMillis(100), this::sendHeartbeats);
+    call(Request.newBuilder()
+            .setPollAssignments(PollAssignmentsRequest.newBuilder().setWorker(WORKER)))
+        .thenAccept(reply -> assignments = reply.getPollAssignments());
+    for (WriterAssignment writer : assignments.getWritersList()) {
+      WriterId.Builder id =
+          WriterId.newBuilder()
+              .setLogId(writer.getStartPhase().getLogId())
+              .setGeneration(writer.getStartPhase().getGeneration())
+              .setWorker(WORKER);
+      call(Request.newBuilder()
+              .setPollWriter(
+                  PollWriterRequest.newBuilder()
+                      .setWriter(id)
+                      .setPollNumber(pollNumber.incrementAndGet())
+                      .setUnfinishedSplitCount(1)))
+          .thenAccept(reply -> barrierEpoch = reply.getPollWriter().getBarrierEpoch());
+    }
+    for (ReaderAssignment lane : assignments.getReadersList()) {
+      PhaseId phase = lane.getStartPhase();
+      LaneId.Builder id =
+          LaneId.newBuilder()
+              .setLogId(phase.getLogId())
+              .setSinkId(phase.getSinkId())
+              .setGeneration(phase.getGeneration())
+              .setLaneIndex(lane.getLaneIndex())
+              .setWorker(WORKER);
+      call(Request.newBuilder().setReportLane(ReportLaneRequest.newBuilder().setLane(id)));
+    }
+  }
+
+  private CompletableFuture<Response> call(Request.Builder request) {
+    return completedFuture(request.build())
+        .thenComposeAsync(
+            built -> coordinator.call(built, Duration.ofSeconds(10)), endpoint.getLoop());
+  }
+}
