@@ -45,6 +45,11 @@ because adaptive polling already leaves most buffers empty. Without it an epoch 
 and 2.19M rows instead of 1.92M to 2.02M, since sleeping actors missed the barrier. It should matter
 more on a 130 MB/s link; that is not measured.
 
+Rows that arrive after the early poll wait for the next cut, so the lead time adds to freshness. It
+first followed a slowly decaying maximum of the flush time, and now follows a moving average. In
+`epochlog bench` at 1M rows/s the longest save delay was 1,189, 1,285 and 1,216 ms before, and 1,160
+and 1,181 ms after; a third run, which included a build, hit its 60 s timeout. The gain is small.
+
 Single runs of other shapes:
 
 | Load | Actor threads, cores | Checkpoint, ms |

@@ -44,7 +44,8 @@ final class EarlyFlushTimer {
     if (started && !finished) {
       finished = true;
       long elapsedNanos = Math.min(loop.getNanoTime() - startNanos, MAX_LEAD_NANOS);
-      estimateNanos = Math.max(elapsedNanos, estimateNanos - estimateNanos / 16);
+      // One slow flush should not defer the rows of many later cuts.
+      estimateNanos += (elapsedNanos - estimateNanos) / (elapsedNanos > estimateNanos ? 2 : 3);
     }
   }
 
