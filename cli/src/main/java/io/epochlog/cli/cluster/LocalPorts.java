@@ -9,7 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** Tests loopback ports by binding them; it never connects to another process. */
-final class LocalPorts {
+public final class LocalPorts {
   static final String HOST = "127.0.0.1";
 
   // Below the ephemeral range, so that no outgoing connection takes a stopped node's port.
@@ -19,7 +19,8 @@ final class LocalPorts {
 
   private LocalPorts() {}
 
-  static int findFreeRange(int portCount) {
+  /** Returns the first of {@code portCount} consecutive free ports. */
+  public static int findFreeRange(int portCount) {
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       int firstPort = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT - portCount);
       if (findUsedPort(firstPort, portCount).isEmpty()) {

@@ -1,0 +1,87 @@
+package io.epochlog.system.faults;
+
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import io.epochlog.core.block.BlockDecoder;
+import io.epochlog.core.frame.CorruptDataException;
+import java.io.File;
+import io.epochlog.core.frame.FrameHeader;
+import io.epochlog.core.frame.FrameType;
+import io.epochlog.core.frame.Frames;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import com.google.common.io.MoreFiles;
+import java.nio.file.Path;
+import io.epochlog.core.row.RowBatch;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+/** Learns from the blob files which rows each blob holds, and notices when its last copy is gone. */
+final class BlobWatcher {
+  /** A listing of several disks is not atomic, so one listing can miss a replica that moves. */
+  private static final int ABSENT_SCAN_COUNT = 2;
+
+  private static final class Contents {
+    private final Map<Long, BitSet> vnodesByEpoch = new TreeMap<>();
+    private long scannedBytes;
+    private int absentCount;
+  }
+
+  private final List<Path> dataDirectories;
+  private final Map<String, Contents> blobs = new TreeMap<>();
+  private final BlockDecoder decoder = new BlockDecoder();
+  private final RowBatch rows = new RowBatch(ChainedSourceFactory.SCHEMA);
+
+  BlobWatcher(List<Path> dataDirectories) {
+    this.dataDirectories = dataDirectories;
+  }
+
+  /** Returns the blob files of a blob node, sorted by name. */
+  static List<Path> listBlobFiles(Path dataDirectory) {
+    File[] files =
+        dataDirectory.resolve("blobs").toFile().listFiles((_, name) -> name.endsWith(".blob"));
+    return files == null ? List.of() : Stream.of(files).map(File::toPath).sorted().toList();
+  }
+
+  /** Returns the deletions since the previous call. */
+  List<Observation.Deletion> scanDisks() {
+    blobs.values().forEach(contents -> contents.absentCount++);
+    for (Path directory : dataDirectories) {
+      for (Path file : listBlobFiles(directory)) {
+        Contents contents =
+            blobs.computeIfAbsent(file.getFileName().toString(), _ -> new Contents());
+        contents.absentCount = 0;
+        scanNewFrames(file, contents);
+      }
+    }
+    List<Observation.Deletion> deletions =
+        blobs.entrySet().stream()
+            .filter(entry -> entry.getValue().absentCount >= ABSENT_SCAN_COUNT)
+            .map(entry -> new Observation.Deletion(entry.getKey(), entry.getValue().vnodesByEpoch))
+            .toList();
+    deletions.forEach(deletion -> blobs.remove(deletion.blobName()));
+    return deletions;
+  }
+
+  private void scanNewFrames(Path file, Contents contents) {
+    try {
+      ByteBuffer bytes =
+          ByteBuffer.wrap(
+              MoreFiles.asByteSource(file).slice(contents.scannedBytes, Integer.MAX_VALUE).read());
+      for (int offset = 0; offset < bytes.limit(); ) {
+        FrameHeader frame = Frames.verifyFrame(bytes, offset);
+        if (frame.type() == FrameType.BLOCK) {
+          rows.clear();
+          long epoch = decoder.decodeBlock(bytes, offset, rows).tag().cutNumber();
+          BitSet vnodes = contents.vnodesByEpoch.computeIfAbsent(epoch, _ -> new BitSet());
+          IntStream.range(0, rows.getRowCount()).map(rows::getVnode).forEach(vnodes::set);
+        }
+        offset += frame.getFrameBytes();
+        contents.scannedBytes += frame.getFrameBytes();
+      }
+    } catch (IOException | CorruptDataException _) {
+      // The file was deleted, or the frame is incomplete or damaged. Another replica continues.
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package io.epochlog.system.faults;
+
+import static java.util.Objects.requireNonNull;
+import io.epochlog.client.admin.AdminClient;
+import java.util.ArrayList;
+import java.util.concurrent.Callable;
+import io.epochlog.cli.verify.CheckResult;
+import io.epochlog.cli.bench.CheckpointHistory;
+import java.util.Collections;
+import picocli.CommandLine.Command;
+import io.epochlog.cli.verify.DigestChecker;
+import java.time.Duration;
+import io.epochlog.cli.verify.GeneratorJob;
+import io.epochlog.rpc.proto.GetStatusResponse;
+import java.util.HashMap;
+import java.io.IOException;
+import com.google.common.collect.ImmutableMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import io.epochlog.cli.cluster.LocalCluster;
+import io.epochlog.cli.cluster.LocalClusterOptions;
+import io.epochlog.cli.cluster.LocalNode;
+import com.google.common.primitives.Longs;
+import java.util.Map;
+import io.epochlog.rpc.proto.NodeStatus;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import java.nio.file.Path;
+import io.epochlog.cli.common.Polling;
+import io.epochlog.rpc.tls.Role;
+import io.epochlog.cli.verify.SinkDatabase;
+import io.epochlog.cli.verify.TemporaryCluster;
+/** Measures the longest checkpoint around the failure of one node, under the benchmark's load. */
+@Command(
+    name = "failover",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    description = "Measure the longest checkpoint when one node is killed or frozen.")
+final class FailoverCommand implements Callable<Integer> {
+  private static final String JOB_NAME = "failover";
+  private static final String TABLE_NAME = "digests";
+  private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration OUTAGE = Duration.ofSeconds(5);
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(5);
+  private static final ImmutableMap<Role, Long> TARGET_MILLIS =
+      ImmutableMap.of(Role.BLOB, 500L, Role.WORKER, 3_000L, Role.COORDINATOR, 3_000L);
+
+  @Option(names = "--rate", required = true, description = "Rows per second.")
+  private long rowsPerSecond;
+
+  @Option(names = "--repeats", description = "Measurements of each fault.")
+  private int repeatCount = 5;
+
+  @Option(names = "--dir", description = "The parent of the cluster's directory.")
+  private @Nullable Path directory;
+
+  /** Returns 1 if a checkpoint misses its target. */
+  @Override
+  public Integer call() throws Exception {
+    try (TemporaryCluster temporary =
+        new TemporaryCluster(directory, "epochlog-failover-", System.err::println)) {
+      LocalCluster cluster = temporary.startCluster(new LocalClusterOptions());
+      SinkDatabase database = SinkDatabase.createSqlite(temporary.getDirectory().resolve("sink.db"));
+      GeneratorJob job = createJob(temporary.getDirectory(), database);
+      try (AdminClient admin =
+          AdminClient.create(cluster.readClientConfig(), JobControl.PROGRESS_TIMEOUT)) {
+        JobControl control = new JobControl(admin, JOB_NAME);
+        admin.submitJob(job.request());
+        Polling.sleepFor(SETTLING_TIME.multipliedBy(3));
+        boolean meetsTargets = true;
+        for (Role role : TARGET_MILLIS.keySet()) {
+          meetsTargets &= measureFault(cluster, control, role, false);
+          meetsTargets &= measureFault(cluster, control, role, true);
+        }
+        long[] savedCounts = Longs.toArray(control.pauseAndDrain().getNextSequencesList());
+        CheckResult result =
+            DigestChecker.checkTable(database, TABLE_NAME, job.source().getGenerator(), savedCounts);
+        System.out.println(result);
+        if (!meetsTargets || !result.isCorrect()) {
+          return 1;
+        }
+      }
+      temporary.markSucceeded();
+      return 0;
+    }
+  }
+
+  private GeneratorJob createJob(Path jobDirectory, SinkDatabase database) throws IOException {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("name", JOB_NAME);
+    fields.put("parallelism", RecordedJob.PARALLELISM);
+    fields.put("backlog_cap", "1TiB");
+    fields.put("source", Map.of("type", "generator", "rows_per_second", rowsPerSecond));
+    fields.put(
+        "sinks",
+        List.of(
+            Map.of("name", "check", "type", "digest", "url", database.urls(), "table", TABLE_NAME)));
+    return GeneratorJob.create(jobDirectory.resolve("job.yaml"), fields);
+  }
+
+  private boolean measureFault(LocalCluster cluster, JobControl job, Role role, boolean freezes)
+      throws IOException {
+    List<Long> outageMillis = new ArrayList<>();
+    List<Long> returnMillis = new ArrayList<>();
+    for (int repeat = 0; repeat < repeatCount; repeat++) {
+      LocalNode node = selectNode(cluster, job.admin(), role, repeat);
+      // The repeats spread evenly over the interval, because the cost depends on the offset.
+      long barrierMillis = job.getStatus().getLastCheckpoint().getDueAtMs();
+      long faultMillis = barrierMillis + CHECKPOINT_INTERVAL.toMillis() * repeat / repeatCount;
+      Polling.sleepFor(
+          Duration.ofMillis(
+              Math.floorMod(
+                  faultMillis - System.currentTimeMillis(), CHECKPOINT_INTERVAL.toMillis())));
+      long startMillis = System.currentTimeMillis() - CHECKPOINT_INTERVAL.toMillis();
+      if (freezes) {
+        node.freezeProcess();
+      } else {
+        node.killProcess();
+      }
+      Polling.sleepFor(OUTAGE);
+      long restartMillis = System.currentTimeMillis();
+      node.resumeProcess();
+      node.startProcess();
+      job.waitForFullReplication();
+      Polling.sleepFor(SETTLING_TIME);
+      long endMillis = System.currentTimeMillis();
+      job.waitForSavedRows();
+      CheckpointHistory history = new CheckpointHistory();
+      history.addCheckpoints(job.admin().getHistory(JOB_NAME, 0));
+      outageMillis.add(computeMaximum(history, startMillis, restartMillis));
+      returnMillis.add(computeMaximum(history, restartMillis, endMillis));
+    }
+    long targetMillis = requireNonNull(TARGET_MILLIS.get(role));
+    System.out.printf(
+        "%s %s: longest checkpoint in ms %s, and after its return %s; target %s%n",
+        role.getName(), freezes ? "frozen" : "killed", outageMillis, returnMillis, targetMillis);
+    return Math.max(Collections.max(outageMillis), Collections.max(returnMillis)) <= targetMillis;
+  }
+
+  private static long computeMaximum(CheckpointHistory history, long fromMillis, long toMillis) {
+    return history.computeLatencies(fromMillis, toMillis, CHECKPOINT_INTERVAL).computeSummary().max();
+  }
+
+  /** Selects the leader, the next worker, or the blob node that takes the most appends. */
+  private static LocalNode selectNode(
+      LocalCluster cluster, AdminClient admin, Role role, int repeat) {
+    GetStatusResponse before = admin.getStatus();
+    if (role == Role.COORDINATOR) {
+      return cluster.getNode(before.getLeader());
+    }
+    if (role == Role.WORKER) {
+      return cluster.getNodes(role).get(repeat % cluster.getNodes(role).size());
+    }
+    Polling.sleepFor(CHECKPOINT_INTERVAL);
+    Map<String, Long> growth = new HashMap<>();
+    for (NodeStatus node : admin.getStatus().getNodesList()) {
+      growth.put(node.getId(), node.getCounters().getAppendedBytes());
+    }
+    for (NodeStatus node : before.getNodesList()) {
+      growth.merge(node.getId(), -node.getCounters().getAppendedBytes(), Long::sum);
+    }
+    return cluster.getNode(Collections.max(growth.entrySet(), Map.Entry.comparingByValue()).getKey());
+  }
+}

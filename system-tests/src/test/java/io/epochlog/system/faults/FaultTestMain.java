@@ -1,0 +1,17 @@
+package io.epochlog.system.faults;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine;
+/** The entry point of {@code system-tests/fault-test}. */
+@Command(
+    name = "fault-test",
+    mixinStandardHelpOptions = true,
+    subcommands = {RunCommand.class, ObserveCommand.class, FailoverCommand.class})
+public final class FaultTestMain {
+  private FaultTestMain() {}
+
+  /** Exits with 0 if every check passes. */
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new FaultTestMain()).execute(arguments));
+  }
+}

@@ -1,0 +1,20 @@
+package io.epochlog.system.faults;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+/** One entry of a history. One thread makes them, so each began after the previous one ended. */
+sealed interface Observation {
+  /** A position in one vnode: the last epoch, and the number of rows up to its end. */
+  record Position(long epoch, long rowCount) {}
+
+  /** What the leader acknowledged. The lists are indexed by vnode. */
+  record Status(long generation, List<Position> saved, List<Position> truncated)
+      implements Observation {}
+
+  /** What the sink had committed. A vnode is absent until its first claim. */
+  record SinkProgress(Map<Integer, Position> committed) implements Observation {}
+
+  /** A blob that is on no disk any more, and the vnodes for which it held rows of each epoch. */
+  record Deletion(String blobName, Map<Long, BitSet> vnodesByEpoch) implements Observation {}
+}

@@ -1,0 +1,39 @@
+package io.epochlog.system.faults;
+
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import java.nio.file.Path;
+/** Runs the seeded fault test on a temporary local cluster. */
+@Command(
+    name = "run",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    description = "Inject seeded faults into a temporary local cluster, and check its history.")
+final class RunCommand implements Callable<Void> {
+  @Option(names = "--seed", description = "Decides the faults, their order and their targets.")
+  private long seed = 1;
+
+  @Option(names = "--seconds", description = "For how long faults are injected.")
+  private long durationSeconds = 600;
+
+  @Option(names = "--rate", description = "Rows per second.")
+  private long rowsPerSecond = 10_000;
+
+  @Option(names = "--dir", description = "The parent of the cluster's directory.")
+  private @Nullable Path directory;
+
+  @Option(names = "--base-port", description = "The first of 22 ports. Default: a free range.")
+  private @Nullable Integer basePort;
+
+  @Override
+  public Void call() throws Exception {
+    int firstPort = basePort != null ? basePort : FaultCluster.findBasePort();
+    try (FaultCluster cluster = new FaultCluster(directory, firstPort, rowsPerSecond)) {
+      new FaultRun(cluster, seed).runAndCheck(Duration.ofSeconds(durationSeconds));
+    }
+    return null;
+  }
+}

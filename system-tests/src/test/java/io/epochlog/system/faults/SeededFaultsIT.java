@@ -1,0 +1,13 @@
+package io.epochlog.system.faults;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+/** A short run of the fault test. {@code system-tests/fault-test run} runs longer ones. */
+class SeededFaultsIT {
+  @Test
+  void keepsEveryPromiseUnderSimultaneousFaults() throws Exception {
+    try (FaultCluster cluster = new FaultCluster(null, FaultCluster.findBasePort(), 5_000)) {
+      new FaultRun(cluster, 1).runAndCheck(Duration.ofSeconds(60));
+    }
+  }
+}
