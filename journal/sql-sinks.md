@@ -1,0 +1,39 @@
+# SQL sinks
+
+All timings come from a shared 32-core machine at a load average of 25 to 65, with three runs after one warm-up. Runs of the same code differ by up to 30%, so only large differences mean anything. Rows have 8 columns and skewed keys, and one connection owns 4,096 vnodes.
+
+## Finding the rejected row
+
+A failed `COPY` aborts the transaction, and the sink must name the row or dead-letter it. The server's `COPY t, line N` context is localised, is absent for foreign keys, and has no counterpart in a merge or in SQLite. So each bulk write runs under a savepoint, and a failure bisects it. To keep savepoints and round trips rare, a connection buffers 4 MiB first. A small commit then also holds its locks only while it commits, which matters for SQLite's single writer. One long `COPY` per transaction was not built.
+
+## Progress updates
+
+The first version sent one `UPDATE` per vnode in a JDBC batch. That cost about 100 ms per commit, nearly as much as copying 100,000 rows. `PostgresProgressStore` now sends one statement with arrays indexed by vnode. It avoids a join with `unnest`, since the planner estimates one row for the 4,096 and a nested loop would be quadratic.
+
+| Rows per commit | Per vnode, k rows/s (plain `COPY`) | One statement (plain `COPY`) |
+|---|---|---|
+| 2,000 | 38-61 (115-379) | 82-94 (239-378) |
+| 100,000 | 376-415 (681-717) | 510-543 (685-950) |
+| 1,000,000 | 591-631 (687-724) | 631-706 (654-774) |
+
+The two versions were not run alternately; plain `COPY` alternated with each. Small commits remain far from plain `COPY`: a commit still locks and rewrites a progress row for each vnode that got rows. One row per vnode range would remove that, at the cost of splitting rows on a rescale. Not tried.
+
+SQLite appends through `addBatch` ran at 161-322k rows/s, against 237-261k for one `executeUpdate` per row. That is within the noise.
+
+## Increments
+
+- `INSERT ... ON CONFLICT DO UPDATE` checks constraints against the proposed row, so `CHECK (count >= 0)` would reject every retraction. Both sinks update first and insert the missing keys.
+- Floating-point addition depends on grouping, so a replay with other batch boundaries could give another sum. PostgreSQL sums in `numeric` and refuses a floating-point target. SQLite adds row by row, through a function that fails on overflow where `+` would switch to floating point.
+- If a key occurs in several splits, two connections update it, and transactions with several flushes cannot lock in key order. Serialising all of them would slow the common case, in which keys are disjoint. So transactions take a shared advisory lock, and a worker that has lost a deadlock takes it exclusively from then on.
+- Wrong guess: when the increment benchmark timed out, I blamed a nested-loop anti-join and replaced it with a full join. It timed out again. `auto_explain` showed linear work of about 25 µs per distinct key, up to half of it in the ordered aggregates, and a benchmark that was too long. The full join stays, because the planner estimates 200 keys where there are 20,000. The result is 54-67k rows/s, and 100-108k for upserts; neither is tuned.
+
+## Upserts
+
+Treating `UPDATE_BEFORE` as a delete resets the table's other columns and fires cascades. Ignoring it leaves the old key behind when an update changes the key. `RowBuffer.collapseUpdates` drops it only when the same key's `UPDATE_AFTER` follows, and holds back a trailing one until the next flush, so that batch boundaries do not matter.
+
+## Failures that needed code
+
+- Binary `COPY` does not check types: after `ALTER ... TYPE float8`, a `bigint`'s bytes would be stored as a float. Each transaction locks the table and compares its columns.
+- JDBC's socket timeout covers reads only. `SocketGuard` closes the TCP socket when a write stalls, and for `abort`.
+- The SQLite driver finalizes a statement after a non-constraint error, so the retry during bisection failed with "statement is not executing". Statements are now prepared per write.
+- SQLite keeps writing to a file that was deleted or replaced. The file's identity is checked around each commit.
