@@ -11,13 +11,40 @@
   </parent>
 
   <artifactId>epochlog-benchmarks</artifactId>
-  <description>JMH microbenchmarks.</description>
+  <description>JMH microbenchmarks, and the comparison with Kafka.</description>
 
   <properties>
     <jmh.version>1.37</jmh.version>
   </properties>
 
   <dependencies>
+    <dependency>
+      <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-cli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-test-support</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka_2.13</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.awaitility</groupId>
+      <artifactId>awaitility</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+      <scope>runtime</scope>
+    </dependency>
     <dependency>
       <groupId>io.epochlog</groupId>
       <artifactId>epochlog-generator</artifactId>
@@ -54,6 +81,7 @@
             <configuration>
               <includeScope>runtime</includeScope>
               <outputFile>${project.build.directory}/classpath.txt</outputFile>
+              <regenerateFile>true</regenerateFile>
             </configuration>
           </execution>
         </executions>

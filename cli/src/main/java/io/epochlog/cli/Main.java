@@ -80,7 +80,13 @@ public final class Main implements IVersionProvider {
 
   /** Runs a command in this JVM and returns its exit code. */
   public static int runCommand(PrintWriter output, PrintWriter errors, String... arguments) {
-    return createCommandLine(arguments)
+    return executeCommand(createCommandLine(arguments), output, errors, arguments);
+  }
+
+  /** Runs any picocli command with this command's value syntax, messages and exit codes. */
+  public static int executeCommand(
+      CommandLine command, PrintWriter output, PrintWriter errors, String... arguments) {
+    return command
         .setOut(output)
         .setErr(errors)
         .setExpandAtFiles(false)

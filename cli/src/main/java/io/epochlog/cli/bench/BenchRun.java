@@ -7,17 +7,13 @@ import io.epochlog.cli.verify.CheckResult;
 import io.epochlog.cli.verify.GeneratorJob;
 import io.epochlog.cli.verify.SinkDatabase;
 import io.epochlog.client.admin.AdminClient;
-import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.UpdateJobRequest;
 import io.epochlog.rpc.tls.Role;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -49,9 +45,6 @@ final class BenchRun {
   private @Nullable SinkObserver observer;
   private @Nullable Double catchUpSeconds;
 
-  private record Reading(
-      long timeMillis, JobStatus job, long committedRowCount, Map<String, Double> cpuSeconds) {}
-
   BenchRun(
       LoadOptions load,
       LocalCluster cluster,
@@ -78,8 +71,8 @@ final class BenchRun {
         STEP_TIMEOUT,
         JobMonitor.SLOW_POLL,
         () -> monitor.getSinkStatus().getTruncatedEpoch() > 0);
-    Reading start;
-    Reading end;
+    MeterReading start;
+    MeterReading end;
     try (SinkObserver started =
         new SinkObserver(sink.database(), sink.getProgressTable(), commits, load.vnodeCount)) {
       observer = started;
@@ -131,7 +124,7 @@ final class BenchRun {
    * Reads the meters when the sink has just committed an epoch. Work comes in a burst around each
    * barrier, so a window with other edges could count an epoch's rows without its CPU time.
    */
-  private Reading takeAlignedReading(String activity) {
+  private MeterReading takeAlignedReading(String activity) {
     long epoch = admin.getJobStatus(job.getName()).getSinks(0).getTruncatedEpoch();
     monitor.waitUntil(
         activity,
@@ -147,24 +140,12 @@ final class BenchRun {
             !load.isPaced()
                 || commits.getRowCount() >= monitor.getStatus().getSavedRows()
                 || System.currentTimeMillis() > deadlineMillis);
-    return new Reading(
+    return new MeterReading(
         System.currentTimeMillis(),
-        monitor.getStatus(),
+        monitor.getStatus().getLastCheckpoint().getDueAtMs(),
+        monitor.getStatus().getSavedRows(),
         commits.getRowCount(),
         meter.readCpuSeconds());
-  }
-
-  private static BenchReport.Window measureWindow(Reading start, Reading end) {
-    Map<String, Double> cpuSeconds = new LinkedHashMap<>(end.cpuSeconds());
-    start.cpuSeconds().forEach((role, seconds) -> cpuSeconds.merge(role, -seconds, Double::sum));
-    // The lower count never includes a row that was only written, or only read, in the window.
-    long rowCount =
-        Math.min(
-            end.committedRowCount() - start.committedRowCount(),
-            end.job().getSavedRows() - start.job().getSavedRows());
-    long millis =
-        end.job().getLastCheckpoint().getDueAtMs() - start.job().getLastCheckpoint().getDueAtMs();
-    return new BenchReport.Window(millis / 1e3, rowCount, cpuSeconds);
   }
 
   private void waitForCheckpointAfter(long timeMillis) {
@@ -193,20 +174,9 @@ final class BenchRun {
     return sink.checkOutput(job.source().getGenerator(), monitor.fetchSavedRowCounts());
   }
 
-  private BenchReport createReport(Reading start, Reading end, CheckResult check)
+  private BenchReport createReport(MeterReading start, MeterReading end, CheckResult check)
       throws IOException {
     CheckpointHistory history = monitor.fetchHistory();
-    Map<Phase, Latencies.Summary> checkpoints = new EnumMap<>(Phase.class);
-    phaseStartMillis.forEach(
-        (phase, fromMillis) -> {
-          Map.Entry<Phase, Long> next = phaseStartMillis.higherEntry(phase);
-          long toMillis = next == null ? end.timeMillis() : next.getValue();
-          Latencies latencies =
-              history.computeLatencies(fromMillis, toMillis, getCheckpointInterval());
-          if (!latencies.isEmpty()) {
-            checkpoints.put(phase, latencies.computeSummary());
-          }
-        });
     List<String> problems = new ArrayList<>(check.problems());
     if (load.isPaced() && monitor.wasBackpressured()) {
       problems.add("the backlog reached its cap; raise --backlog-cap, or free some disk space");
@@ -215,14 +185,14 @@ final class BenchRun {
         load.seed,
         problems,
         check.rowCount(),
-        measureWindow(start, end),
+        start.measureWindowUntil(end),
         history.computeStoredBytesPerRow(),
         load.isPaced()
             ? monitor.getSaveDelays().computeMaxDelayMillis(history::getCompletionMillis)
             : null,
         commits.getFreshness().isEmpty() ? null : commits.getFreshness().computeSummary(),
         catchUpSeconds,
-        checkpoints,
+        history.summarizePhases(phaseStartMillis, end.timeMillis(), getCheckpointInterval()),
         meter.readPeakMemoryBytes());
   }
 

@@ -2,6 +2,7 @@ package io.epochlog.cli.bench;
 
 import io.epochlog.rpc.proto.CheckpointRecord;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -60,6 +61,22 @@ public final class CheckpointHistory {
       } while (dueMillis < coveredUntilMillis);
     }
     return latencies;
+  }
+
+  /** Returns the latencies of each phase in which a barrier was due. */
+  public Map<Phase, Latencies.Summary> summarizePhases(
+      NavigableMap<Phase, Long> phaseStartMillis, long endMillis, Duration interval) {
+    Map<Phase, Latencies.Summary> summaries = new EnumMap<>(Phase.class);
+    phaseStartMillis.forEach(
+        (phase, fromMillis) -> {
+          Map.Entry<Phase, Long> next = phaseStartMillis.higherEntry(phase);
+          Latencies latencies =
+              computeLatencies(fromMillis, next == null ? endMillis : next.getValue(), interval);
+          if (!latencies.isEmpty()) {
+            summaries.put(phase, latencies.computeSummary());
+          }
+        });
+    return summaries;
   }
 
   /** Returns the stored bytes of one replica, divided by the rows, over all checkpoints. */

@@ -1,0 +1,36 @@
+# shellcheck shell=bash disable=SC2154
+# Builds a checkout on first use. The script that sources this file sets root, java_home and
+# classpath_file, which is the last file that the build writes.
+
+is_build_current() {
+  [[ -f $classpath_file && -z $(find "$root" -name .git -prune -o -name target -prune -o \
+    -type f \( -name pom.xml -o -path '*/src/main/*' \) -newer "$classpath_file" -print -quit) ]]
+}
+
+build_checkout() {
+  if ! command -v mvn >/dev/null; then
+    echo "epochlog: building a checkout needs Maven 3.8 or later, and mvn is not on PATH" >&2
+    exit 1
+  fi
+  mkdir -p "$root/target"
+  local log_file=$root/target/build.log
+  (
+    if command -v flock >/dev/null; then flock 9; fi
+    if is_build_current; then exit 0; fi
+    echo "epochlog: building; the log is $log_file" >&2
+    # Running nodes keep the old jars open, so they are unlinked and not overwritten.
+    rm -rf "$classpath_file" "$root/cli/target/classpath" "$root/cli/target/lib"
+    cd "$root"
+    if ! JAVA_HOME=$java_home mvn --batch-mode --no-transfer-progress --threads 1C \
+      --projects "$1" --also-make -Dquick -DskipTests package >"$log_file" 2>&1 </dev/null; then
+      grep -m 20 -F '[ERROR]' "$log_file" >&2 || true
+      echo "epochlog: the build failed; see $log_file" >&2
+      exit 1
+    fi
+  ) 9>"$root/target/build.lock"
+}
+
+# Builds the module $1, and the modules that it needs, unless the build is current.
+update_build() {
+  is_build_current || build_checkout "$1"
+}

@@ -1,0 +1,296 @@
+package io.epochlog.testing;
+
+import static java.util.Objects.requireNonNull;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Real Kafka brokers in KRaft mode, each a process on free loopback ports and also a controller.
+ * They run on this JVM's class path, which must have {@code org.apache.kafka:kafka_2.13}. Closing
+ * the cluster, or ending the JVM, kills them and deletes their data.
+ */
+public final class KafkaCluster implements AutoCloseable {
+  /** The listener without TLS or authentication, which every cluster has. */
+  public static final String PLAINTEXT = "PLAINTEXT";
+
+  private static final String CONTROLLER = "CONTROLLER";
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+  private static final String LOGGING_CONFIG =
+      """
+      <configuration>
+        <appender name="out" class="ch.qos.logback.core.ConsoleAppender">
+          <target>System.err</target>
+          <encoder><pattern>%d %level %logger{0} %msg%n</pattern></encoder>
+        </appender>
+        <logger name="kafka.server.KafkaRaftServer" level="INFO"/>
+        <root level="WARN"><appender-ref ref="out"/></root>
+      </configuration>
+      """;
+
+  private final Options options;
+  private final Path directory;
+  private final Map<String, int[]> portsByListener = new LinkedHashMap<>();
+  private final Map<String, Process> processes = new LinkedHashMap<>();
+  private final Thread shutdownHook = new Thread(this::deleteCluster);
+  private boolean deleted;
+
+  /**
+   * Describes a cluster.
+   *
+   * @param listeners security protocols, such as {@code SASL_SSL}, to offer beside plaintext
+   * @param settings entries of server.properties
+   */
+  public record Options(
+      int brokerCount,
+      List<String> listeners,
+      Map<String, String> settings,
+      List<String> jvmOptions) {
+    /** Returns the options of one broker that starts quickly and uses little memory. */
+    public static Options createForTests(List<String> listeners, Map<String, String> settings) {
+      return new Options(
+          1,
+          listeners,
+          settings,
+          List.of("-Xmx768m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+    }
+  }
+
+  private KafkaCluster(Path parentDirectory, Options options) throws IOException {
+    this.options = options;
+    directory =
+        Files.createTempDirectory(
+            Files.createDirectories(parentDirectory.toAbsolutePath()), "epochlog-kafka-");
+  }
+
+  /** Starts a cluster in a new directory within {@code parentDirectory}, and waits for it. */
+  public static KafkaCluster startNew(Path parentDirectory, Options options) throws IOException {
+    KafkaCluster cluster = new KafkaCluster(parentDirectory, options);
+    Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
+    try {
+      Files.writeString(cluster.directory.resolve("logback.xml"), LOGGING_CONFIG);
+      cluster.choosePorts();
+      cluster.formatStorage();
+      cluster.startBrokers();
+      return cluster;
+    } catch (IOException | RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  /** Returns the addresses of a listener, which stay the same across restarts. */
+  public String getBootstrapServers(String listener) {
+    return IntStream.range(0, options.brokerCount())
+        .mapToObj(broker -> getAddress(listener, broker))
+        .collect(Collectors.joining(","));
+  }
+
+  /** Returns the directory that holds a broker's partitions. */
+  public Path getDataDirectory(int broker) {
+    return directory.resolve(getBrokerName(broker));
+  }
+
+  /** Returns a broker's latest process. */
+  public synchronized ProcessHandle getBrokerProcess(int broker) {
+    return requireNonNull(processes.get(getBrokerName(broker))).toHandle();
+  }
+
+  /** Kills every broker and keeps the data. */
+  public void killBrokers() {
+    for (int broker = 0; broker < options.brokerCount(); broker++) {
+      killProcess(getBrokerProcess(broker));
+    }
+  }
+
+  /** Starts the stopped brokers, and returns when they accept requests. */
+  public void startBrokers() throws IOException {
+    for (int broker = 0; broker < options.brokerCount(); broker++) {
+      startJvm(
+          getBrokerName(broker),
+          options.jvmOptions(),
+          List.of("kafka.Kafka", getSettingsFile(broker).toString()));
+    }
+    for (int broker = 0; broker < options.brokerCount(); broker++) {
+      String name = getBrokerName(broker);
+      ProcessHandle process = getBrokerProcess(broker);
+      await(name)
+          .atMost(START_TIMEOUT)
+          .until(() -> !process.isAlive() || readLog(name).contains("Kafka Server started"));
+      if (!process.isAlive()) {
+        throw new IOException(name + " exited at start: " + readLog(name));
+      }
+    }
+  }
+
+  /**
+   * Starts a JVM on this class path that ends with the cluster. Its standard error is its log.
+   *
+   * @param mainCommand the main class and its arguments
+   */
+  public synchronized Process startJvm(
+      String name, List<String> jvmOptions, List<String> mainCommand) throws IOException {
+    if (deleted) {
+      throw new IOException("cannot start " + name + ": the cluster is closed");
+    }
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(
+        List.of(
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-XX:+PerfDisableSharedMem",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:+DisplayVMOutputToStderr",
+            "-Xlog:disable",
+            "-Djava.io.tmpdir=" + directory,
+            "-Dlogback.configurationFile=" + directory.resolve("logback.xml")));
+    command.addAll(jvmOptions);
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.addAll(mainCommand);
+    Process process =
+        new ProcessBuilder(command)
+            .redirectError(directory.resolve(name + ".log").toFile())
+            .start();
+    processes.put(name, process);
+    return process;
+  }
+
+  /** Returns the log of the latest process named {@code name}. */
+  public String readLog(String name) throws IOException {
+    return Files.readString(directory.resolve(name + ".log"));
+  }
+
+  /** Returns the name of a broker's process. */
+  public static String getBrokerName(int broker) {
+    return "broker-" + broker;
+  }
+
+  @Override
+  public void close() {
+    deleteCluster();
+    try {
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    } catch (IllegalStateException _) {
+      // The JVM is shutting down, and the hook has nothing left to do.
+    }
+  }
+
+  private synchronized void deleteCluster() {
+    if (deleted) {
+      return;
+    }
+    deleted = true;
+    processes.values().forEach(process -> killProcess(process.toHandle()));
+    try {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void killProcess(ProcessHandle process) {
+    process.destroyForcibly();
+    process.onExit().join();
+  }
+
+  private void choosePorts() throws IOException {
+    List<String> listeners = new ArrayList<>(List.of(CONTROLLER, PLAINTEXT));
+    listeners.addAll(options.listeners());
+    // The sockets stay open until all ports are chosen, so that no port is chosen twice.
+    List<ServerSocket> sockets = new ArrayList<>();
+    try {
+      for (String listener : listeners) {
+        int[] ports = new int[options.brokerCount()];
+        for (int broker = 0; broker < ports.length; broker++) {
+          sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+          ports[broker] = sockets.getLast().getLocalPort();
+        }
+        portsByListener.put(listener, ports);
+      }
+    } finally {
+      for (ServerSocket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  private void formatStorage() throws IOException {
+    String clusterId = UUID.randomUUID().toString().replace("-", "").substring(0, 21) + "A";
+    Map<String, Process> tools = new LinkedHashMap<>();
+    for (int broker = 0; broker < options.brokerCount(); broker++) {
+      try (Writer writer = Files.newBufferedWriter(getSettingsFile(broker))) {
+        createSettings(broker).store(writer, null);
+      }
+      String name = "format-" + broker;
+      String file = getSettingsFile(broker).toString();
+      tools.put(
+          name,
+          startJvm(
+              name,
+              List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"),
+              List.of("kafka.tools.StorageTool", "format", "-t", clusterId, "-c", file)));
+    }
+    for (Map.Entry<String, Process> tool : tools.entrySet()) {
+      if (tool.getValue().onExit().join().exitValue() != 0) {
+        throw new IOException("cannot format a broker's storage: " + readLog(tool.getKey()));
+      }
+    }
+  }
+
+  private Properties createSettings(int broker) {
+    String replicaCount = Integer.toString(Math.min(3, options.brokerCount()));
+    Properties settings = new Properties();
+    settings.put("process.roles", "broker,controller");
+    settings.put("node.id", Integer.toString(broker));
+    settings.put("log.dirs", getDataDirectory(broker).toString());
+    settings.put("controller.listener.names", CONTROLLER);
+    settings.put(
+        "controller.quorum.voters",
+        IntStream.range(0, options.brokerCount())
+            .mapToObj(voter -> voter + "@" + getAddress(CONTROLLER, voter))
+            .collect(Collectors.joining(",")));
+    settings.put(
+        "listeners", joinListeners(listener -> listener + "://" + getAddress(listener, broker)));
+    settings.put(
+        "listener.security.protocol.map",
+        joinListeners(name -> name + ":" + (name.equals(CONTROLLER) ? PLAINTEXT : name)));
+    settings.put("auto.create.topics.enable", "false");
+    settings.put("offsets.topic.replication.factor", replicaCount);
+    settings.put("transaction.state.log.replication.factor", replicaCount);
+    settings.put("transaction.state.log.min.isr", options.brokerCount() > 1 ? "2" : "1");
+    settings.put("transaction.state.log.num.partitions", replicaCount);
+    settings.putAll(options.settings());
+    return settings;
+  }
+
+  private String joinListeners(UnaryOperator<String> formatter) {
+    return portsByListener.keySet().stream().map(formatter).collect(Collectors.joining(","));
+  }
+
+  private String getAddress(String listener, int broker) {
+    return "127.0.0.1:" + requireNonNull(portsByListener.get(listener), listener)[broker];
+  }
+
+  private Path getSettingsFile(int broker) {
+    return directory.resolve(getBrokerName(broker) + ".properties");
+  }
+}
