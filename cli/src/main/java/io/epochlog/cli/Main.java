@@ -10,7 +10,9 @@ import io.epochlog.cli.cluster.ClusterCommand;
 import io.epochlog.cli.cluster.ServerCommand;
 import io.epochlog.cli.common.ErrorMessages;
 import io.epochlog.cli.demo.DemoCommand;
+import io.epochlog.cli.report.RecordCommand;
 import io.epochlog.cli.status.StatusCommand;
+import io.epochlog.cli.verify.VerifyCommand;
 import io.epochlog.core.text.Quantities;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -49,6 +51,8 @@ public final class Main implements IVersionProvider {
           ServerCommand.Blob.class,
           ServerCommand.Worker.class,
           BenchCommand.class,
+          RecordCommand.class,
+          VerifyCommand.class,
           CompletionCommand.class);
 
   // picocli reads these three options; commands get --config through BaseCommand.

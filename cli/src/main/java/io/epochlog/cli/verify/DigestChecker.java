@@ -8,9 +8,11 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -22,14 +24,35 @@ public final class DigestChecker {
   public static CheckResult checkTable(
       SinkDatabase database, String table, RowGenerator generator, long[] expectedRowCounts)
       throws SQLException {
-    Map<Integer, VnodeDigest> digests = new TreeMap<>();
+    return checkDigests(readDigests(database, table), generator, expectedRowCounts);
+  }
+
+  /** Checks only {@code vnodes}, so that several machines can share the work. */
+  static CheckResult checkPart(
+      SinkDatabase database,
+      String table,
+      RowGenerator generator,
+      long[] expectedRowCounts,
+      VnodeRange vnodes)
+      throws SQLException {
+    long[] partRowCounts = new long[expectedRowCounts.length];
+    Arrays.setAll(partRowCounts, vnode -> vnodes.contains(vnode) ? expectedRowCounts[vnode] : 0);
+    return checkDigests(
+        readDigests(database, table).subMap(vnodes.start(), vnodes.end()),
+        generator,
+        partRowCounts);
+  }
+
+  private static SortedMap<Integer, VnodeDigest> readDigests(SinkDatabase database, String table)
+      throws SQLException {
+    SortedMap<Integer, VnodeDigest> digests = new TreeMap<>();
     for (String url : database.urls()) {
       try (Connection connection = database.openConnection(url)) {
         DigestTable.readDigests(connection, table)
             .forEach((vnode, digest) -> digests.merge(vnode, digest, VnodeDigest::addSpan));
       }
     }
-    return checkDigests(digests, generator, expectedRowCounts);
+    return digests;
   }
 
   /** Checks digests by vnode, on all processors. {@code expectedRowCounts} is indexed by vnode. */

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
@@ -21,14 +22,20 @@ public record GeneratorJob(SubmitJobRequest request, GeneratorSource source) {
   public static GeneratorJob create(Path jobFile, Map<String, ?> fields) throws IOException {
     Files.writeString(jobFile, new YAMLMapper().writeValueAsString(fields));
     SubmitJobRequest request = new JobFileParser(ConnectorRegistry.load()).parseJobFile(jobFile);
-    JobSpec job = request.getJob();
-    return new GeneratorJob(
-        request,
-        new GeneratorSourceFactory()
-            .createSource(
-                new ConnectorOptions(job.getSource().getConnector()),
-                Schemas.fromMessage(job.getSchema()),
-                job.getVnodeCount()));
+    return new GeneratorJob(request, findSource(request.getJob()).orElseThrow());
+  }
+
+  /** Returns a local copy of the source of {@code job}, if that is the generator. */
+  public static Optional<GeneratorSource> findSource(JobSpec job) {
+    GeneratorSourceFactory factory = new GeneratorSourceFactory();
+    return Optional.of(job.getSource().getConnector())
+        .filter(connector -> connector.getType().equals(factory.getType()))
+        .map(
+            connector ->
+                factory.createSource(
+                    new ConnectorOptions(connector),
+                    Schemas.fromMessage(job.getSchema()),
+                    job.getVnodeCount()));
   }
 
   /** Returns the job's name. */

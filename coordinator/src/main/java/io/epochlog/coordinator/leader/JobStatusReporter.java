@@ -134,6 +134,7 @@ final class JobStatusReporter {
                     : plan.getParallelism())
             .setTruncatedEpoch(truncatedEpoch.value())
             .setCommittedRows(sink.getCommittedRowCount())
+            .setShardCount(sink.getSpec().getShardCount())
             .setBacklogRows(log.getBacklogRows(sink))
             .setBacklogBytes(log.getBacklogBytes(sink))
             .setLagMs(log.getBacklogRows(sink) == 0 ? 0 : computeLagMillis(truncatedEpoch))

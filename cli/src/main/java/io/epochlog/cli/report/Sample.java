@@ -1,0 +1,46 @@
+package io.epochlog.cli.report;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a job at one time: one line of {@code samples.jsonl}.
+ *
+ * @param usedBytes on all blob nodes that are up
+ * @param oldestUnsavedMs the scheduled time of the oldest row that {@code epoch} has not saved;
+ *     null unless the source is a paced generator and the job is not paused
+ */
+record Sample(
+    int formatVersion,
+    long timeMs,
+    String state,
+    long generation,
+    int parallelism,
+    long epoch,
+    long savedRows,
+    long backlogRows,
+    boolean backpressured,
+    long rejectedReports,
+    long usedBytes,
+    long underReplicatedBlobs,
+    long historicalReadBudget,
+    @Nullable Long oldestUnsavedMs,
+    List<SinkSample> sinks) {
+  static final int FORMAT_VERSION = 1;
+
+  /**
+   * The state of one sink, by its truncation points.
+   *
+   * @param lagMs the age of the oldest row that the sink has not committed: from its scheduled time
+   *     if the source is a paced generator, and otherwise from its checkpoint
+   * @param slowestVnode the vnode of that row
+   */
+  record SinkSample(
+      String name,
+      String state,
+      long committedRows,
+      long backlogRows,
+      long lagMs,
+      int slowestVnode,
+      List<Long> shardCommittedRows) {}
+}

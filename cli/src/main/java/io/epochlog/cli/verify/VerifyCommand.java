@@ -1,0 +1,146 @@
+package io.epochlog.cli.verify;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.primitives.Longs;
+import io.epochlog.cli.common.ClientCommand;
+import io.epochlog.cli.common.CommandException;
+import io.epochlog.connector.digest.DigestTable;
+import io.epochlog.connector.generator.RowGenerator;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.JobStatus;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.json.JsonMapper;
+
+/** {@code epochlog verify}. */
+@Command(
+    name = "verify",
+    description = "Compare a part of a sink's output with the regenerated rows of a generator job.",
+    subcommands = {VerifyCommand.Digests.class, VerifyCommand.Shard.class})
+public final class VerifyCommand {
+  private VerifyCommand() {}
+
+  @SuppressWarnings("NullAway.Init") // Injected by picocli.
+  private abstract static class Check extends ClientCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "JOB", description = "A job whose source is the generator.")
+    private String jobName;
+
+    @Option(
+        names = "--url",
+        required = true,
+        split = ",",
+        paramLabel = "JDBC_URL",
+        description = "The sink's database.")
+    private List<String> urls;
+
+    @Option(names = "--user", description = "The database user.")
+    private @Nullable String user;
+
+    @Option(
+        names = "--password-env",
+        paramLabel = "VARIABLE",
+        description = "The environment variable that holds the password.")
+    private @Nullable String passwordVariable;
+
+    @Option(
+        names = "--part",
+        paramLabel = "INDEX",
+        description = "The part of the vnodes to check, from 0. Shard N holds part N.")
+    private int partIndex;
+
+    @Option(
+        names = "--parts",
+        paramLabel = "COUNT",
+        description = "The number of equal parts (default: 1).")
+    private int partCount = 1;
+
+    abstract CheckResult checkPart(
+        SinkDatabase database, RowGenerator generator, VnodeRange vnodes, long[] savedRowCounts)
+        throws SQLException;
+
+    @Override
+    public final Integer call() throws SQLException {
+      JobStatus job = queryCluster(admin -> admin.getDetailedJobStatus(jobName));
+      int vnodeCount = job.getSpec().getVnodeCount();
+      if (partIndex < 0 || partIndex >= partCount || partCount > vnodeCount) {
+        throw new CommandException(
+            "expected 0 <= --part < --parts <= %d, but got %d and %d"
+                .formatted(vnodeCount, partIndex, partCount));
+      }
+      RowGenerator generator =
+          GeneratorJob.findSource(job.getSpec())
+              .orElseThrow(
+                  () -> new CommandException("the source of " + jobName + " is not a generator"))
+              .getGenerator();
+      CheckResult result =
+          checkPart(
+              new SinkDatabase(urls, user, passwordVariable),
+              generator,
+              new VnodeRange(0, vnodeCount).getPart(partIndex, partCount),
+              Longs.toArray(job.getNextSequencesList()));
+      printLine(
+          JsonMapper.shared()
+              .writeValueAsString(
+                  ImmutableMap.of(
+                      "part", partIndex,
+                      "verified_rows", result.rowCount(),
+                      "problems", result.problems())));
+      return result.isCorrect() ? 0 : 1;
+    }
+  }
+
+  @Command(
+      name = "digests",
+      description = "Check a digest sink that has committed every saved row. Name all its shards.")
+  static final class Digests extends Check {
+    @Option(names = "--table", description = "The table (default: ${DEFAULT-VALUE}).")
+    private String table = DigestTable.DEFAULT_NAME;
+
+    @Override
+    CheckResult checkPart(
+        SinkDatabase database, RowGenerator generator, VnodeRange vnodes, long[] savedRowCounts)
+        throws SQLException {
+      return DigestChecker.checkPart(database, table, generator, savedRowCounts, vnodes);
+    }
+  }
+
+  @Command(
+      name = "shard",
+      description =
+          "Check one PostgreSQL shard that has committed every saved row. Its table needs an"
+              + " identity column _position.")
+  @SuppressWarnings("NullAway.Init") // Injected by picocli.
+  static final class Shard extends Check {
+    @Option(names = "--table", required = true, description = "The sink's table.")
+    private String table;
+
+    @Option(
+        names = "--drop-verified",
+        description =
+            "Check the rows committed so far while the sink runs, and DELETE them if they are"
+                + " correct. Later checks continue from there.")
+    private boolean dropVerified;
+
+    @Override
+    CheckResult checkPart(
+        SinkDatabase database, RowGenerator generator, VnodeRange vnodes, long[] savedRowCounts)
+        throws SQLException {
+      if (database.urls().size() != 1) {
+        throw new CommandException("--url: expected one shard, but got " + database.urls().size());
+      }
+      // A negative prepareThreshold selects the binary result format, which is faster.
+      String url = database.urls().getFirst();
+      try (Connection connection =
+          database.openConnection(url + (url.contains("?") ? "&" : "?") + "prepareThreshold=-1")) {
+        ShardChecker checker = new ShardChecker(connection, table, generator, vnodes);
+        return dropVerified ? checker.checkAndDropRows() : checker.checkAllRows(savedRowCounts);
+      }
+    }
+  }
+}
