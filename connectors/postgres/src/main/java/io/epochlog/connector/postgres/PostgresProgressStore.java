@@ -18,11 +18,6 @@ import java.util.List;
  */
 final class PostgresProgressStore extends ProgressStore {
   private static final long NO_UPDATE = -1;
-  private static final String FILTER =
-      """
-      sink_id = ? AND vnode >= %1$d AND vnode < %2$d AND generation = ?
-      AND next_sequence = (?::bigint[])[vnode - %1$d + 1]
-      """;
 
   private final Connection connection;
   private final SinkClaim claim;
@@ -32,6 +27,12 @@ final class PostgresProgressStore extends ProgressStore {
     super(connection, table, claim);
     this.connection = connection;
     this.claim = claim;
+    String filter =
+        """
+        sink_id = ? AND vnode >= %1$d AND vnode < %2$d AND generation = ?
+        AND next_sequence = (?::bigint[])[vnode - %1$d + 1]
+        """
+            .formatted(claim.vnodes().start(), claim.vnodes().end());
     // The subquery runs once, before any row is updated, and takes the locks in vnode order.
     updateSql =
         """
@@ -40,10 +41,7 @@ final class PostgresProgressStore extends ProgressStore {
         WHERE %3$s
           AND (SELECT count(*) FROM (SELECT FROM %1$s WHERE %3$s ORDER BY vnode FOR UPDATE) locked) > 0
         """
-            .formatted(
-                table,
-                claim.vnodes().start(),
-                FILTER.formatted(claim.vnodes().start(), claim.vnodes().end()));
+            .formatted(table, claim.vnodes().start(), filter);
   }
 
   @Override
