@@ -38,6 +38,7 @@ final class LaneController implements LaneReporter.Listener, TransactionWriter.L
   private @Nullable LaneFailure lastFailure;
 
   private boolean lastFailureWasClaim;
+  private long claimStartNanos;
   private boolean admitted;
   private boolean paused;
   private boolean disconnecting;
@@ -112,13 +113,9 @@ final class LaneController implements LaneReporter.Listener, TransactionWriter.L
     }
     lastFailure = failure;
     lastFailureWasClaim = writer == null;
-    Duration delay =
-        retrySoon || failure.getState() == LaneState.LANE_RETRYING
-            ? backoff.drawDelay()
-            : lane.context.drawStoppedRetryDelay();
     retryTimer =
         lane.loop.schedule(
-            delay,
+            drawRetryDelay(failure, retrySoon),
             () -> {
               retryTimer = null;
               advance();
@@ -129,6 +126,15 @@ final class LaneController implements LaneReporter.Listener, TransactionWriter.L
   @Override
   public void handleIdleSink() {
     advance();
+  }
+
+  /** A claim that blocked has served its delay, and the next one may block until the sink is back. */
+  private Duration drawRetryDelay(LaneFailure failure, boolean retrySoon) {
+    if (!retrySoon && failure.getState() == LaneState.LANE_STOPPED) {
+      return lane.context.drawStoppedRetryDelay();
+    }
+    long claimNanos = lastFailureWasClaim ? lane.loop.getNanoTime() - claimStartNanos : 0;
+    return Duration.ofNanos(Math.max(0, backoff.drawDelay().toNanos() - claimNanos));
   }
 
   private void advance() {
@@ -151,6 +157,7 @@ final class LaneController implements LaneReporter.Listener, TransactionWriter.L
   private void connectSink() {
     SinkCaller caller = new SinkCaller(lane);
     sink = caller;
+    claimStartNanos = lane.loop.getNanoTime();
     caller
         .claimVnodes()
         .thenAccept(progress -> createWriter(caller, progress))

@@ -44,7 +44,7 @@ public record ReaderOptions(
           Duration.ofSeconds(3),
           Duration.ofSeconds(15),
           Duration.ofSeconds(2),
-          Duration.ofMillis(1500),
+          Duration.ofSeconds(1),
           Duration.ofSeconds(10),
           Duration.ofMillis(500));
 

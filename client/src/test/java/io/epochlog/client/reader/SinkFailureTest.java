@@ -17,7 +17,7 @@ class SinkFailureTest extends LaneFixture {
     assertReported(LaneState.LANE_RETRYING, "connection refused");
     assertThat(server.phaseReportCount).isOne();
     assertThat(server.readCount).isZero();
-    assertThat(sink.claimCount).isLessThan(1700);
+    assertThat(sink.claimCount).isBetween(1200, 2400);
     sink.refusing = false;
     assertDeliveredWithin(5);
     assertReported(LaneState.LANE_RUNNING);
