@@ -38,6 +38,7 @@ final class BlockPrefetcher {
   private final ArrayDeque<DeliveryItem> items = new ArrayDeque<>();
   private final ArrayDeque<PlannedBlock> unrequestedBlocks = new ArrayDeque<>();
   private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
+  private int epochCount;
   private long planBytes;
   private long unrequestedBytes;
   private long heldBytes;
@@ -54,7 +55,9 @@ final class BlockPrefetcher {
     items.addAll(plan.blocks);
     items.add(plan);
     unrequestedBlocks.addAll(plan.blocks);
-    plan.blocks.forEach(block -> unrequestedBytes += block.range.length());
+    plan.blockBytes = plan.blocks.stream().mapToLong(block -> block.range.length()).sum();
+    unrequestedBytes += plan.blockBytes;
+    epochCount++;
     planBytes += plan.estimateMemoryBytes();
   }
 
@@ -63,12 +66,17 @@ final class BlockPrefetcher {
     return items;
   }
 
+  long getChunkBytes() {
+    return Math.max(1, memory.getFrameLimitBytes() / CHUNKS_IN_FLIGHT);
+  }
+
   boolean isEmpty() {
     return items.isEmpty();
   }
 
+  /** The epoch after the one in delivery is always planned, so that its reads start in time. */
   boolean needsEpochs() {
-    return items.isEmpty()
+    return epochCount < 2
         || (planBytes < memory.getPlanLimitBytes()
             && unrequestedBytes < memory.getFrameLimitBytes());
   }
@@ -80,10 +88,20 @@ final class BlockPrefetcher {
         || heldBytes > memory.getFrameLimitBytes();
   }
 
+  /**
+   * Returns whether the first epoch of the queue can be started. The last reads of a large epoch
+   * are sent only when its predecessor frees their memory, so waiting for them would idle the sink.
+   */
+  boolean isReadyToStream(EpochPlan plan) {
+    boolean isLarge = 2 * plan.blockBytes > memory.getFrameLimitBytes();
+    return plan.receivedBlockCount * (isLarge ? 2 : 1) >= plan.requestedBlockCount;
+  }
+
   /** Removes the first item, which has been delivered. */
   DeliveryItem removeItem() {
     DeliveryItem item = items.remove();
     if (item instanceof EpochPlan plan) {
+      epochCount--;
       planBytes -= plan.estimateMemoryBytes();
     } else if (item instanceof PlannedBlock block) {
       block.frame = null;
@@ -100,7 +118,7 @@ final class BlockPrefetcher {
   /** Starts the reads that fit in the lane's memory. */
   void requestBlocks() {
     long limitBytes = memory.getFrameLimitBytes();
-    long chunkBytes = limitBytes / CHUNKS_IN_FLIGHT;
+    long chunkBytes = getChunkBytes();
     // The window opens as the sink takes rows, so a sink that fails every write costs little.
     long windowBytes = Math.min(limitBytes, chunkBytes + deliveredBytes);
     while (!unrequestedBlocks.isEmpty()) {

@@ -11,7 +11,8 @@ final class EpochPlan implements DeliveryItem {
   final List<CutPlan> cuts = new ArrayList<>();
   final List<PlannedBlock> blocks = new ArrayList<>();
 
-  // Both counters belong to BlockPrefetcher.
+  // The counters belong to BlockPrefetcher.
+  long blockBytes;
   int requestedBlockCount;
   int receivedBlockCount;
 

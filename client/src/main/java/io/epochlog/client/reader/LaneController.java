@@ -128,7 +128,9 @@ final class LaneController implements LaneReporter.Listener, TransactionWriter.L
     advance();
   }
 
-  /** A claim that blocked has served its delay, and the next one may block until the sink is back. */
+  /**
+   * A claim that blocked has served its delay, and the next one may block until the sink is back.
+   */
   private Duration drawRetryDelay(LaneFailure failure, boolean retrySoon) {
     if (!retrySoon && failure.getState() == LaneState.LANE_STOPPED) {
       return lane.context.drawStoppedRetryDelay();

@@ -17,12 +17,10 @@ import org.jspecify.annotations.Nullable;
  * reader loop.
  *
  * <p>A transaction takes an epoch only when all its blocks have arrived, and commits when the next
- * epoch has not. Only an epoch that exceeds the lane's memory is written while it is being fetched,
- * so only then does an open transaction wait for reads.
+ * epoch has not. Only an epoch above half of the lane's memory is written while it is being
+ * fetched, so only then does an open transaction wait for reads.
  */
 final class TransactionWriter {
-  private static final long MAX_STEP_BYTES = 8 << 20;
-
   /** The longest wait for the rate limit between the epochs of one transaction. */
   private static final long MAX_BOUNDARY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -214,7 +212,8 @@ final class TransactionWriter {
     int epochCount = current == null ? 0 : current.epochCount;
     long earlierBytes = current == null ? 0 : current.storedBytes;
     long ageNanos = current == null ? 0 : lane.loop.getNanoTime() - current.startNanos;
-    long maxStepBytes = lane.rateLimiter.isLimited() ? 1 : MAX_STEP_BYTES;
+    // Memory is freed between steps, so a longer step would delay the next reads.
+    long maxStepBytes = lane.rateLimiter.isLimited() ? 1 : prefetcher.getChunkBytes();
     long stepBytes = 0;
     boolean isEpochStart = !insideEpoch;
     for (DeliveryItem item : prefetcher.getItems()) {
@@ -238,7 +237,7 @@ final class TransactionWriter {
 
   private boolean canStartEpoch(EpochPlan plan, int epochCount, long storedBytes, long ageNanos) {
     if (epochCount == 0) {
-      return plan.receivedBlockCount == plan.requestedBlockCount;
+      return prefetcher.isReadyToStream(plan);
     }
     return plan.receivedBlockCount == plan.blocks.size()
         && !lane.commitPolicy.isTransactionFull(epochCount, storedBytes, ageNanos);

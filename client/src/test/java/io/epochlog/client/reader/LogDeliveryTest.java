@@ -112,6 +112,21 @@ class LogDeliveryTest extends LaneFixture {
     assertThat(sink.commitCount).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 6, 20})
+  void hidesReadLatencyBehindTheSinkAtAnyEpochSize(int rowsPerVnode) {
+    options = SMALL_MEMORY;
+    sink.writeDuration = Duration.ofMillis(10);
+    cluster
+        .getNetwork()
+        .setInterceptor(message -> Duration.ofMillis(message.request().hasReadBlob() ? 15 : 0));
+    log.commitEpochs(600 / rowsPerVnode, rowsPerVnode);
+    startLane();
+    assertDeliveredWithin(60);
+    long writeNanos = sink.writeDuration.multipliedBy(sink.writeCount).toNanos();
+    assertThat((double) writeNanos / (double) cluster.getNanoTime()).isGreaterThan(0.95);
+  }
+
   @Test
   void keepsNoTransactionOpenDuringCommitInterval() {
     commitIntervalMs = 5000;

@@ -26,6 +26,7 @@ final class ScriptedSink implements Sink {
   Duration commitDuration = Duration.ZERO;
 
   long committedRowCount;
+  int writeCount;
   int claimCount;
   int commitCount;
   int openConnectionCount;
@@ -71,6 +72,7 @@ final class ScriptedSink implements Sink {
       if (epoch == rejectedEpoch) {
         throw new SinkException(SinkException.Kind.REJECTED, "amount is out of range", null);
       }
+      writeCount++;
       cluster.delayCurrentTask(writeDuration);
       openTransactionCount += writtenRowCount == 0 ? 1 : 0;
       for (int row = 0; row < rows.getRowCount(); row++) {
