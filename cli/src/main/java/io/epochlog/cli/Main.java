@@ -11,6 +11,7 @@ import io.epochlog.cli.cluster.ServerCommand;
 import io.epochlog.cli.common.ErrorMessages;
 import io.epochlog.cli.demo.DemoCommand;
 import io.epochlog.cli.report.RecordCommand;
+import io.epochlog.cli.report.ReportCommand;
 import io.epochlog.cli.status.StatusCommand;
 import io.epochlog.cli.verify.VerifyCommand;
 import io.epochlog.core.text.Quantities;
@@ -52,6 +53,7 @@ public final class Main implements IVersionProvider {
           ServerCommand.Worker.class,
           BenchCommand.class,
           RecordCommand.class,
+          ReportCommand.class,
           VerifyCommand.class,
           CompletionCommand.class);
 

@@ -16,6 +16,11 @@ public final class Latencies {
     histogram.recordValueWithCount(Math.max(0, millis), count);
   }
 
+  /** Records every latency of {@code other}. */
+  public void addAll(Latencies other) {
+    histogram.add(other.histogram);
+  }
+
   /** Returns whether nothing was recorded. */
   public boolean isEmpty() {
     return histogram.getTotalCount() == 0;

@@ -12,6 +12,7 @@ final class RecordingFiles {
   static final String SAMPLES = "samples.jsonl";
   static final String CHECKPOINTS = "checkpoints.jsonl";
   static final String EVENTS = "events.jsonl";
+  static final String MARKS = "marks.jsonl";
 
   static final JsonMapper MAPPER =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();

@@ -1,6 +1,7 @@
 package io.epochlog.cli.report;
 
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,10 @@ record Sample(
     @Nullable Long oldestUnsavedMs,
     List<SinkSample> sinks) {
   static final int FORMAT_VERSION = 1;
+
+  Optional<SinkSample> findSink(String name) {
+    return sinks.stream().filter(sink -> sink.name().equals(name)).findFirst();
+  }
 
   /**
    * The state of one sink, by its truncation points.
