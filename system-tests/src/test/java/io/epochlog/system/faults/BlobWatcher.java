@@ -1,23 +1,26 @@
 package io.epochlog.system.faults;
 
-import java.nio.ByteBuffer;
-import java.util.BitSet;
+import com.google.common.io.MoreFiles;
 import io.epochlog.core.block.BlockDecoder;
 import io.epochlog.core.frame.CorruptDataException;
-import java.io.File;
 import io.epochlog.core.frame.FrameHeader;
 import io.epochlog.core.frame.FrameType;
 import io.epochlog.core.frame.Frames;
+import io.epochlog.core.row.RowBatch;
+import java.io.File;
 import java.io.IOException;
-import java.util.stream.IntStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import com.google.common.io.MoreFiles;
-import java.nio.file.Path;
-import io.epochlog.core.row.RowBatch;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-/** Learns from the blob files which rows each blob holds, and notices when its last copy is gone. */
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Learns from the blob files which rows each blob holds, and notices when its last copy is gone.
+ */
 final class BlobWatcher {
   /** A listing of several disks is not atomic, so one listing can miss a replica that moves. */
   private static final int ABSENT_SCAN_COUNT = 2;

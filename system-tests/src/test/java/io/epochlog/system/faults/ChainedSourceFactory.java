@@ -1,25 +1,26 @@
 package io.epochlog.system.faults;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import com.google.protobuf.ByteString;
-import java.util.stream.Collectors;
-import io.epochlog.core.schema.Column;
-import io.epochlog.core.schema.ColumnType;
-import io.epochlog.client.connector.ConnectorOptions;
 import com.google.common.hash.Hashing;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import io.epochlog.core.row.Operation;
-import java.util.Optional;
-import io.epochlog.core.row.RowBatch;
-import io.epochlog.core.schema.Schema;
+import com.google.protobuf.ByteString;
+import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.SourceReader;
 import io.epochlog.client.connector.Split;
+import io.epochlog.core.row.Operation;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.ColumnType;
+import io.epochlog.core.schema.Schema;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /**
  * The source type {@code chained}, whose replay differs from its first attempt.
  *

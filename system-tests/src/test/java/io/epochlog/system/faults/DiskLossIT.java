@@ -2,25 +2,27 @@ package io.epochlog.system.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import io.epochlog.cli.cluster.LocalNode;
 import io.epochlog.client.admin.AdminClient;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.time.Duration;
-import java.nio.file.Files;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobStatus;
-import java.util.List;
-import io.epochlog.cli.cluster.LocalNode;
-import com.google.common.io.MoreFiles;
-import java.nio.file.Path;
-import io.epochlog.rpc.tls.Role;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
 import io.epochlog.rpc.proto.UpdateJobRequest;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
+import io.epochlog.rpc.tls.Role;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
 /** Sequences of disk losses that a random schedule does not reach. */
 class DiskLossIT {
   /** More than ten election timeouts. */
@@ -75,14 +77,16 @@ class DiskLossIT {
     // A new generation writes new blobs, none of whose rows the sink has.
     JobStatus paused = job.waitForSavedRows();
     job.updateJob(UpdateJobRequest.newBuilder().setParallelism(RecordedJob.PARALLELISM - 1));
-            job.waitForJob("a new generation", next -> next.getGeneration() > paused.getGeneration());
+    job.waitForJob("a new generation", next -> next.getGeneration() > paused.getGeneration());
     job.waitForSavedRows();
     List<LocalNode> blobNodes = cluster.getNodes(Role.BLOB);
     List<Path> copies = findCopiesOfNewestBlob(blobNodes);
     job.waitForSavedRows();
     job.waitForSavedRows();
     blobNodes.forEach(LocalNode::killProcess);
-    byte[] backup = Files.readAllBytes(Collections.max(copies, Comparator.comparing(copy -> copy.toFile().length())));
+    byte[] backup =
+        Files.readAllBytes(
+            Collections.max(copies, Comparator.comparing(copy -> copy.toFile().length())));
     for (Path copy : copies) {
       Files.delete(copy);
     }

@@ -1,35 +1,37 @@
 package io.epochlog.system.faults;
 
 import static java.util.Objects.requireNonNull;
-import io.epochlog.client.admin.AdminClient;
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import io.epochlog.cli.verify.CheckResult;
-import io.epochlog.cli.bench.CheckpointHistory;
-import java.util.Collections;
-import picocli.CommandLine.Command;
-import io.epochlog.cli.verify.DigestChecker;
-import java.time.Duration;
-import io.epochlog.cli.verify.GeneratorJob;
-import io.epochlog.rpc.proto.GetStatusResponse;
-import java.util.HashMap;
-import java.io.IOException;
+
 import com.google.common.collect.ImmutableMap;
-import java.util.LinkedHashMap;
-import java.util.List;
+import com.google.common.primitives.Longs;
+import io.epochlog.cli.bench.CheckpointHistory;
 import io.epochlog.cli.cluster.LocalCluster;
 import io.epochlog.cli.cluster.LocalClusterOptions;
 import io.epochlog.cli.cluster.LocalNode;
-import com.google.common.primitives.Longs;
-import java.util.Map;
-import io.epochlog.rpc.proto.NodeStatus;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
-import java.nio.file.Path;
 import io.epochlog.cli.common.Polling;
-import io.epochlog.rpc.tls.Role;
+import io.epochlog.cli.verify.CheckResult;
+import io.epochlog.cli.verify.DigestChecker;
+import io.epochlog.cli.verify.GeneratorJob;
 import io.epochlog.cli.verify.SinkDatabase;
 import io.epochlog.cli.verify.TemporaryCluster;
+import io.epochlog.client.admin.AdminClient;
+import io.epochlog.rpc.proto.GetStatusResponse;
+import io.epochlog.rpc.proto.NodeStatus;
+import io.epochlog.rpc.tls.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
 /** Measures the longest checkpoint around the failure of one node, under the benchmark's load. */
 @Command(
     name = "failover",
@@ -60,7 +62,8 @@ final class FailoverCommand implements Callable<Integer> {
     try (TemporaryCluster temporary =
         new TemporaryCluster(directory, "epochlog-failover-", System.err::println)) {
       LocalCluster cluster = temporary.startCluster(new LocalClusterOptions());
-      SinkDatabase database = SinkDatabase.createSqlite(temporary.getDirectory().resolve("sink.db"));
+      SinkDatabase database =
+          SinkDatabase.createSqlite(temporary.getDirectory().resolve("sink.db"));
       GeneratorJob job = createJob(temporary.getDirectory(), database);
       try (AdminClient admin =
           AdminClient.create(cluster.readClientConfig(), JobControl.PROGRESS_TIMEOUT)) {
@@ -74,7 +77,8 @@ final class FailoverCommand implements Callable<Integer> {
         }
         long[] savedCounts = Longs.toArray(control.pauseAndDrain().getNextSequencesList());
         CheckResult result =
-            DigestChecker.checkTable(database, TABLE_NAME, job.source().getGenerator(), savedCounts);
+            DigestChecker.checkTable(
+                database, TABLE_NAME, job.source().getGenerator(), savedCounts);
         System.out.println(result);
         if (!meetsTargets || !result.isCorrect()) {
           return 1;
@@ -94,7 +98,8 @@ final class FailoverCommand implements Callable<Integer> {
     fields.put(
         "sinks",
         List.of(
-            Map.of("name", "check", "type", "digest", "url", database.urls(), "table", TABLE_NAME)));
+            Map.of(
+                "name", "check", "type", "digest", "url", database.urls(), "table", TABLE_NAME)));
     return GeneratorJob.create(jobDirectory.resolve("job.yaml"), fields);
   }
 
@@ -138,7 +143,10 @@ final class FailoverCommand implements Callable<Integer> {
   }
 
   private static long computeMaximum(CheckpointHistory history, long fromMillis, long toMillis) {
-    return history.computeLatencies(fromMillis, toMillis, CHECKPOINT_INTERVAL).computeSummary().max();
+    return history
+        .computeLatencies(fromMillis, toMillis, CHECKPOINT_INTERVAL)
+        .computeSummary()
+        .max();
   }
 
   /** Selects the leader, the next worker, or the blob node that takes the most appends. */
@@ -159,6 +167,7 @@ final class FailoverCommand implements Callable<Integer> {
     for (NodeStatus node : before.getNodesList()) {
       growth.merge(node.getId(), -node.getCounters().getAppendedBytes(), Long::sum);
     }
-    return cluster.getNode(Collections.max(growth.entrySet(), Map.Entry.comparingByValue()).getKey());
+    return cluster.getNode(
+        Collections.max(growth.entrySet(), Map.Entry.comparingByValue()).getKey());
   }
 }

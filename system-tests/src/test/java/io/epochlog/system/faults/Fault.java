@@ -1,8 +1,9 @@
 package io.epochlog.system.faults;
 
+import io.epochlog.cli.cluster.LocalNode;
 import java.time.Duration;
 import java.util.List;
-import io.epochlog.cli.cluster.LocalNode;
+
 /**
  * One planned fault.
  *

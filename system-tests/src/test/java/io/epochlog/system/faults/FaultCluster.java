@@ -1,29 +1,31 @@
 package io.epochlog.system.faults;
 
-import io.epochlog.rpc.config.ClusterConfig;
+import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.HashMap;
-import java.io.IOException;
+
 import com.google.common.collect.ImmutableMap;
-import java.util.stream.IntStream;
-import java.util.List;
+import com.google.common.io.Closer;
 import io.epochlog.cli.cluster.LocalCluster;
 import io.epochlog.cli.cluster.LocalClusterOptions;
 import io.epochlog.cli.cluster.LocalNode;
 import io.epochlog.cli.cluster.LocalPorts;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import io.epochlog.testing.PostgresServer;
-import io.epochlog.rpc.tls.Role;
 import io.epochlog.cli.verify.TemporaryCluster;
-import static com.google.common.base.Verify.verify;
+import io.epochlog.rpc.config.ClusterConfig;
+import io.epochlog.rpc.tls.Role;
+import io.epochlog.testing.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
-import com.google.common.io.Closer;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** Real node processes with TLS behind a {@link FaultProxy}, PostgreSQL, and a recorded job. */
 final class FaultCluster implements AutoCloseable {
   private static final ImmutableMap<Role, Integer> NODE_COUNTS =
@@ -141,7 +143,8 @@ final class FaultCluster implements AutoCloseable {
     LocalClusterOptions options =
         new LocalClusterOptions()
             .setBasePort(basePort)
-            .setEnvironmentVariable("LD_PRELOAD", FaultControl.compileLibrary(directory).toString());
+            .setEnvironmentVariable(
+                "LD_PRELOAD", FaultControl.compileLibrary(directory).toString());
     NODE_COUNTS.forEach(
         (role, count) ->
             options

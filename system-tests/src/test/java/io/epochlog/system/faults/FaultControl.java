@@ -1,15 +1,17 @@
 package io.epochlog.system.faults;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.Resources;
+import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.io.File;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.io.IOException;
 import java.nio.file.Path;
-import java.io.RandomAccessFile;
-import com.google.common.io.Resources;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 /** The file through which {@code fault_preload.c} is controlled in one node, across restarts. */
 final class FaultControl {
   /** The fields of the C structure. 0 turns a fault off. */
@@ -40,7 +42,8 @@ final class FaultControl {
     Path source = directory.resolve("fault_preload.c");
     Path library = directory.resolve("fault_preload.so");
     Files.write(
-        source, Resources.toByteArray(Resources.getResource(FaultControl.class, "fault_preload.c")));
+        source,
+        Resources.toByteArray(Resources.getResource(FaultControl.class, "fault_preload.c")));
     Process compiler =
         new ProcessBuilder(
                 "cc", "-O2", "-shared", "-fPIC", "-o", library.toString(), source.toString())

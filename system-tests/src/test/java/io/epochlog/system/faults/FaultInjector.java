@@ -1,19 +1,20 @@
 package io.epochlog.system.faults;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.io.IOException;
 import com.google.common.collect.ImmutableList;
-import java.util.List;
 import io.epochlog.cli.cluster.LocalNode;
 import io.epochlog.cli.common.Polling;
-import java.util.function.Predicate;
-import java.util.random.RandomGenerator;
-import io.epochlog.rpc.tls.Role;
-import java.util.SplittableRandom;
 import io.epochlog.rpc.proto.UpdateJobRequest;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
-import java.util.function.IntConsumer;
+import io.epochlog.rpc.tls.Role;
 import io.epochlog.system.faults.FaultControl.Setting;
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
 /** Begins and ends faults. Faults on different nodes may be injected from different threads. */
 final class FaultInjector {
   private interface NodeAction {

@@ -1,6 +1,7 @@
 package io.epochlog.system.faults;
 
 import io.epochlog.rpc.tls.Role;
+
 /** What can go wrong, and to which nodes. */
 enum FaultKind {
   KILL(Target.ANY_NODE),

@@ -1,26 +1,28 @@
 package io.epochlog.system.faults;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.time.Duration;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.primitives.Ints;
+import io.epochlog.cli.common.Polling;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import com.google.common.primitives.Ints;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import io.epochlog.cli.common.Polling;
-import java.util.function.Predicate;
-import java.net.ServerSocket;
 import java.util.Set;
-import java.net.Socket;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
-import java.io.UncheckedIOException;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+
 /**
- * Carries every connection that a node opens. The source address names the node and the
- * destination port; see {@code fault_preload.c}. Blocked bytes are delivered late, as TCP does.
+ * Carries every connection that a node opens. The source address names the node and the destination
+ * port; see {@code fault_preload.c}. Blocked bytes are delivered late, as TCP does.
  */
 final class FaultProxy implements AutoCloseable {
   /** The name of the sink's end of a connection. */

@@ -1,16 +1,17 @@
 package io.epochlog.system.faults;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.ImmutableSortedMultiset;
+import com.google.common.collect.Multiset;
+import io.epochlog.cli.cluster.LocalNode;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.List;
-import io.epochlog.cli.cluster.LocalNode;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.ConcurrentHashMultiset;
-import com.google.common.collect.ImmutableSortedMultiset;
+
 /** Injects a seed's faults into a cluster under load, and checks the history. */
 final class FaultRun {
   private final FaultCluster cluster;

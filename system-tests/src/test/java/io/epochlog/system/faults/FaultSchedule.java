@@ -1,13 +1,14 @@
 package io.epochlog.system.faults;
 
+import io.epochlog.cli.cluster.LocalNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.time.Duration;
 import java.util.List;
-import io.epochlog.cli.cluster.LocalNode;
-import java.util.random.RandomGenerator;
 import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+
 /**
  * Draws rounds of simultaneous faults from a seed, within the fault model: a round loses the data
  * of at most two blob disks and one coordinator disk.
@@ -44,9 +45,13 @@ final class FaultSchedule {
       FaultKind.Target target = kind.getTarget();
       int nodeCount = drawNodeCount(target);
       List<LocalNode> targets =
-          freeNodes.stream().filter(node -> target.acceptsRole(node.getRole())).limit(nodeCount).toList();
+          freeNodes.stream()
+              .filter(node -> target.acceptsRole(node.getRole()))
+              .limit(nodeCount)
+              .toList();
       boolean exceedsModel =
-          target.losesData() && round.stream().anyMatch(other -> other.kind().getTarget() == target);
+          target.losesData()
+              && round.stream().anyMatch(other -> other.kind().getTarget() == target);
       if (round.size() < size && targets.size() == nodeCount && !exceedsModel) {
         remainingKinds.remove(kind);
         freeNodes.removeAll(targets);

@@ -1,7 +1,8 @@
 package io.epochlog.system.faults;
 
-import picocli.CommandLine.Command;
 import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
 /** The entry point of {@code system-tests/fault-test}. */
 @Command(
     name = "fault-test",

@@ -1,15 +1,16 @@
 package io.epochlog.system.faults;
 
+import com.google.errorprone.annotations.FormatMethod;
+import io.epochlog.system.faults.Observation.Position;
 import java.util.BitSet;
 import java.util.EnumMap;
-import com.google.errorprone.annotations.FormatMethod;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
 import java.util.TreeMap;
-import io.epochlog.system.faults.Observation.Position;
+import org.jspecify.annotations.Nullable;
+
 /** Checks a history and the sink's final rows against the promises in docs/guarantees.md. */
 final class HistoryChecker {
   /** A checked promise. */

@@ -1,18 +1,20 @@
 package io.epochlog.system.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.system.faults.HistoryChecker.Promise;
+import io.epochlog.system.faults.Observation.Position;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.epochlog.system.faults.HistoryChecker.Promise;
-import io.epochlog.system.faults.Observation.Position;
+
 /** Plants one violation at a time in a correct run of one vnode. */
 class HistoryCheckerTest {
   private static final long FIRST_ATTEMPT = 11;

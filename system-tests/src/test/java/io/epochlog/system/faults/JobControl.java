@@ -1,13 +1,14 @@
 package io.epochlog.system.faults;
 
+import io.epochlog.cli.common.Polling;
 import io.epochlog.client.admin.AdminClient;
-import java.time.Duration;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobStatus;
-import io.epochlog.cli.common.Polling;
-import java.util.function.Predicate;
 import io.epochlog.rpc.proto.UpdateJobRequest;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
+import java.time.Duration;
+import java.util.function.Predicate;
+
 /** Changes and awaits the only job of a cluster. */
 record JobControl(AdminClient admin, String jobName) {
   /** Far above any recovery time, so that only a cluster that is stuck exceeds it. */

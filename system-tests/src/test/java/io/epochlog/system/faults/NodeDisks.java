@@ -1,19 +1,20 @@
 package io.epochlog.system.faults;
 
-import java.util.ArrayList;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.epochlog.cli.cluster.LocalNode;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import io.epochlog.cli.cluster.LocalNode;
-import com.google.common.io.MoreFiles;
-import java.nio.file.Path;
-import java.util.random.RandomGenerator;
-import com.google.common.io.RecursiveDeleteOption;
-import java.nio.file.StandardOpenOption;
-import java.util.stream.Stream;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
 /** Changes the data directories of nodes. */
 final class NodeDisks {
   /** Flips stay out of the end of an open blob, which its node rewrites with each append. */

@@ -3,6 +3,7 @@ package io.epochlog.system.faults;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+
 /** One entry of a history. One thread makes them, so each began after the previous one ended. */
 sealed interface Observation {
   /** A position in one vnode: the last epoch, and the number of rows up to its end. */

@@ -1,13 +1,14 @@
 package io.epochlog.system.faults;
 
-import java.util.concurrent.Callable;
+import io.epochlog.cli.common.Polling;
 import io.epochlog.rpc.config.ClusterConfig;
-import picocli.CommandLine.Command;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import java.nio.file.Path;
-import io.epochlog.cli.common.Polling;
+
 /** Runs the recorded job on an existing cluster, into which something else injects faults. */
 @Command(
     name = "observe",

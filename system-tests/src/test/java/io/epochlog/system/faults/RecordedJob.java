@@ -1,37 +1,36 @@
 package io.epochlog.system.faults;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import io.epochlog.client.admin.AdminClient;
-import java.util.ArrayList;
-import io.epochlog.rpc.proto.CheckpointRecord;
-import java.time.temporal.ChronoUnit;
-import io.epochlog.rpc.config.ClusterConfig;
-import java.util.stream.Collectors;
-import io.epochlog.client.connector.ConnectorRegistry;
-import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.nio.file.Files;
-import java.util.concurrent.Future;
-import io.epochlog.rpc.proto.GetStatusResponse;
+
 import com.google.common.collect.HashMultiset;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import io.epochlog.cli.jobfile.JobFileParser;
-import io.epochlog.rpc.proto.JobStatus;
-import java.util.List;
 import com.google.common.collect.Lists;
-import java.util.Map;
-import java.nio.file.Path;
 import io.epochlog.cli.common.Polling;
-import java.util.function.Predicate;
+import io.epochlog.cli.jobfile.JobFileParser;
+import io.epochlog.client.admin.AdminClient;
+import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.rpc.RpcException;
-import java.sql.SQLException;
+import io.epochlog.rpc.config.ClusterConfig;
+import io.epochlog.rpc.proto.CheckpointRecord;
+import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.UpdateJobRequest;
-import io.epochlog.rpc.proto.UpdateSinkRequest;
 import io.epochlog.system.faults.Observation.Position;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /** A job of 400 actors from the chained source into PostgreSQL, and the history of its run. */
 final class RecordedJob implements AutoCloseable {
   static final String NAME = "chained";
@@ -99,9 +98,11 @@ final class RecordedJob implements AutoCloseable {
   /** Call it once all faults have ended. Throws {@link AssertionError} if a promise is broken. */
   void finishAndCheck() throws Exception {
     control.waitForFullReplication();
-    // A last generation extends each chain from the checkpointed offset, which verifies that offset.
+    // A last generation extends each chain from the checkpointed offset, which verifies that
+    // offset.
     JobStatus before = admin.getJobStatus(NAME);
-    control.updateJob(UpdateJobRequest.newBuilder().setParallelism(before.getSpec().getParallelism() + 1));
+    control.updateJob(
+        UpdateJobRequest.newBuilder().setParallelism(before.getSpec().getParallelism() + 1));
     control.waitForJob("a new generation", job -> job.getGeneration() > before.getGeneration());
     control.waitForSavedRows();
     JobStatus last = control.pauseAndDrain();

@@ -2,6 +2,7 @@ package io.epochlog.system.faults;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+
 /** A short run of the fault test. {@code system-tests/fault-test run} runs longer ones. */
 class SeededFaultsIT {
   @Test

@@ -1,15 +1,16 @@
 package io.epochlog.system.faults;
 
+import io.epochlog.system.faults.Observation.Position;
 import java.sql.Connection;
-import java.util.function.Consumer;
 import java.sql.DriverManager;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Properties;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import io.epochlog.system.faults.Observation.Position;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Properties;
+import java.util.function.Consumer;
+
 /** The sink's table in PostgreSQL, with columns that record insertion order and transactions. */
 record SinkTable(String url, String user) {
   static final String NAME = "chained_rows";
