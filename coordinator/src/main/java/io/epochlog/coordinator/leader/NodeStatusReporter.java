@@ -40,6 +40,15 @@ final class NodeStatusReporter {
               node.setActorCount(actorCounts.count(node.getId())),
               actorCounts.count(node.getId())));
     }
+    // The draining flag is replicated, so it can name a worker that never polled this leader.
+    for (String nodeId : term.getState().getDrainingNodeIds()) {
+      if (nodes.stream().noneMatch(node -> node.getId().equals(nodeId))) {
+        nodes.add(
+            markDraining(
+                NodeStatus.newBuilder().setId(nodeId).setRole("worker"),
+                actorCounts.count(nodeId)));
+      }
+    }
     return nodes;
   }
 
@@ -52,7 +61,10 @@ final class NodeStatusReporter {
             .orElseThrow(
                 () ->
                     createError(
-                        ErrorCode.NOT_FOUND,
+                        // A client retries UNAVAILABLE.
+                        workers.hasHeardFromLiveWorkers()
+                            ? ErrorCode.NOT_FOUND
+                            : ErrorCode.UNAVAILABLE,
                         "there is no node named %s; the status lists the nodes",
                         nodeId));
     require(

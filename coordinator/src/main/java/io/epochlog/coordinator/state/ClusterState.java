@@ -10,6 +10,7 @@ import io.epochlog.rpc.proto.DrainNodeRequest;
 import io.epochlog.rpc.proto.ErrorCode;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Queue;
@@ -93,6 +94,11 @@ public final class ClusterState {
   /** Returns whether an administrator has taken a node out of service. */
   public boolean isDraining(String nodeId) {
     return drainingNodeIds.contains(nodeId);
+  }
+
+  /** Returns the blob nodes and workers that are out of service, in id order. */
+  public List<String> getDrainingNodeIds() {
+    return List.copyOf(drainingNodeIds);
   }
 
   void initializeMetadataId(String id) {

@@ -111,9 +111,14 @@ public final class WorkerRegistry {
     return availableWorkers;
   }
 
+  /** Returns whether the term is old enough for every live worker to have polled. */
+  public boolean hasHeardFromLiveWorkers() {
+    return term.hasElapsed(0, term.getOptions().workerTimeout());
+  }
+
   /** Returns whether a worker of {@code plan} may be alive without having found this leader yet. */
   public boolean isWaitingForWorkers(Plan plan) {
-    return !term.hasElapsed(0, term.getOptions().workerTimeout())
+    return !hasHeardFromLiveWorkers()
         && plan.getGroupsList().stream()
             .anyMatch(group -> !sessions.containsKey(group.getWorker().getNodeId()));
   }
