@@ -1,5 +1,6 @@
 package io.epochlog.system.faults;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.io.MoreFiles;
 import io.epochlog.core.block.BlockDecoder;
 import io.epochlog.core.frame.CorruptDataException;
@@ -11,9 +12,12 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,8 +29,10 @@ final class BlobWatcher {
   /** A listing of several disks is not atomic, so one listing can miss a replica that moves. */
   private static final int ABSENT_SCAN_COUNT = 2;
 
+  private record Block(long epoch, int checksum, BitSet vnodes) {}
+
   private static final class Contents {
-    private final Map<Long, BitSet> vnodesByEpoch = new TreeMap<>();
+    private final Set<Block> blocks = new HashSet<>();
     private long scannedBytes;
     private int absentCount;
   }
@@ -58,13 +64,25 @@ final class BlobWatcher {
         scanNewFrames(file, contents);
       }
     }
-    List<Observation.Deletion> deletions =
-        blobs.entrySet().stream()
-            .filter(entry -> entry.getValue().absentCount >= ABSENT_SCAN_COUNT)
-            .map(entry -> new Observation.Deletion(entry.getKey(), entry.getValue().vnodesByEpoch))
-            .toList();
-    deletions.forEach(deletion -> blobs.remove(deletion.blobName()));
+    List<Observation.Deletion> deletions = new ArrayList<>();
+    for (Map.Entry<String, Contents> blob : ImmutableMap.copyOf(blobs).entrySet()) {
+      if (blob.getValue().absentCount >= ABSENT_SCAN_COUNT) {
+        blobs.remove(blob.getKey());
+        deletions.add(new Observation.Deletion(blob.getKey(), findLostRows(blob.getValue())));
+      }
+    }
     return deletions;
+  }
+
+  /** A block that its writer resent to a standby blob is lost only when both blobs are gone. */
+  private Map<Long, BitSet> findLostRows(Contents deleted) {
+    Map<Long, BitSet> vnodesByEpoch = new TreeMap<>();
+    for (Block block : deleted.blocks) {
+      if (blobs.values().stream().noneMatch(other -> other.blocks.contains(block))) {
+        vnodesByEpoch.computeIfAbsent(block.epoch(), _ -> new BitSet()).or(block.vnodes());
+      }
+    }
+    return vnodesByEpoch;
   }
 
   private void scanNewFrames(Path file, Contents contents) {
@@ -77,8 +95,9 @@ final class BlobWatcher {
         if (frame.type() == FrameType.BLOCK) {
           rows.clear();
           long epoch = decoder.decodeBlock(bytes, offset, rows).tag().cutNumber();
-          BitSet vnodes = contents.vnodesByEpoch.computeIfAbsent(epoch, _ -> new BitSet());
+          BitSet vnodes = new BitSet();
           IntStream.range(0, rows.getRowCount()).map(rows::getVnode).forEach(vnodes::set);
+          contents.blocks.add(new Block(epoch, frame.checksum(), vnodes));
         }
         offset += frame.getFrameBytes();
         contents.scannedBytes += frame.getFrameBytes();

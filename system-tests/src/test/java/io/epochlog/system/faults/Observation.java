@@ -16,6 +16,6 @@ sealed interface Observation {
   /** What the sink had committed. A vnode is absent until its first claim. */
   record SinkProgress(Map<Integer, Position> committed) implements Observation {}
 
-  /** A blob that is on no disk any more, and the vnodes for which it held rows of each epoch. */
+  /** A blob that is on no disk any more, and by epoch the vnodes whose rows went with it. */
   record Deletion(String blobName, Map<Long, BitSet> vnodesByEpoch) implements Observation {}
 }
