@@ -86,7 +86,7 @@ class DiskLossIT {
     blobNodes.forEach(LocalNode::killProcess);
     byte[] backup =
         Files.readAllBytes(
-            Collections.max(copies, Comparator.comparing(copy -> copy.toFile().length())));
+            Collections.max(copies, Comparator.comparingLong(copy -> copy.toFile().length())));
     for (Path copy : copies) {
       Files.delete(copy);
     }
