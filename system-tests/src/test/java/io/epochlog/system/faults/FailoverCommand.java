@@ -60,7 +60,7 @@ final class FailoverCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     try (TemporaryCluster temporary =
-        new TemporaryCluster(directory, "epochlog-failover-", System.err::println)) {
+        new TemporaryCluster(directory, "epochlog-failover-", RecordedJob::printEvent)) {
       LocalCluster cluster = temporary.startCluster(new LocalClusterOptions());
       SinkDatabase database =
           SinkDatabase.createSqlite(temporary.getDirectory().resolve("sink.db"));
