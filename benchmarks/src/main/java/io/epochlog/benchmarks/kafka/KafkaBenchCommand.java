@@ -86,14 +86,15 @@ public final class KafkaBenchCommand extends BaseCommand implements Callable<Int
             KafkaOptions.BROKER_COUNT,
             List.of(),
             kafka.createBrokerSettings(Files.getFileStore(parent).getUsableSpace()),
-            kafka.getJvmOptions());
+            kafka.getBrokerJvmOptions());
     printNotice("Starting the brokers in " + parent);
     try (KafkaCluster cluster = KafkaCluster.startNew(parent, options)) {
       String servers = cluster.getBootstrapServers(KafkaCluster.PLAINTEXT);
       Admin admin = Admin.create(Map.of("bootstrap.servers", servers));
       try {
         createTopic(admin);
-        ClientGroup clients = new ClientGroup(cluster, kafka.processCount, kafka.getJvmOptions());
+        ClientGroup clients =
+            new ClientGroup(cluster, kafka.processCount, kafka.getClientJvmOptions());
         clients.sendToAll(createWorkload(servers, 0));
         waitUntilConnected(clients);
         Workload workload =

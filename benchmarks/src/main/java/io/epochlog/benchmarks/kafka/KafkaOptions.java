@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -27,10 +28,10 @@ final class KafkaOptions {
           "-XX:ParallelGCThreads=4",
           "-XX:+UseTransparentHugePages",
           "-XX:+UseCompactObjectHeaders",
-          "-XX:+AlwaysPreTouch",
-          "-Xms2g",
-          "-Xmx4g",
-          "-Xmn1g");
+          "-XX:+AlwaysPreTouch");
+
+  private static final int BROKER_HEAP_MIB = 2048;
+  private static final int CLIENT_HEAP_MIB = 6144;
 
   enum Compression {
     NONE,
@@ -50,8 +51,8 @@ final class KafkaOptions {
   @Option(names = "--consumers", paramLabel = "N", description = "Default: 6.")
   @Nullable Integer consumerCount;
 
-  @Option(names = "--workers", paramLabel = "N", description = "Client processes (default: 3).")
-  int processCount = 3;
+  @Option(names = "--workers", paramLabel = "N", description = "Client processes (default: 1).")
+  int processCount = 1;
 
   @Option(names = "--compression", paramLabel = "NAME", description = "lz4 (default), zstd, none.")
   Compression compression = Compression.LZ4;
@@ -62,8 +63,8 @@ final class KafkaOptions {
   @Option(names = "--linger", paramLabel = "TIME", description = "linger.ms (default: 1s).")
   Duration linger = Duration.ofSeconds(1);
 
-  @Option(names = "--batch-size", paramLabel = "SIZE", description = "Default: 512KiB.")
-  String batchSize = "512KiB";
+  @Option(names = "--batch-size", paramLabel = "SIZE", description = "Default: 1MiB.")
+  String batchSize = "1MiB";
 
   @Option(
       names = "--read-quota",
@@ -105,8 +106,12 @@ final class KafkaOptions {
         : consumerCount;
   }
 
-  List<String> getJvmOptions() {
-    return jvmOptions.isEmpty() ? JVM_OPTIONS : jvmOptions;
+  List<String> getBrokerJvmOptions() {
+    return createJvmOptions(BROKER_HEAP_MIB);
+  }
+
+  List<String> getClientJvmOptions() {
+    return createJvmOptions(Math.max(BROKER_HEAP_MIB, CLIENT_HEAP_MIB / processCount));
   }
 
   /** Returns the quota of each broker, in bytes per second. */
@@ -144,6 +149,8 @@ final class KafkaOptions {
     settings.put("socket.send.buffer.bytes", "-1");
     settings.put("socket.receive.buffer.bytes", "-1");
     settings.put("socket.listen.backlog.size", "1024");
+    // A send waits for the previous commit's markers in the broker, which is cheaper than a retry.
+    settings.put("add.partitions.to.txn.retry.backoff.max.ms", "10000");
     // The default of 11 samples lets a catch-up start with a burst of 10 times the quota.
     settings.put("quota.window.num", "2");
     if (fsync) {
@@ -163,8 +170,6 @@ final class KafkaOptions {
     settings.put("max.request.size", MAX_MESSAGE_BYTES);
     long openBatchBytes = batchBytes * Math.ceilDiv(getPartitionCount(), producerCount);
     settings.put("buffer.memory", Math.max(MAX_MESSAGE_BYTES, 4 * openBatchBytes));
-    // The first send after a commit is refused until the commit's markers are written.
-    settings.put("retry.backoff.ms", 10);
     settings.putAll(producerOverrides);
     return settings;
   }
@@ -179,6 +184,12 @@ final class KafkaOptions {
     settings.put("fetch.max.bytes", 8 << 20);
     settings.putAll(consumerOverrides);
     return settings;
+  }
+
+  private List<String> createJvmOptions(int heapMib) {
+    Stream<String> heap =
+        Stream.of("-Xms" + heapMib + "m", "-Xmx" + heapMib + "m", "-Xmn" + heapMib / 2 + "m");
+    return jvmOptions.isEmpty() ? Stream.concat(JVM_OPTIONS.stream(), heap).toList() : jvmOptions;
   }
 
   private static Map<String, Object> createClientSettings(String servers) {
