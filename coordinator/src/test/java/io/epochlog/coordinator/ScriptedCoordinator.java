@@ -3,6 +3,7 @@ package io.epochlog.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.coordinator.consensus.ReplicatedLog;
+import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.term.CoordinatorOptions;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.runtime.EventLoop;
@@ -42,6 +43,9 @@ import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.rpc.proto.WriterId;
 import io.netty.buffer.Unpooled;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -113,7 +117,9 @@ final class ScriptedCoordinator implements ReplicatedLog {
                                     .setShardCount(1)
                                     .setMaxConnections(4)))));
     runFor(Duration.ofMillis(200));
-    reportStart();
+    if (getJob().getSpec().hasSource()) {
+      reportStart();
+    }
   }
 
   static WorkerIdentity getWorker(String nodeId) {
@@ -126,6 +132,19 @@ final class ScriptedCoordinator implements ReplicatedLog {
 
   EventLoop getLoop() {
     return loop;
+  }
+
+  /** Replaces the state with its own snapshot, as a restart does. */
+  void restartFromSnapshot() throws IOException {
+    ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+    coordinator.stopLeading();
+    coordinator.captureSnapshot().writeTo(snapshot);
+    coordinator.restoreSnapshot(new ByteArrayInputStream(snapshot.toByteArray()));
+    coordinator.startLeading();
+  }
+
+  ClusterState getState() {
+    return coordinator.getState();
   }
 
   void restartLeadership() {

@@ -33,6 +33,7 @@ public final class JobFileParser {
   private static final int DEFAULT_VNODE_COUNT = 4096;
   private static final Duration DEFAULT_CHECKPOINT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration MIN_CHECKPOINT_INTERVAL = Duration.ofMillis(10);
+  private static final String EXTERNAL_SOURCE_TYPE = "external";
   private static final String ROWS_PER_SECOND = "rows_per_second";
   private static final String PARTITIONED_BY_KEY = "partitioned_by_key";
   private static final List<String> SINK_KEYS =
@@ -58,7 +59,12 @@ public final class JobFileParser {
         "schema",
         "source",
         "sinks");
+    boolean isExternal =
+        root.getField("source").getField("type").getText().equalsIgnoreCase(EXTERNAL_SOURCE_TYPE);
     JobSpec.Builder job = parseSettings(root);
+    if (isExternal) {
+      return parseExternalJob(root, job);
+    }
     // The source's rate and partitioning stay among its options, because a source may use them.
     ConnectorSection sourceSection = new ConnectorSection(root.getField("source"), List.of("type"));
     ConnectorOptions typedOptions = sourceSection.getOptions();
@@ -119,6 +125,18 @@ public final class JobFileParser {
       }
     }
     return sink.message();
+  }
+
+  /** An outside engine writes the log, so the job has no source and no splits. */
+  private SubmitJobRequest parseExternalJob(YamlValue root, JobSpec.Builder job) {
+    root.getField("source").rejectUnknownKeys("type");
+    Schema schema = SchemaParser.parseSchema(root.getField("schema"));
+    List<ParsedSink> sinks = parseSinks(root.getField("sinks"), schema, job.getVnodeCount());
+    return SubmitJobRequest.newBuilder()
+        .setLogId(UUID.randomUUID().toString())
+        .setJob(job.setSchema(Schemas.toMessage(schema)))
+        .addAllSinks(sinks.stream().map(ParsedSink::message).toList())
+        .build();
   }
 
   private static JobSpec.Builder parseSettings(YamlValue root) {

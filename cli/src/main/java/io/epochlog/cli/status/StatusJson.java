@@ -85,6 +85,8 @@ public final class StatusJson {
     json.writeNumberProperty("backlog_rows", job.getBacklogRows());
     json.writeNumberProperty("backlog_bytes", job.getBacklogBytes());
     json.writeNumberProperty("backlog_cap_bytes", spec.getBacklogCapBytes());
+    json.writeNumberProperty("staged_rows", job.getStagedRows());
+    json.writeNumberProperty("staged_bytes", job.getStagedBytes());
     writeOptionalNumber("seconds_to_cap", job.hasSecondsToCap(), job.getSecondsToCap());
     writeOptionalNumber(
         "historical_read_limit", spec.hasHistoricalReadLimit(), spec.getHistoricalReadLimit());

@@ -124,6 +124,11 @@ public final class StatusText {
           "due " + formatTime(checkpoint.getDueAtMs()) + ", latency " + formatLatency(checkpoint));
     }
     facts.addRow("backlog", formatBacklog(job));
+    if (job.getStagedRows() > 0) {
+      facts.addRow(
+          "staged",
+          formatCount(job.getStagedRows()) + " rows, " + formatBytes(job.getStagedBytes()));
+    }
     facts.addRow("cap", formatCap(job));
     if (job.getRejectedReports() > 0) {
       facts.addRow("rejected reports", formatCount(job.getRejectedReports()));

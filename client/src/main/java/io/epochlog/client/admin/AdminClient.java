@@ -1,6 +1,7 @@
 package io.epochlog.client.admin;
 
 import io.epochlog.core.text.Suggestions;
+import io.epochlog.rpc.BlockingCalls;
 import io.epochlog.rpc.CoordinatorClient;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.NodeRuntime;
@@ -27,11 +28,6 @@ import io.epochlog.rpc.proto.UpdateSinkRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.function.Function;
 
 /**
  * A blocking client for administration. Thread-safe.
@@ -43,9 +39,6 @@ import java.util.function.Function;
 public final class AdminClient implements AutoCloseable {
   /** Long enough for a leader election. */
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
-
-  /** A call normally fails on the loop first, with its cause. This covers a closed loop. */
-  private static final Duration LOOP_TIMEOUT_MARGIN = Duration.ofSeconds(10);
 
   private final NodeRuntime runtime;
   private final Endpoint endpoint;
@@ -180,21 +173,7 @@ public final class AdminClient implements AutoCloseable {
     return sendRequest(Request.newBuilder().setGetStatus(request)).getGetStatus();
   }
 
-  private Response sendRequest(Request.Builder builder) {
-    Request request = builder.build();
-    try {
-      return CompletableFuture.supplyAsync(
-              () -> coordinator.call(request, timeout), endpoint.getLoop())
-          .thenCompose(Function.identity())
-          .get(timeout.plus(LOOP_TIMEOUT_MARGIN).toMillis(), TimeUnit.MILLISECONDS);
-    } catch (ExecutionException e) {
-      throw RpcException.convertFailure(e);
-    } catch (TimeoutException e) {
-      throw new RpcException(
-          ErrorCode.TIMEOUT, "the client is closed, or its event loop is blocked");
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new RpcException(ErrorCode.INTERNAL, "interrupted while waiting for the coordinator");
-    }
+  private Response sendRequest(Request.Builder request) {
+    return BlockingCalls.callCoordinator(endpoint.getLoop(), coordinator, request.build(), timeout);
   }
 }

@@ -132,6 +132,15 @@ public final class ActorWriter {
     Arrays.fill(nextSequences, 0);
   }
 
+  /** Encodes rows that the caller has buffered itself. It needs no capacity and an empty buffer. */
+  void writeBatch(RowBatch rows) {
+    writer.validator.validateRows(rows, 0, vnodes);
+    bufferedBytes = rows.getValueBytes();
+    writer.budget.settleReservation(0, bufferedBytes);
+    writer.loop.runGuarded(() -> encodeRows(rows));
+    bufferedBytes = 0;
+  }
+
   private void failWriter(String message) {
     writer.loop.runGuarded(
         () -> {

@@ -16,7 +16,7 @@ import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.BlobHeartbeatResponse;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.GetStatusResponse;
-import io.epochlog.rpc.proto.WriterAssignment;
+import io.epochlog.rpc.proto.VnodeRangeMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,9 +69,9 @@ public final class BlobService {
         .build();
   }
 
-  /** Records new blobs for the writer that has {@code assignment}. */
+  /** Records new blobs for the writer of {@code vnodes}. */
   public CompletableFuture<AllocateBlobsResponse> allocateBlobs(
-      AllocateBlobsRequest request, WriterAssignment assignment) {
+      AllocateBlobsRequest request, VnodeRangeMessage vnodes) {
     require(
         request.getConstraintsCount() <= MAX_BLOBS_PER_REQUEST,
         ErrorCode.INVALID_ARGUMENT,
@@ -82,7 +82,7 @@ public final class BlobService {
         AllocateBlobs.newBuilder()
             .setLogId(request.getWriter().getLogId())
             .setGeneration(request.getWriter().getGeneration())
-            .setVnodes(assignment.getVnodes());
+            .setVnodes(vnodes);
     for (BlobConstraint constraint : request.getConstraintsList()) {
       placer
           .chooseReplicas(nodes.getPlaceableNodes(), constraint.getAvoidedNodeIdsList())

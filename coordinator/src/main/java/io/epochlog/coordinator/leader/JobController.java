@@ -14,6 +14,7 @@ import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.RateMeter;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
+import io.epochlog.coordinator.write.ExternalController;
 import io.epochlog.coordinator.write.WriterController;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.LaneId;
@@ -34,6 +35,7 @@ final class JobController {
   private final WorkerRegistry workers;
   private final CommandQueue backgroundCommands;
   private final WriterController writers;
+  private final ExternalController externalWriters;
   private final LogLocator locator;
   private final Map<String, SinkEntry> sinksById = new LinkedHashMap<>();
   private final RateMeter savedRows = new RateMeter();
@@ -54,6 +56,7 @@ final class JobController {
     this.backgroundCommands = backgroundCommands;
     LogLocator logLocator = new LogLocator(term, log, blobNodes);
     locator = logLocator;
+    externalWriters = new ExternalController(term, log, blobNodes, logLocator::announceCheckpoint);
     writers =
         new WriterController(
             term,
@@ -69,6 +72,7 @@ final class JobController {
 
   void advance() {
     writers.advance();
+    externalWriters.advance();
     locator.advance();
     if (sinksById.keySet().removeIf(sinkId -> log.findSink(sinkId) == null)) {
       term.invalidateAssignments();
@@ -86,6 +90,7 @@ final class JobController {
 
   void stop() {
     writers.stop();
+    externalWriters.stop();
     locator.stop();
   }
 
@@ -134,6 +139,10 @@ final class JobController {
 
   WriterController getWriters() {
     return writers;
+  }
+
+  ExternalController getExternalWriters() {
+    return externalWriters;
   }
 
   LogLocator getLocator() {

@@ -51,6 +51,9 @@ final class JobStatusReporter {
             .setRejectedReports(job.getRejectedReportCount())
             .setSavedRowsPerSecond(job.getSavedRowsPerSecond());
     job.getWriters().describeWriters(status);
+    if (!log.getSpec().hasSource()) {
+      job.getExternalWriters().describeWriters(status);
+    }
     status.setBackpressured(status.getBackpressured() && !log.isPaused());
     if (!log.hasInputEnded()
         && !status.getInputRejected()

@@ -7,10 +7,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.epochlog.coordinator.phase.RejectionReason;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.read.ReaderController;
+import io.epochlog.coordinator.state.ExternalLog;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.SplitTable;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
+import io.epochlog.coordinator.write.ExternalController;
 import io.epochlog.coordinator.write.WriterController;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.NodeId;
@@ -30,6 +32,8 @@ import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.PollLogResponse;
+import io.epochlog.rpc.proto.PollWriterRequest;
+import io.epochlog.rpc.proto.PollWriterResponse;
 import io.epochlog.rpc.proto.RemoveNodeRequest;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.ReportPhaseResponse;
@@ -84,10 +88,9 @@ public final class Leader {
           cluster
               .pollAssignments(request.getPollAssignments())
               .thenApply(response::setPollAssignments);
-      case POLL_WRITER ->
-          getWriters(request.getPollWriter().getWriter())
-              .pollWriter(request.getPollWriter())
-              .thenApply(response::setPollWriter);
+      case POLL_WRITER -> pollWriter(request.getPollWriter()).thenApply(response::setPollWriter);
+      case DESCRIBE_LOG, OPEN_WRITER, STAGE_CUT, CLOSE_WRITER, COMMIT_CUTS, VERIFY_RESTORE ->
+          handleExternalRequest(request);
       case ALLOCATE_BLOBS ->
           allocateBlobs(request.getAllocateBlobs()).thenApply(response::setAllocateBlobs);
       case REPORT_PHASE ->
@@ -140,9 +143,65 @@ public final class Leader {
   }
 
   private CompletableFuture<AllocateBlobsResponse> allocateBlobs(AllocateBlobsRequest request) {
+    WriterId writer = request.getWriter();
+    JobController job = cluster.getJob(writer.getLogId());
     return cluster
         .getBlobs()
-        .allocateBlobs(request, getWriters(request.getWriter()).getAssignment(request.getWriter()));
+        .allocateBlobs(
+            request,
+            job.getLog().getSpec().hasSource()
+                ? job.getWriters().getAssignment(writer).getVnodes()
+                : job.getExternalWriters().getVnodes(writer));
+  }
+
+  private CompletableFuture<PollWriterResponse> pollWriter(PollWriterRequest poll) {
+    JobController job = cluster.getJob(poll.getWriter().getLogId());
+    return job.getLog().getSpec().hasSource()
+        ? job.getWriters().pollWriter(poll)
+        : job.getExternalWriters().pollWriter(poll);
+  }
+
+  private CompletableFuture<Response.Builder> handleExternalRequest(Request request) {
+    Response.Builder response = Response.newBuilder();
+    return switch (request.getBodyCase()) {
+      case DESCRIBE_LOG ->
+          readLinearizably(
+              () ->
+                  response.setDescribeLog(
+                      new ExternalLog(
+                              term.getState().getJob(request.getDescribeLog().getJobName()),
+                              term.getState().getBlobs())
+                          .describeLog()));
+      case VERIFY_RESTORE ->
+          readLinearizably(
+              () -> {
+                new ExternalLog(
+                        cluster.getJob(request.getVerifyRestore().getLogId()).getLog(),
+                        term.getState().getBlobs())
+                    .verifyRestore(request.getVerifyRestore());
+                return createEmptyResponse();
+              });
+      case OPEN_WRITER ->
+          getExternalWriters(request.getOpenWriter().getLogId())
+              .openWriter(request.getOpenWriter())
+              .thenApply(response::setOpenWriter);
+      case STAGE_CUT ->
+          getExternalWriters(request.getStageCut().getPhase().getLogId())
+              .stageCut(request.getStageCut())
+              .thenApply(response::setEmpty);
+      case CLOSE_WRITER ->
+          getExternalWriters(request.getCloseWriter().getLogId())
+              .closeWriter(request.getCloseWriter())
+              .thenApply(response::setEmpty);
+      default ->
+          getExternalWriters(request.getCommitCuts().getLogId())
+              .commitCuts(request.getCommitCuts())
+              .thenApply(response::setEmpty);
+    };
+  }
+
+  private ExternalController getExternalWriters(String logId) {
+    return cluster.getJob(logId).getExternalWriters();
   }
 
   private ReportPhaseResponse reportPhase(ReportPhaseRequest report) {

@@ -123,6 +123,7 @@ public final class BlobTable {
 
   static boolean isReclaimable(BlobRecord blob, Function<VnodeRange, Epoch> truncatedEpochs) {
     return blob.getClosed()
+        && blob.getStagedCutCount() == 0
         && blob.getLastEpoch()
             <= truncatedEpochs.apply(VnodeRanges.fromMessage(blob.getVnodes())).value();
   }
@@ -165,6 +166,30 @@ public final class BlobTable {
               .setFirstEpoch(checkpoint.getEpoch()));
     }
     putBlob(blob.build());
+  }
+
+  /** Keeps the frames of a staged cut, until {@link #releaseExtent}. */
+  void stageExtent(BlobExtent extent) {
+    BlobRecord blob = requireNonNull(blobs.get(extent.getBlobId()));
+    putBlob(
+        blob.toBuilder()
+            .setCommittedLength(Math.max(blob.getCommittedLength(), extent.getLength()))
+            .setStagedCutCount(blob.getStagedCutCount() + 1)
+            .build());
+  }
+
+  /** Records that a staged cut was committed or discarded. */
+  void releaseExtent(BlobExtent extent) {
+    BlobRecord blob = requireNonNull(blobs.get(extent.getBlobId()));
+    putBlob(blob.toBuilder().setStagedCutCount(blob.getStagedCutCount() - 1).build());
+  }
+
+  void closeBlobs(LogState log, long generation) {
+    for (long blobId : getLogBlobs(log).copyOpenBlobIds()) {
+      if (requireNonNull(blobs.get(blobId)).getGeneration() == generation) {
+        closeBlob(blobId);
+      }
+    }
   }
 
   void closeBlob(long blobId) {

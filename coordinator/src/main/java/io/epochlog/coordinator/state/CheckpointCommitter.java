@@ -11,7 +11,6 @@ import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
-import io.epochlog.rpc.proto.VnodeCounts;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -79,14 +78,7 @@ final class CheckpointCommitter {
     long previousRows = saved.getTotalRows();
     long previousBytes = saved.getTotalBytes();
     for (ReportPhaseRequest report : command.getReportsList()) {
-      VnodeCounts counts = report.getCut().getCounts();
-      for (int i = 0; i < counts.getVnodesCount(); i++) {
-        int vnode = counts.getVnodes(i);
-        saved.setPosition(
-            vnode,
-            saved.getSequence(vnode) + counts.getRowCounts(i),
-            saved.getStoredBytes(vnode) + counts.getStoredBytes(i));
-      }
+      saved.addCounts(report.getCut().getCounts(), 0);
     }
     return CheckpointRecord.newBuilder()
         .setEpoch(command.getPhase().getEpoch())

@@ -13,21 +13,45 @@ import io.epochlog.rpc.proto.SplitOffset;
 import io.epochlog.rpc.proto.SplitState;
 import io.epochlog.rpc.proto.VnodeCounts;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 
 /** Checks that a cut continues the log and touches only what its reporting actors own. */
 final class CutValidator {
   private final LogState log;
   private final BlobTable blobs;
   private final ReportPhaseRequest report;
-  private final PhasePlan plan;
-  private final BitSet actorIds = new BitSet();
 
+  private final IntPredicate ownedVnodes;
+  private final IntToLongFunction nextSequences;
+
+  /** Checks a cut of the current generation against its plan and the last checkpoint. */
   CutValidator(LogState log, BlobTable blobs, ReportPhaseRequest report) {
+    this(
+        log,
+        blobs,
+        report,
+        findOwnedVnodes(log.getWriters().getPhasePlan(), report),
+        log.getSaved()::getSequence);
+  }
+
+  CutValidator(
+      LogState log,
+      BlobTable blobs,
+      ReportPhaseRequest report,
+      IntPredicate ownedVnodes,
+      IntToLongFunction nextSequences) {
     this.log = log;
     this.blobs = blobs;
     this.report = report;
-    plan = log.getWriters().getPhasePlan();
+    this.ownedVnodes = ownedVnodes;
+    this.nextSequences = nextSequences;
+  }
+
+  private static IntPredicate findOwnedVnodes(PhasePlan plan, ReportPhaseRequest report) {
+    BitSet actorIds = new BitSet();
     report.getActorsList().forEach(actor -> actorIds.set(actor.getActorId()));
+    return vnode -> plan.findOwner(vnode) >= 0 && actorIds.get(plan.findOwner(vnode));
   }
 
   void checkCut() {
@@ -63,14 +87,14 @@ final class CutValidator {
       if (!ownsVnode(vnode) || (i > 0 && vnode <= counts.getVnodes(i - 1))) {
         throw createRefusal("vnode " + vnode + " is out of order or belongs to another actor");
       }
-      if (counts.getFirstSequences(i) != log.getSaved().getSequence(vnode)) {
+      if (counts.getFirstSequences(i) != nextSequences.applyAsLong(vnode)) {
         throw createRefusal(
             "vnode "
                 + vnode
                 + " starts at sequence "
                 + counts.getFirstSequences(i)
                 + " and not "
-                + log.getSaved().getSequence(vnode));
+                + nextSequences.applyAsLong(vnode));
       }
       if (counts.getRowCounts(i) <= 0 || counts.getStoredBytes(i) < 0) {
         throw createRefusal(
@@ -108,8 +132,7 @@ final class CutValidator {
   }
 
   private boolean ownsVnode(int vnode) {
-    int owner = plan.findOwner(vnode);
-    return owner >= 0 && actorIds.get(owner);
+    return ownedVnodes.test(vnode);
   }
 
   private boolean ownsBlob(BlobRecord blob) {

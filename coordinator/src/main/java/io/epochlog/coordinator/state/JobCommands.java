@@ -116,7 +116,9 @@ final class JobCommands {
   void dropJob(DropJobRequest request) {
     LogState log = state.getJob(request.getJobName());
     checkDiscard(
-        request.getDiscardUndelivered(), log.getBacklogRows(), "job " + request.getJobName());
+        request.getDiscardUndelivered(),
+        log.getBacklogRows() + log.getAttempts().getStagedRows(),
+        "job " + request.getJobName());
     state.removeLog(log);
   }
 

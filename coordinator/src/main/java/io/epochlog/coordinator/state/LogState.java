@@ -30,6 +30,7 @@ public final class LogState {
   private final SplitTable splits;
   private final VnodeCounters saved;
   private final CheckpointHistory history;
+  private final AttemptTable attempts;
   private final Map<String, SinkState> sinksById = new LinkedHashMap<>();
   private JobSpec spec;
   private boolean paused;
@@ -49,6 +50,7 @@ public final class LogState {
             stored.getSplitsList());
     saved = new VnodeCounters(stored.getNextSequencesList(), stored.getStoredBytesList());
     history = new CheckpointHistory(stored.getHistoryList());
+    attempts = new AttemptTable(stored.getAttemptsList());
     stored.getSinksList().forEach(sink -> sinksById.put(sink.getSinkId(), new SinkState(sink)));
     paused = stored.getPaused();
     inputEnded = stored.getInputEnded();
@@ -74,6 +76,7 @@ public final class LogState {
         .addAllStoredBytes(saved.getStoredByteCounts(getAllVnodes()))
         .addAllSinks(getSinks().stream().map(SinkState::toRecord).toList())
         .addAllHistory(history.getRecordsAfter(new Epoch(0)))
+        .addAllAttempts(attempts.toRecords())
         .build();
   }
 
@@ -104,6 +107,11 @@ public final class LogState {
 
   public CheckpointHistory getHistory() {
     return history;
+  }
+
+  /** Returns the writers of an outside engine, of which a log with a source has none. */
+  public AttemptTable getAttempts() {
+    return attempts;
   }
 
   public boolean isPaused() {

@@ -108,6 +108,18 @@ public final class MetadataStateMachine {
       case ALLOCATE_BLOBS -> result.addAllBlobIds(allocateBlobs(command.getAllocateBlobs()));
       case DELETE_BLOBS -> deleteBlobs(command.getDeleteBlobs());
       case REPLACE_REPLICA -> replaceReplica(command.getReplaceReplica());
+      case OPEN_WRITER ->
+          result.setAttempt(
+              getExternalLog(command.getOpenWriter().getLogId())
+                  .openWriter(command.getOpenWriter()));
+      case STAGE_CUT ->
+          getExternalLog(command.getStageCut().getPhase().getLogId())
+              .stageCut(command.getStageCut());
+      case CLOSE_WRITER ->
+          getExternalLog(command.getCloseWriter().getLogId()).closeWriter(command.getCloseWriter());
+      case COMMIT_CUTS ->
+          getExternalLog(command.getCommitCuts().getCheckpoint().getLogId())
+              .commitCuts(command.getCommitCuts());
       case BODY_NOT_SET ->
           throw new IllegalStateException(
               "a log entry has a command of a later release; upgrade this coordinator");
@@ -143,7 +155,12 @@ public final class MetadataStateMachine {
   }
 
   private List<Long> allocateBlobs(AllocateBlobs command) {
-    getLog(command.getLogId()).getWriters().requireCurrent(command.getGeneration());
+    LogState log = getLog(command.getLogId());
+    if (log.getSpec().hasSource()) {
+      log.getWriters().requireCurrent(command.getGeneration());
+    } else {
+      log.getAttempts().getOpenAttempt(command.getGeneration());
+    }
     command
         .getReplicaSetsList()
         .forEach(replicas -> replicas.getNodeIdsList().forEach(this::requireBlobNode));
@@ -176,6 +193,10 @@ public final class MetadataStateMachine {
         ErrorCode.UNAVAILABLE,
         "blob node %s was removed",
         nodeId);
+  }
+
+  private ExternalLog getExternalLog(String logId) {
+    return new ExternalLog(getLog(logId), state.getBlobs());
   }
 
   private LogState getLog(String logId) {

@@ -2,6 +2,7 @@ package io.epochlog.coordinator.state;
 
 import com.google.common.primitives.Longs;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.VnodeCounts;
 import java.util.Arrays;
 import java.util.List;
 
@@ -47,6 +48,17 @@ public final class VnodeCounters {
   /** Returns the sum of the stored bytes. */
   public long getTotalBytes() {
     return totalBytes;
+  }
+
+  /** Advances by the rows of one cut. Index 0 of these counters is {@code firstVnode}. */
+  void addCounts(VnodeCounts counts, int firstVnode) {
+    for (int i = 0; i < counts.getVnodesCount(); i++) {
+      int index = counts.getVnodes(i) - firstVnode;
+      setPosition(
+          index,
+          sequences[index] + counts.getRowCounts(i),
+          storedBytes[index] + counts.getStoredBytes(i));
+    }
   }
 
   void setPosition(int vnode, long sequence, long bytes) {

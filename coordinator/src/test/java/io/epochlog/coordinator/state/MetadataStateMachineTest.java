@@ -37,6 +37,7 @@ import io.epochlog.rpc.proto.RemoveSinkRequest;
 import io.epochlog.rpc.proto.Replica;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.SourceSpec;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.UpdateJobRequest;
@@ -79,6 +80,7 @@ class MetadataStateMachineTest {
     }
     JobSpec.Builder job =
         JobSpec.newBuilder()
+            .setSource(SourceSpec.getDefaultInstance())
             .setName("job")
             .setParallelism(1)
             .setVnodeCount(1)

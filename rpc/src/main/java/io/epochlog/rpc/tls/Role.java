@@ -30,6 +30,8 @@ public enum Role {
           this == WORKER || this == WRITER;
       case READ_BLOB, VERIFY_BLOB -> this == WORKER || this == BLOB;
       case GET_BLOB_COUNTERS -> this == COORDINATOR || this == ADMINISTRATOR;
+      case DESCRIBE_LOG, OPEN_WRITER, STAGE_CUT, CLOSE_WRITER, COMMIT_CUTS, VERIFY_RESTORE ->
+          this == WRITER;
       case RAFT -> this == COORDINATOR;
       case BLOB_HEARTBEAT -> this == BLOB;
       case POLL_ASSIGNMENTS, POLL_LOG, ACQUIRE_READ_BUDGET, REPORT_LANE -> this == WORKER;

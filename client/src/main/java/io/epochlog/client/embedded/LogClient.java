@@ -1,0 +1,199 @@
+package io.epochlog.client.embedded;
+
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.BlockingCalls;
+import io.epochlog.rpc.CoordinatorClient;
+import io.epochlog.rpc.Endpoint;
+import io.epochlog.rpc.NodeRuntime;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.Schemas;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.config.ClusterConfig;
+import io.epochlog.rpc.netty.NettyRuntime;
+import io.epochlog.rpc.proto.CheckpointId;
+import io.epochlog.rpc.proto.DescribeLogRequest;
+import io.epochlog.rpc.proto.DescribeLogResponse;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.ExternalCheckpoint;
+import io.epochlog.rpc.proto.OpenWriterRequest;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.WorkerIdentity;
+import io.epochlog.rpc.proto.WriterId;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+
+/**
+ * A connection to a job with source type {@code external}. Thread-safe.
+ *
+ * <pre>{@code
+ * Checkpoint last = log.getInitialCheckpoint();   // or the stored one
+ * log.restoreCheckpoint(last);
+ * try (LogWriter writer = log.openWriter()) {
+ *   writer.writeRow(Operation.INSERT, row -> row.setLong(0, 42));
+ *   last = log.createCheckpoint(last, List.of(writer.stageCut()));
+ *   storeAtomically(last.toBytes(), ownState);    // the rows are now saved
+ *   log.commitCheckpoint(last);                   // the sinks now get them
+ * }
+ * }</pre>
+ *
+ * <p>Each call follows the coordinator leader and retries until the timeout. It throws {@link
+ * RpcException} if the leader refuses it or none answers, and can then be repeated.
+ */
+public final class LogClient implements AutoCloseable {
+  /** Long enough for a restart of the coordinators. */
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
+
+  private final NodeRuntime runtime;
+  private final ClusterConfig cluster;
+  private final Duration timeout;
+  private final Endpoint endpoint;
+  private final CoordinatorClient coordinator;
+  private final DescribeLogResponse log;
+  private final Schema schema;
+
+  private LogClient(NodeRuntime runtime, ClusterConfig cluster, String jobName, Duration timeout) {
+    this.runtime = runtime;
+    this.cluster = cluster;
+    this.timeout = timeout;
+    endpoint = runtime.createEndpoint("epochlog-" + jobName);
+    coordinator = new CoordinatorClient(endpoint, cluster, runtime.createRandom());
+    log = describeLog(jobName);
+    schema = Schemas.fromMessage(log.getJob().getSchema());
+  }
+
+  /** Connects with the cluster's {@code writer.yaml} and {@link #DEFAULT_TIMEOUT}. */
+  public static LogClient connect(Path configFile, String jobName) {
+    return connect(ClusterConfig.readFile(configFile), jobName, DEFAULT_TIMEOUT);
+  }
+
+  /** Connects a client whose calls to the coordinator each last at most {@code timeout}. */
+  public static LogClient connect(ClusterConfig cluster, String jobName, Duration timeout) {
+    NodeRuntime runtime = new NettyRuntime(cluster);
+    try {
+      return new LogClient(runtime, cluster, jobName, timeout);
+    } catch (RuntimeException failure) {
+      runtime.close();
+      throw failure;
+    }
+  }
+
+  /** Returns the schema that the job had when this client connected. */
+  public Schema getSchema() {
+    return schema;
+  }
+
+  /** Returns all vnodes of the log, which {@link VnodeRange#getPart} divides among writers. */
+  public VnodeRange getVnodes() {
+    return new VnodeRange(0, log.getJob().getVnodeCount());
+  }
+
+  /** Returns the checkpoint of the empty log, for an application that has stored none. */
+  public Checkpoint getInitialCheckpoint() {
+    return new Checkpoint(log.getLogId(), CheckpointId.getDefaultInstance());
+  }
+
+  /**
+   * Returns the last committed checkpoint, for an application that has given up its state. Rows
+   * that it writes a second time reach the sinks twice.
+   */
+  public Checkpoint fetchLastCheckpoint() {
+    DescribeLogResponse current = describeLog(log.getJob().getName());
+    return new Checkpoint(current.getLogId(), current.getHead());
+  }
+
+  /** Opens the only writer of the log. */
+  public LogWriter openWriter() {
+    return openWriter(getVnodes());
+  }
+
+  /**
+   * Opens one of several writers. Earlier writers of these vnodes end when this one's cut is
+   * committed.
+   */
+  public LogWriter openWriter(VnodeRange vnodes) {
+    WorkerIdentity identity =
+        WorkerIdentity.newBuilder()
+            .setNodeId("external")
+            .setIncarnation(runtime.createRandom().nextLong())
+            .build();
+    OpenWriterRequest.Builder request =
+        OpenWriterRequest.newBuilder()
+            .setLogId(log.getLogId())
+            .setWorker(identity)
+            .setVnodes(VnodeRanges.toMessage(vnodes));
+    long attempt =
+        sendRequest(Request.newBuilder().setOpenWriter(request)).getOpenWriter().getAttempt();
+    return new LogWriter(
+        runtime,
+        cluster,
+        WriterId.newBuilder()
+            .setLogId(log.getLogId())
+            .setGeneration(attempt)
+            .setWorker(identity)
+            .build(),
+        schema,
+        vnodes);
+  }
+
+  /**
+   * Creates the checkpoint that follows {@code previous}, without a call to the cluster.
+   *
+   * @param cuts the latest cut of each writer, in any order
+   * @throws IllegalArgumentException unless each vnode belongs to exactly one cut
+   */
+  public Checkpoint createCheckpoint(Checkpoint previous, Collection<StagedCut> cuts) {
+    return previous.createNext(cuts, getVnodes().getSize());
+  }
+
+  /**
+   * Gives the rows of a checkpoint to the sinks. Call it only once the application has stored the
+   * checkpoint, and in the order of the epochs. It does nothing for one that is already committed.
+   */
+  public void commitCheckpoint(Checkpoint checkpoint) {
+    sendRequest(Request.newBuilder().setCommitCuts(checkLog(checkpoint)));
+  }
+
+  /** Throws if the log has passed {@code checkpoint}, or has committed another in its stead. */
+  public void verifyCheckpoint(Checkpoint checkpoint) {
+    sendRequest(Request.newBuilder().setVerifyRestore(checkLog(checkpoint)));
+  }
+
+  /**
+   * Verifies the application's last stored checkpoint, and commits it if a crash prevented that.
+   */
+  public void restoreCheckpoint(Checkpoint checkpoint) {
+    verifyCheckpoint(checkpoint);
+    commitCheckpoint(checkpoint);
+  }
+
+  /** Releases the threads and connections. Close the writers first. */
+  @Override
+  public void close() {
+    runtime.close();
+  }
+
+  private ExternalCheckpoint checkLog(Checkpoint checkpoint) {
+    ExternalCheckpoint message = checkpoint.toMessage();
+    if (!message.getLogId().equals(log.getLogId())) {
+      throw new RpcException(
+          ErrorCode.FAILED_PRECONDITION,
+          "the checkpoint belongs to log %s, but job %s has log %s; the job was submitted again or the state is another job's"
+              .formatted(message.getLogId(), log.getJob().getName(), log.getLogId()));
+    }
+    return message;
+  }
+
+  private DescribeLogResponse describeLog(String jobName) {
+    return sendRequest(
+            Request.newBuilder()
+                .setDescribeLog(DescribeLogRequest.newBuilder().setJobName(jobName)))
+        .getDescribeLog();
+  }
+
+  private Response sendRequest(Request.Builder request) {
+    return BlockingCalls.callCoordinator(endpoint.getLoop(), coordinator, request.build(), timeout);
+  }
+}

@@ -1,0 +1,49 @@
+package io.epochlog.client.embedded;
+
+import com.google.common.primitives.Bytes;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.StagedCutMessage;
+import java.io.IOException;
+
+/**
+ * Names all rows that one writer had written when it staged a cut. Those rows are durable, and no
+ * sink sees them until a {@link Checkpoint} with this cut, or a later one of the writer, is
+ * committed.
+ */
+public final class StagedCut {
+  private static final int FORMAT_VERSION = 1;
+
+  final StagedCutMessage message;
+
+  /** Wraps the protocol message. Applications get their cuts from {@link LogWriter#stageCut}. */
+  public StagedCut(StagedCutMessage message) {
+    this.message = message;
+  }
+
+  /** Parses the result of {@link #toBytes}. */
+  public static StagedCut fromBytes(byte[] bytes) throws IOException {
+    if (bytes.length == 0 || bytes[0] != FORMAT_VERSION) {
+      throw new IOException(
+          "the %d bytes are not a staged cut of format version %d"
+              .formatted(bytes.length, FORMAT_VERSION));
+    }
+    return new StagedCut(StagedCutMessage.parser().parseFrom(bytes, 1, bytes.length - 1));
+  }
+
+  /** Serializes this cut, for the process that assembles the checkpoint. */
+  public byte[] toBytes() {
+    return Bytes.concat(new byte[] {FORMAT_VERSION}, message.toByteArray());
+  }
+
+  /** Returns the vnodes of the writer. */
+  public VnodeRange getVnodes() {
+    return VnodeRanges.fromMessage(message.getVnodes());
+  }
+
+  @Override
+  public String toString() {
+    return "cut %d of attempt %d for vnodes %s"
+        .formatted(message.getCutNumber(), message.getWriter().getGeneration(), getVnodes());
+  }
+}

@@ -1,0 +1,248 @@
+package io.epochlog.client.writer;
+
+import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.LogId;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.Actor;
+import io.epochlog.rpc.proto.CutReport;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.PhaseKind;
+import io.epochlog.rpc.proto.PollWriterRequest;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.WriterId;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+
+/**
+ * One attempt of an outside engine's writer: it polls for credit, and stages each durable cut with
+ * the coordinator. No method waits for the network. Created and closed on its context's loop; the
+ * other methods are thread-safe.
+ */
+public final class StagingWriter implements AutoCloseable {
+  /** Receives a writer's events, on its loop. */
+  public interface Listener {
+    /** {@link #hasCapacity} or {@link #getLastStagedCut} may have changed. */
+    void handleProgress();
+
+    /** The coordinator has refused this attempt, and the writer has closed itself. */
+    void handleRefusal(RpcException refusal);
+  }
+
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
+  /**
+   * The writer cuts by itself after this long. Only a cut reports ended blobs, which must be closed
+   * to be repaired, and a commit covers any number of cuts.
+   */
+  private static final long MAX_CUT_AGE_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private final WriterContext context;
+  private final Listener listener;
+  private final CutWriter cuts;
+  private final ActorWriter actor;
+  private final ReentrantLock actorLock = new ReentrantLock();
+  private final Deque<CutReport> durableCuts = new ArrayDeque<>();
+  private volatile long lastStagedCut;
+  private volatile boolean waitingForCapacity;
+  private volatile String error = "";
+  private long lastCutNanos;
+  private long pollNumber;
+
+  /**
+   * Starts the attempt that an {@code OpenWriterRequest} with the context's identity has opened.
+   */
+  public StagingWriter(
+      WriterContext context,
+      LogId logId,
+      Generation attempt,
+      Schema schema,
+      VnodeRange vnodes,
+      Listener listener) {
+    this.context = context;
+    this.listener = listener;
+    List<Actor> actors =
+        List.of(Actor.newBuilder().setVnodes(VnodeRanges.toMessage(vnodes)).build());
+    cuts =
+        new CutWriter(
+            context,
+            new WriterPlan(logId, attempt, schema, vnodes, actors, 1, List.of()),
+            new CutListener());
+    actor = cuts.getActors().get(0);
+    lastCutNanos = cuts.loop.getNanoTime();
+    cuts.loop.execute(this::pollCoordinator);
+  }
+
+  public WriterId getWriterId() {
+    return cuts.getWriterId();
+  }
+
+  /** Returns the value bytes of the batches that {@link #writeRows} encodes best. */
+  public long getBatchBytes() {
+    return actor.getFlushBytes();
+  }
+
+  /**
+   * Returns whether the caller may start a batch. If not, it counts as waiting until it asks again.
+   */
+  public boolean hasCapacity() {
+    boolean hasCapacity = cuts.hasCapacity();
+    waitingForCapacity = !hasCapacity;
+    return hasCapacity;
+  }
+
+  /** Returns the number of the last cut that the coordinator has replicated, or 0. */
+  public long getLastStagedCut() {
+    return lastStagedCut;
+  }
+
+  /** Returns why the writer may be making no progress, or an empty string. */
+  public String getError() {
+    return error;
+  }
+
+  /**
+   * Encodes {@code rows} on the calling thread and queues them for upload. This needs no capacity.
+   */
+  public void writeRows(RowBatch rows) {
+    actorLock.lock();
+    try {
+      actor.writeBatch(rows);
+    } finally {
+      actorLock.unlock();
+    }
+  }
+
+  /** Ends the current cut and returns its number. */
+  public long endCut() {
+    actorLock.lock();
+    try {
+      actor.endCut(List.of(), false);
+      return actor.getCutNumber() - 1;
+    } finally {
+      actorLock.unlock();
+    }
+  }
+
+  /** Drops the rows that are not staged. */
+  @Override
+  public void close() {
+    cuts.close();
+  }
+
+  private void pollCoordinator() {
+    cutIfDue();
+    PollWriterRequest.Builder poll =
+        PollWriterRequest.newBuilder()
+            .setWriter(getWriterId())
+            .setPollNumber(++pollNumber)
+            .setHeldCreditBytes(cuts.getHeldCreditBytes())
+            .setBackpressured(pollNumber > 1 && waitingForCapacity && !cuts.hasCredit())
+            .setError(cuts.getError());
+    callCoordinator(
+        Request.newBuilder().setPollWriter(poll),
+        response -> {
+          cuts.setUnusableNodes(response.getPollWriter().getUnusableNodeIdsList());
+          cuts.setCreditLimit(response.getPollWriter().getCreditLimitBytes());
+          error =
+              cuts.hasCredit() || !cuts.getError().isEmpty()
+                  ? cuts.getError()
+                  : "the job is paused, or its backlog has reached the cap or the free disk space";
+          pollCoordinator();
+        },
+        this::pollCoordinator);
+  }
+
+  private void cutIfDue() {
+    if (cuts.loop.getNanoTime() - lastCutNanos > MAX_CUT_AGE_NANOS && actorLock.tryLock()) {
+      try {
+        if (lastStagedCut == actor.getCutNumber() - 1) {
+          endCut();
+        }
+      } finally {
+        actorLock.unlock();
+      }
+    }
+  }
+
+  private void stageOldestCut() {
+    CutReport cut = durableCuts.element();
+    WriterId writer = getWriterId();
+    ReportPhaseRequest.Builder report =
+        ReportPhaseRequest.newBuilder().setWorker(writer.getWorker()).setCut(cut);
+    report
+        .getPhaseBuilder()
+        .setLogId(writer.getLogId())
+        .setKind(PhaseKind.CHECKPOINT)
+        .setGeneration(writer.getGeneration())
+        .setEpoch(cut.getCutNumber());
+    callCoordinator(
+        Request.newBuilder().setStageCut(report),
+        response -> {
+          lastStagedCut = durableCuts.remove().getCutNumber();
+          lastCutNanos = cuts.loop.getNanoTime();
+          if (!durableCuts.isEmpty()) {
+            stageOldestCut();
+          }
+          listener.handleProgress();
+        },
+        this::stageOldestCut);
+  }
+
+  private void callCoordinator(
+      Request.Builder request, Consumer<Response> onResponse, Runnable retry) {
+    cuts.loop.handleOutcome(
+        context.coordinator.call(request.build(), CALL_TIMEOUT),
+        onResponse,
+        failure -> {
+          RpcException cause = RpcException.convertFailure(failure);
+          switch (cause.getCode()) {
+            case FENCED, INVALID_ARGUMENT, FAILED_PRECONDITION, PERMISSION_DENIED ->
+                stopAsRefused(cause);
+            default -> {
+              error = cause.getError().getMessage();
+              cuts.loop.schedule(RETRY_DELAY, retry);
+            }
+          }
+        });
+  }
+
+  private void stopAsRefused(RpcException refusal) {
+    close();
+    listener.handleRefusal(refusal);
+  }
+
+  private final class CutListener implements CutWriter.Listener {
+    @Override
+    public void handleDurableCut(CutReport report, List<Integer> endedActorIds) {
+      durableCuts.add(report);
+      if (durableCuts.size() == 1) {
+        stageOldestCut();
+      }
+    }
+
+    @Override
+    public void handleCapacity() {
+      listener.handleProgress();
+    }
+
+    @Override
+    public void handleFenced() {
+      stopAsRefused(
+          new RpcException(
+              ErrorCode.FENCED,
+              "writer attempt %d was closed or superseded; restore the last checkpoint and open a new writer"
+                  .formatted(getWriterId().getGeneration())));
+    }
+  }
+}

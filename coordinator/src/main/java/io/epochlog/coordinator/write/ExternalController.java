@@ -1,0 +1,240 @@
+package io.epochlog.coordinator.write;
+
+import static io.epochlog.coordinator.state.Refusals.require;
+import static java.util.Objects.requireNonNull;
+
+import io.epochlog.coordinator.blobs.BlobNodeRegistry;
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.CommitCuts;
+import io.epochlog.coordinator.state.Attempt;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.term.CommandQueue;
+import io.epochlog.coordinator.term.LongPolls;
+import io.epochlog.coordinator.term.Term;
+import io.epochlog.core.id.Generation;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.Empty;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.ExternalCheckpoint;
+import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.OpenWriterRequest;
+import io.epochlog.rpc.proto.OpenWriterResponse;
+import io.epochlog.rpc.proto.PollWriterRequest;
+import io.epochlog.rpc.proto.PollWriterResponse;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.VnodeRangeMessage;
+import io.epochlog.rpc.proto.WriterId;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Serves the writers of an outside engine for one log. All that matters for safety is replicated,
+ * so these writers go on under a new leader. It has nothing to do for a log with a source.
+ */
+public final class ExternalController {
+  /** A writer is closed after this many phase timeouts without a poll, which is 30 s by default. */
+  private static final int SILENCE_TIMEOUT_FACTOR = 3;
+
+  /** What the leader knows of an open attempt. */
+  private static final class Session {
+    final Attempt attempt;
+    PollWriterRequest lastPoll = PollWriterRequest.getDefaultInstance();
+    long lastPollActiveNanos;
+    long countedBytes;
+    int creditIndex;
+
+    Session(Attempt attempt, long activeNanos) {
+      this.attempt = attempt;
+      lastPollActiveNanos = activeNanos;
+    }
+  }
+
+  private final Term term;
+  private final LogState log;
+  private final BlobNodeRegistry blobNodes;
+  private final Runnable onCommit;
+  private final CommandQueue commands;
+  private final LongPolls polls;
+  private final SortedMap<Long, Session> sessions = new TreeMap<>();
+  private CreditAllocator credit = new CreditAllocator(0);
+  private long stagedBytes;
+
+  /** Creates a controller that runs {@code onCommit} after each commit. */
+  public ExternalController(
+      Term term, LogState log, BlobNodeRegistry blobNodes, Runnable onCommit) {
+    this.term = term;
+    this.log = log;
+    this.blobNodes = blobNodes;
+    this.onCommit = onCommit;
+    commands = new CommandQueue(term);
+    polls = new LongPolls(term.getLoop(), term.getOptions().heartbeatPollTimeout());
+  }
+
+  /**
+   * Closes silent writers, because only closed blobs are repaired and deleted. Called on each tick.
+   */
+  public void advance() {
+    updateSessions();
+    polls.releaseExpired();
+    Duration timeout = term.getOptions().phaseTimeout().multipliedBy(SILENCE_TIMEOUT_FACTOR);
+    for (Session session : List.copyOf(sessions.values())) {
+      if (term.hasElapsed(session.lastPollActiveNanos, timeout)) {
+        session.lastPollActiveNanos = term.getActiveNanos();
+        term.recordEvent(
+            "job %s: closing writer attempt %d after %d s without a poll; its staged cuts remain"
+                .formatted(
+                    log.getSpec().getName(), session.attempt.getNumber(), timeout.toSeconds()));
+        closeWriter(session.attempt.getWriter());
+      }
+    }
+  }
+
+  /** Fails the waiting polls. */
+  public void stop() {
+    polls.failAll();
+  }
+
+  /** Starts an attempt. */
+  public CompletableFuture<OpenWriterResponse> openWriter(OpenWriterRequest request) {
+    return commands
+        .submitCommand(Command.newBuilder().setOpenWriter(request))
+        .thenApply(
+            result -> OpenWriterResponse.newBuilder().setAttempt(result.getAttempt()).build());
+  }
+
+  /** Replicates a durable cut. */
+  public CompletableFuture<Empty> stageCut(ReportPhaseRequest report) {
+    blobNodes.recordGrowth(report.getCut().getExtentsList());
+    return runCommand(Command.newBuilder().setStageCut(report));
+  }
+
+  /** Ends an attempt and keeps its staged cuts. */
+  public CompletableFuture<Empty> closeWriter(WriterId writer) {
+    return runCommand(Command.newBuilder().setCloseWriter(writer));
+  }
+
+  /** Makes the cuts of {@code checkpoint} the log's next epoch. */
+  public CompletableFuture<Empty> commitCuts(ExternalCheckpoint checkpoint) {
+    CommitCuts.Builder commit =
+        CommitCuts.newBuilder()
+            .setCheckpoint(checkpoint)
+            .setReceivedAtMs(term.getLoop().getWallTimeMillis());
+    return runCommand(Command.newBuilder().setCommitCuts(commit))
+        .whenComplete((_, _) -> onCommit.run());
+  }
+
+  /** Returns the range of an open attempt, and refuses any other caller. */
+  public VnodeRangeMessage getVnodes(WriterId writer) {
+    return VnodeRanges.toMessage(getSession(writer).attempt.getVnodes());
+  }
+
+  /** Answers a writer's poll with its credit. */
+  public CompletableFuture<PollWriterResponse> pollWriter(PollWriterRequest poll) {
+    Session session = getSession(poll.getWriter());
+    if (poll.getPollNumber() > session.lastPoll.getPollNumber()) {
+      session.lastPoll = poll;
+      session.lastPollActiveNanos = term.getActiveNanos();
+      credit.confirmLimit(session.creditIndex, poll.getHeldCreditBytes());
+    }
+    boolean isFirstPoll = poll.getPollNumber() <= 1;
+    if (isFirstPoll) {
+      updateSessions();
+    }
+    return polls.answerPoll(isFirstPoll, () -> createPollResponse(poll.getWriter()));
+  }
+
+  /** Adds the attempts and their staged cuts to {@code status}. */
+  public void describeWriters(JobStatus.Builder status) {
+    updateSessions();
+    status.setStagedRows(log.getAttempts().getStagedRows()).setStagedBytes(stagedBytes);
+    if (!log.isPaused()) {
+      status.setState(sessions.isEmpty() ? "idle" : "running");
+    }
+    for (Session session : sessions.values()) {
+      status.setBackpressured(status.getBackpressured() || session.lastPoll.getBackpressured());
+      if (!session.lastPoll.getError().isEmpty()) {
+        status.setLastError(session.lastPoll.getError());
+      }
+    }
+    if (sessions.isEmpty() && status.getStagedRows() > 0) {
+      status.addWarnings(
+          status.getStagedRows()
+              + " rows are staged and no writer is open; restore the engine's job to commit or discard them");
+    }
+  }
+
+  private CompletableFuture<Empty> runCommand(Command.Builder command) {
+    return commands.submitCommand(command).thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  private Session getSession(WriterId writer) {
+    Generation lastAttempt = log.getWriters().getGeneration();
+    if (writer.getGeneration() > lastAttempt.value()) {
+      throw Term.createStaleCallerError(writer.getGeneration(), lastAttempt);
+    }
+    Attempt attempt = log.getAttempts().getOpenAttempt(writer.getGeneration());
+    require(
+        attempt.getWriter().equals(writer),
+        ErrorCode.FENCED,
+        "attempt %d does not belong to %s",
+        writer.getGeneration(),
+        writer.getWorker().getNodeId());
+    if (!sessions.containsKey(attempt.getNumber())) {
+      updateSessions();
+    }
+    return requireNonNull(sessions.get(attempt.getNumber()));
+  }
+
+  /** Moves newly staged bytes from the writers' credit to {@link #stagedBytes}, in one step. */
+  private void updateSessions() {
+    boolean changed = false;
+    Set<Long> openNumbers = new HashSet<>();
+    for (Attempt attempt : log.getAttempts().listAttempts()) {
+      if (!attempt.isClosed()) {
+        openNumbers.add(attempt.getNumber());
+        changed |=
+            sessions.putIfAbsent(attempt.getNumber(), new Session(attempt, term.getActiveNanos()))
+                == null;
+      }
+    }
+    if (sessions.keySet().retainAll(openNumbers) || changed) {
+      credit = new CreditAllocator(sessions.size());
+      int index = 0;
+      for (Session session : sessions.values()) {
+        session.creditIndex = index++;
+        session.countedBytes = 0;
+        credit.confirmLimit(session.creditIndex, session.lastPoll.getHeldCreditBytes());
+      }
+    }
+    for (Session session : sessions.values()) {
+      credit.recordCommit(
+          session.creditIndex, session.attempt.getWrittenBytes() - session.countedBytes);
+      session.countedBytes = session.attempt.getWrittenBytes();
+    }
+    stagedBytes = log.getAttempts().getStagedBytes();
+  }
+
+  private PollWriterResponse createPollResponse(WriterId writer) {
+    Session session = getSession(writer);
+    long capBytes = log.getSpec().getBacklogCapBytes();
+    long diskBytes = log.isPaused() ? 0 : blobNodes.getAvailableBytesPerLog();
+    long limitBytes =
+        credit.grantCredit(
+            session.creditIndex,
+            Math.min(diskBytes, capBytes - log.getBacklogBytes() - stagedBytes));
+    if (log.getBacklogRows() == 0 && session.lastPoll.getBackpressured()) {
+      // Only a commit can make room now, and the engine's barrier may wait behind a blocked row.
+      long extraBytes = Math.ceilDiv(Math.min(diskBytes, capBytes), sessions.size());
+      limitBytes = Math.max(limitBytes, session.lastPoll.getHeldCreditBytes() + extraBytes);
+    }
+    return PollWriterResponse.newBuilder()
+        .setCreditLimitBytes(limitBytes)
+        .addAllUnusableNodeIds(blobNodes.getUnusableNodeIds())
+        .build();
+  }
+}

@@ -1,0 +1,130 @@
+package io.epochlog.coordinator;
+
+import io.epochlog.coordinator.proto.BlobRecord;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.AllocateBlobsRequest;
+import io.epochlog.rpc.proto.BlobConstraint;
+import io.epochlog.rpc.proto.BlobPlacement;
+import io.epochlog.rpc.proto.CutReport;
+import io.epochlog.rpc.proto.OpenWriterRequest;
+import io.epochlog.rpc.proto.PollWriterRequest;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.StagedCutMessage;
+import io.epochlog.rpc.proto.VnodeRangeMessage;
+import io.epochlog.rpc.proto.WriterId;
+import org.jspecify.annotations.Nullable;
+
+/** An outside engine's writer that sends each request by hand. Every row takes 100 bytes. */
+final class ScriptedAttempt {
+  static final int ROW_BYTES = 100;
+
+  final WriterId id;
+  final VnodeRangeMessage vnodes;
+  final BlobPlacement blob;
+  private final ScriptedCoordinator coordinator;
+  private long cutNumber;
+  private long rowCount;
+  private long pollNumber;
+  private long heldBytes;
+
+  ScriptedAttempt(ScriptedCoordinator coordinator, String name, int start, int end) {
+    this.coordinator = coordinator;
+    vnodes = VnodeRanges.toMessage(new VnodeRange(start, end));
+    OpenWriterRequest open =
+        OpenWriterRequest.newBuilder()
+            .setLogId(ScriptedCoordinator.LOG_ID)
+            .setWorker(ScriptedCoordinator.getWorker(name))
+            .setVnodes(vnodes)
+            .build();
+    id =
+        WriterId.newBuilder()
+            .setLogId(open.getLogId())
+            .setWorker(open.getWorker())
+            .setGeneration(
+                coordinator
+                    .call(Request.newBuilder().setOpenWriter(open))
+                    .getOpenWriter()
+                    .getAttempt())
+            .build();
+    AllocateBlobsRequest.Builder allocate =
+        AllocateBlobsRequest.newBuilder()
+            .setWriter(id)
+            .addConstraints(BlobConstraint.getDefaultInstance());
+    blob =
+        coordinator
+            .call(Request.newBuilder().setAllocateBlobs(allocate))
+            .getAllocateBlobs()
+            .getBlobs(0);
+  }
+
+  /** Returns the request that stages the next cut, with {@code rows} rows in the first vnode. */
+  Request.Builder createStageRequest(int rows) {
+    Request.Builder request = Request.newBuilder();
+    ReportPhaseRequest.Builder report = request.getStageCutBuilder().setWorker(id.getWorker());
+    report
+        .getPhaseBuilder()
+        .setLogId(id.getLogId())
+        .setGeneration(id.getGeneration())
+        .setEpoch(++cutNumber);
+    CutReport.Builder cut = report.getCutBuilder().setCutNumber(cutNumber);
+    if (rows > 0) {
+      cut.getCountsBuilder()
+          .addVnodes(vnodes.getStart())
+          .addFirstSequences(rowCount)
+          .addRowCounts(rows)
+          .addStoredBytes((long) rows * ROW_BYTES);
+      rowCount += rows;
+      long length = rowCount * ROW_BYTES;
+      cut.addExtentsBuilder()
+          .setBlobId(blob.getBlobId())
+          .setLength(length)
+          .getIndexBuilder()
+          .setCutNumber(cutNumber)
+          .setLength(1);
+      blob.getReplicasList()
+          .forEach(
+              replica ->
+                  coordinator
+                      .getHeartbeat(replica.getNodeId())
+                      .addReplicasBuilder()
+                      .setBlobId(blob.getBlobId())
+                      .setLength(length));
+    }
+    return request;
+  }
+
+  StagedCutMessage stageCut(int rows) {
+    coordinator.call(createStageRequest(rows));
+    return getLastCut();
+  }
+
+  StagedCutMessage getLastCut() {
+    return StagedCutMessage.newBuilder()
+        .setWriter(id)
+        .setVnodes(vnodes)
+        .setCutNumber(cutNumber)
+        .build();
+  }
+
+  /** Polls, and returns the credit beyond the bytes that are staged. */
+  long pollCredit(boolean backpressured) {
+    PollWriterRequest.Builder poll =
+        PollWriterRequest.newBuilder()
+            .setWriter(id)
+            .setPollNumber(++pollNumber)
+            .setHeldCreditBytes(Math.max(heldBytes, rowCount * ROW_BYTES))
+            .setBackpressured(backpressured);
+    heldBytes =
+        coordinator
+            .call(Request.newBuilder().setPollWriter(poll))
+            .getPollWriter()
+            .getCreditLimitBytes();
+    return heldBytes - rowCount * ROW_BYTES;
+  }
+
+  @Nullable BlobRecord findBlob() {
+    return coordinator.getState().getBlobs().findBlob(blob.getBlobId());
+  }
+}
