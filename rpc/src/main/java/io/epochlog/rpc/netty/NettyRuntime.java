@@ -6,7 +6,6 @@ import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.config.TlsFiles;
 import io.epochlog.rpc.tls.Credentials;
-import io.netty.buffer.AdaptiveByteBufAllocator;
 import io.netty.buffer.ByteBufAllocator;
 import java.security.SecureRandom;
 import java.util.Set;
@@ -17,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The runtime of a real process. Its threads are daemon threads. */
 public final class NettyRuntime implements NodeRuntime {
+  /** A process has at most two busy allocators, within 512 MiB of direct memory. */
+  private static final long MAX_RETAINED_BUFFER_BYTES = 128L << 20;
+
   private final ClusterConfig cluster;
   private final TransportOptions options;
   private final @Nullable TlsContexts tls;
@@ -67,7 +69,7 @@ public final class NettyRuntime implements NodeRuntime {
 
   @Override
   public ByteBufAllocator createAllocator() {
-    return new AdaptiveByteBufAllocator(/* preferDirect= */ true);
+    return new RecyclingAllocator(MAX_RETAINED_BUFFER_BYTES);
   }
 
   @Override
