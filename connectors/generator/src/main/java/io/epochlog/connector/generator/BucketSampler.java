@@ -16,7 +16,8 @@ final class BucketSampler {
   private static final int SLOT_COUNT = 1 << SLOT_BITS;
   private static final int THRESHOLD_BITS = Integer.SIZE - SLOT_BITS;
 
-  private final int[] thresholds = new int[SLOT_COUNT];
+  /** A slot's own bucket is chosen if the high 32 random bits are at most its element. */
+  private final long[] limits = new long[SLOT_COUNT];
 
   /** Element {@code 2 * slot} is the slot's own bucket and the next its alias: start, then size. */
   private final long[] buckets = new long[2 * SLOT_COUNT];
@@ -35,13 +36,13 @@ final class BucketSampler {
     Deque<Integer> underfull = new ArrayDeque<>();
     Deque<Integer> overfull = new ArrayDeque<>();
     for (int slot = 0; slot < SLOT_COUNT; slot++) {
-      thresholds[slot] = 1 << THRESHOLD_BITS;
+      limits[slot] = computeLimit(slot, 1);
       (loads[slot] < 1 ? underfull : overfull).push(slot);
     }
     while (!underfull.isEmpty() && !overfull.isEmpty()) {
       int slot = underfull.pop();
       int donor = overfull.pop();
-      thresholds[slot] = (int) (loads[slot] * (1 << THRESHOLD_BITS));
+      limits[slot] = computeLimit(slot, loads[slot]);
       buckets[2 * slot + 1] = buckets[2 * donor];
       loads[donor] -= 1 - loads[slot];
       (loads[donor] < 1 ? underfull : overfull).push(donor);
@@ -85,9 +86,35 @@ final class BucketSampler {
 
   /** Maps 64 random bits to a value. The lowest bit has practically no influence. */
   int sampleValue(long random) {
+    return (int) sampleBucket(selectBucket(limits, buckets, random), random);
+  }
+
+  /**
+   * Stores {@link #sampleValue} of {@code bits[from, to)} in another array, at the same indexes.
+   */
+  void sampleValues(long[] bits, long[] values, int from, int to) {
+    long[] slotLimits = limits;
+    long[] slotBuckets = buckets;
+    for (int index = from; index < to; index++) {
+      values[index] = selectBucket(slotLimits, slotBuckets, bits[index]);
+    }
+    for (int index = from; index < to; index++) {
+      values[index] = sampleBucket(values[index], bits[index]);
+    }
+  }
+
+  private static long computeLimit(int slot, double ownShare) {
+    return ((long) slot << THRESHOLD_BITS) + (int) (ownShare * (1 << THRESHOLD_BITS)) - 1;
+  }
+
+  /** The masks change no index. They let the compiler omit the range checks. */
+  private static long selectBucket(long[] limits, long[] buckets, long random) {
     int slot = (int) (random >>> (Long.SIZE - SLOT_BITS));
-    int fraction = (int) (random >>> Integer.SIZE) & ((1 << THRESHOLD_BITS) - 1);
-    long bucket = buckets[2 * slot + ((thresholds[slot] - 1 - fraction) >>> 31)];
-    return (int) (bucket >>> 32) + (int) (((random & 0xFFFFFFFFL) * (int) bucket) >>> 32);
+    int alias = (int) ((limits[slot & (limits.length - 1)] - (random >>> Integer.SIZE)) >>> 63);
+    return buckets[(2 * slot + alias) & (buckets.length - 1)];
+  }
+
+  private static long sampleBucket(long bucket, long random) {
+    return (bucket >>> 32) + (((random & 0xFFFFFFFFL) * (bucket & 0xFFFFFFFFL)) >>> 32);
   }
 }

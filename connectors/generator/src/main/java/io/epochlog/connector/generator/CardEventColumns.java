@@ -9,7 +9,6 @@ import static io.epochlog.core.schema.ColumnType.STRING;
 import static io.epochlog.core.schema.ColumnType.TIMESTAMP;
 import static io.epochlog.core.schema.ColumnType.UUID;
 
-import io.epochlog.core.row.ColumnVector;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -23,6 +22,10 @@ final class CardEventColumns {
 
   private static final BucketSampler MERCHANTS = BucketSampler.createZipf(1_000_000, 0.99, 1);
   private static final BucketSampler BINS = BucketSampler.createZipf(20_000, 1, 1);
+  private static final int[] SCORE_BITS =
+      IntStream.rangeClosed(0, 100)
+          .map(percent -> Float.floatToRawIntBits(percent / 100f))
+          .toArray();
   private static final ColumnFiller CURRENCIES = createCodes(30, 1, 999);
   private static final ColumnFiller MERCHANT_CATEGORIES = createCodes(300, 1, 9_999);
   private static final ColumnFiller COUNTRIES = createCodes(60, 1, 899);
@@ -100,79 +103,79 @@ final class CardEventColumns {
       }
       table[slot] = values[rank];
     }
-    return (span, column) -> {
-      long[] lane = span.getLane(column);
-      long[] bits = span.drawBits(column);
-      for (int index = 0; index < span.getRowCount(); index++) {
-        int slot = (int) (bits[index] >>> (Long.SIZE - tableBits));
-        lane[span.firstRow() + index] = table[slot];
-      }
-    };
+    return (span, column) -> lookUpValues(span, column, table);
+  }
+
+  /** Fills a column with random elements of {@code table}, whose length is a power of two. */
+  private static void lookUpValues(RowSpan span, int column, int[] table) {
+    long[] lane = span.getLane(column);
+    long[] bits = span.drawBits(column);
+    int shift = Long.SIZE - Integer.numberOfTrailingZeros(table.length);
+    for (int index = 0; index < span.rowCount(); index++) {
+      // The mask lets the compiler omit the range check.
+      lane[span.firstRow() + index] = table[(int) (bits[index] >>> shift) & (table.length - 1)];
+    }
   }
 
   private static void fillSourceSequences(RowSpan span, int column) {
-    long[] lane = span.getLane(column);
-    long[] sequences = span.batch().getSequences();
+    long[] values = span.scratch().values();
+    System.arraycopy(span.batch().getSequences(), span.firstRow(), values, 0, span.rowCount());
     long[] bits = span.drawBits(column);
-    for (int index = 0; index < span.getRowCount(); index++) {
+    for (int index = 0; index < span.rowCount(); index++) {
       long offset = RowSpan.reduceToRange(bits[index], SOURCE_SEQUENCE_STRIDE);
-      lane[span.firstRow() + index] =
-          sequences[span.firstRow() + index] * SOURCE_SEQUENCE_STRIDE + offset;
+      values[index] = values[index] * SOURCE_SEQUENCE_STRIDE + offset;
     }
+    span.storeValues(values, column, 0);
   }
 
   private static void fillMerchantIds(RowSpan span, int column) {
-    long[] lane = span.getLane(column);
-    long[] bits = span.drawBits(column);
-    for (int index = 0; index < span.getRowCount(); index++) {
-      int merchant = MERCHANTS.sampleValue(bits[index]);
-      lane[span.firstRow() + index] = span.drawEntityBits(merchant, column) >>> 24;
+    long[] values = span.drawSamples(MERCHANTS, column);
+    span.drawEntityBits(values, column, values);
+    for (int index = 0; index < span.rowCount(); index++) {
+      values[index] >>>= 24;
     }
+    span.storeValues(values, column, 0);
   }
 
   private static void fillTerminalIds(RowSpan span, int column) {
-    long[] merchantIds = span.getLane(MERCHANT_COLUMN);
-    ColumnVector vector = span.batch().getColumn(column);
-    byte[] data = TextFillers.reserveFixedLength(span, vector, TERMINAL_ID_BYTES);
-    int offset = vector.getOffsets()[span.firstRow()];
+    long[] values = span.scratch().values();
+    System.arraycopy(span.getLane(MERCHANT_COLUMN), span.firstRow(), values, 0, span.rowCount());
     long[] bits = span.drawBits(column);
-    for (int index = 0; index < span.getRowCount(); index++) {
-      long merchantId = merchantIds[span.firstRow() + index];
+    for (int index = 0; index < span.rowCount(); index++) {
+      long merchantId = values[index];
       long terminalCount = 2 + RowSpan.reduceToRange(merchantId << 24, 31);
-      long terminal = RowSpan.reduceToRange(bits[index], terminalCount);
-      long number =
-          RowSpan.reduceToRange(
-              span.drawEntityBits(merchantId * 32 + terminal, column), 100_000_000);
-      TextFillers.writeEightDigits(data, offset + index * TERMINAL_ID_BYTES, (int) number);
+      values[index] = merchantId * 32 + RowSpan.reduceToRange(bits[index], terminalCount);
     }
+    span.drawEntityBits(values, column, values);
+    for (int index = 0; index < span.rowCount(); index++) {
+      values[index] = RowSpan.reduceToRange(values[index], 100_000_000);
+    }
+    TextFillers.storeEightDigits(span, column, values);
   }
 
   private static void fillBins(RowSpan span, int column) {
     long[] lane = span.getLane(column);
-    long[] bits = span.drawBits(column);
-    for (int index = 0; index < span.getRowCount(); index++) {
-      long rank = BINS.sampleValue(bits[index]);
+    long[] ranks = span.drawSamples(BINS, column);
+    for (int index = 0; index < span.rowCount(); index++) {
       // The multiplier is coprime to the modulus, so ranks map to distinct six-digit numbers.
-      lane[span.firstRow() + index] = 100_000 + rank * 556_231 % 900_000;
+      lane[span.firstRow() + index] = 100_000 + ranks[index] * 556_231 % 900_000;
     }
   }
 
   private static void fillClientAddresses(RowSpan span, int column) {
-    long[] lane = span.getLane(column);
     long[] bits = span.drawBits(column);
-    for (int index = 0; index < span.getRowCount(); index++) {
-      long random = bits[index];
-      long presentMask = (RowSpan.reduceToRange(random, 100) - 40) >> 63;
-      lane[span.firstRow() + index] = (int) random & presentMask;
+    for (int index = 0; index < span.rowCount(); index++) {
+      long presentMask = (RowSpan.reduceToRange(bits[index], 100) - 40) >> 63;
+      bits[index] = ((bits[index] << 32) >> 32) & presentMask;
     }
+    span.storeValues(bits, column, 0);
   }
 
   private static void fillRoundedScores(RowSpan span, int column) {
     long[] lane = span.getLane(column);
     long[] bits = span.drawBits(column);
-    for (int index = 0; index < span.getRowCount(); index++) {
-      int hundredths = (int) RowSpan.reduceToRange(bits[index], 101);
-      lane[span.firstRow() + index] = Float.floatToRawIntBits(hundredths / 100f);
+    for (int index = 0; index < span.rowCount(); index++) {
+      lane[span.firstRow() + index] = SCORE_BITS[(int) RowSpan.reduceToRange(bits[index], 101)];
     }
   }
 }

@@ -52,10 +52,11 @@ final class GenericColumns {
       case UUID -> NumberFillers::fillKeyTokens;
       case STRING, BYTES ->
           (span, column) ->
-              TextFillers.fillStrings(span, column, index -> "key-" + span.keys()[index]);
+              TextFillers.fillStrings(span, column, index -> "key-" + span.scratch().keys()[index]);
       case JSON ->
           (span, column) ->
-              TextFillers.fillStrings(span, column, index -> Integer.toString(span.keys()[index]));
+              TextFillers.fillStrings(
+                  span, column, index -> Long.toString(span.scratch().keys()[index]));
       case FLOAT32 ->
           mapValues(NumberFillers::fillKeyNumbers, key -> Float.floatToRawIntBits((float) key));
       case FLOAT64 ->
@@ -93,7 +94,7 @@ final class GenericColumns {
       ColumnVector vector = span.batch().getColumn(column);
       long[] firstLane = vector.getLane(0);
       long[] lastLane = vector.getLane(vector.getLaneCount() - 1);
-      for (int row = span.firstRow(); row < span.firstRow() + span.getRowCount(); row++) {
+      for (int row = span.firstRow(); row < span.firstRow() + span.rowCount(); row++) {
         long value = mapping.applyAsLong(firstLane[row]);
         firstLane[row] = 0;
         lastLane[row] = value;

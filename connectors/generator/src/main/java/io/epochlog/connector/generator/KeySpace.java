@@ -69,11 +69,16 @@ final class KeySpace {
     return shares[vnode];
   }
 
-  /** Maps 64 random bits to the number of a key in {@code vnode}. */
-  int sampleKey(int vnode, long random) {
-    int tailIndex = 1 + tailSamplers[vnode].sampleValue(random);
-    long tailMask = (firstKeyThresholds[vnode] - 1 - (KeyHasher.mixBits(random) >>> 32)) >> 63;
-    return slotsByVnode[vnode] + (tailIndex & (int) tailMask) * vnodeCount;
+  /** Maps two random words at each index in {@code [from, to)} to a key number in {@code vnode}. */
+  void sampleKeys(int vnode, long[] tailBits, long[] firstKeyBits, long[] keys, int from, int to) {
+    tailSamplers[vnode].sampleValues(tailBits, keys, from, to);
+    long threshold = firstKeyThresholds[vnode] - 1;
+    long slot = slotsByVnode[vnode];
+    long slotCount = vnodeCount;
+    for (int index = from; index < to; index++) {
+      long tailMask = (threshold - (firstKeyBits[index] >>> 32)) >> 63;
+      keys[index] = slot + ((1 + keys[index]) & tailMask) * slotCount;
+    }
   }
 
   /**

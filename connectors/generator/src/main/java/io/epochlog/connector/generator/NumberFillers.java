@@ -39,64 +39,57 @@ final class NumberFillers {
   }
 
   static void fillKeyNumbers(RowSpan span, int column) {
-    long[] lane = span.getLane(column);
-    for (int index = 0; index < span.getRowCount(); index++) {
-      lane[span.firstRow() + index] = span.keys()[index];
-    }
+    span.storeValues(span.scratch().keys(), column, 0);
   }
 
   /** Fills a uuid column with 128 random bits per key. Distinct keys get distinct values. */
   static void fillKeyTokens(RowSpan span, int column) {
-    long[] highLane = span.getLane(column);
-    long[] lowLane = span.batch().getColumn(column).getLane(1);
-    for (int index = 0; index < span.getRowCount(); index++) {
-      highLane[span.firstRow() + index] = span.drawEntityBits(span.keys()[index], column);
-      lowLane[span.firstRow() + index] = span.drawEntityBits(span.keys()[index], ~column);
-    }
+    long[] keys = span.scratch().keys();
+    span.storeValues(span.drawEntityBits(keys, column, span.scratch().values()), column, 0);
+    span.storeValues(span.drawEntityBits(keys, ~column, span.scratch().values()), column, 1);
   }
 
   /** Fills a uuid column with version 7 values: the event time and 74 random bits. */
   static void fillEventIds(RowSpan span, int column) {
     long[] highLane = span.getLane(column);
-    long[] lowLane = span.batch().getColumn(column).getLane(1);
+    long[] times = span.scratch().times();
     long[] bits = span.drawBits(column);
-    for (int index = 0; index < span.getRowCount(); index++) {
-      long millis = span.times()[index] / 1000;
+    for (int index = 0; index < span.rowCount(); index++) {
+      long millis = times[index] / 1000;
       highLane[span.firstRow() + index] = (millis << 16) | 0x7000 | (bits[index] >>> 52);
-      lowLane[span.firstRow() + index] =
-          Long.MIN_VALUE | (RowSpan.deriveBits(bits[index], 0) >>> 2);
     }
+    span.mixValues(bits, 0, bits);
+    for (int index = 0; index < span.rowCount(); index++) {
+      bits[index] = Long.MIN_VALUE | (bits[index] >>> 2);
+    }
+    span.storeValues(bits, column, 1);
   }
 
   static void fillEventTimes(RowSpan span, int column) {
-    System.arraycopy(span.times(), 0, span.getLane(column), span.firstRow(), span.getRowCount());
+    span.storeValues(span.scratch().times(), column, 0);
   }
 
   static void fillAmounts(RowSpan span, int column) {
-    long[] lane = span.getLane(column);
-    long[] bits = span.drawBits(column);
-    for (int index = 0; index < span.getRowCount(); index++) {
-      lane[span.firstRow() + index] = AMOUNTS.sampleValue(bits[index]);
-    }
+    span.storeValues(span.drawSamples(AMOUNTS, column), column, 0);
   }
 
   static void fillNormalFloats(RowSpan span, int column) {
-    long[] lane = span.getLane(column);
-    long[] bits = span.drawBits(column);
-    for (int index = 0; index < span.getRowCount(); index++) {
-      long random = bits[index];
-      lane[span.firstRow() + index] = NORMAL_MAGNITUDES.sampleValue(random) | ((random & 1) << 31);
+    long[] values = span.drawSamples(NORMAL_MAGNITUDES, column);
+    long[] bits = span.scratch().bits();
+    for (int index = 0; index < span.rowCount(); index++) {
+      values[index] |= (bits[index] & 1) << 31;
     }
+    span.storeValues(values, column, 0);
   }
 
   /** Returns a filler of integers that are uniform in {@code [0, bound)}. */
   static ColumnFiller createUniform(long bound) {
     return (span, column) -> {
-      long[] lane = span.getLane(column);
       long[] bits = span.drawBits(column);
-      for (int index = 0; index < span.getRowCount(); index++) {
-        lane[span.firstRow() + index] = RowSpan.reduceToRange(bits[index], bound);
+      for (int index = 0; index < span.rowCount(); index++) {
+        bits[index] = RowSpan.reduceToRange(bits[index], bound);
       }
+      span.storeValues(bits, column, 0);
     };
   }
 }

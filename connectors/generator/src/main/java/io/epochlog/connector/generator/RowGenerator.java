@@ -1,10 +1,13 @@
 package io.epochlog.connector.generator;
 
+import io.epochlog.connector.generator.RowSpan.Scratch;
 import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Schema;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
 
 /** Computes the row at any (vnode, sequence), for the source and for checkers. Thread-safe. */
 public final class RowGenerator {
@@ -19,6 +22,9 @@ public final class RowGenerator {
   private final Schema schema;
   private final KeySpace keySpace;
   private final long[] eventGapsMicros;
+
+  /** A stack with one element for each thread that has generated rows at the same time. */
+  private final Deque<Scratch> idleScratches = new ConcurrentLinkedDeque<>();
 
   /** Creates a generator of the schema of {@code options.shape()}. */
   public RowGenerator(GeneratorOptions options, int vnodeCount) {
@@ -75,8 +81,8 @@ public final class RowGenerator {
       RowBatch output, int firstRow, int vnode, long firstSequence, int count) {
     int[] vnodes = output.getVnodes();
     long[] sequences = output.getSequences();
+    Arrays.fill(vnodes, firstRow, firstRow + count, vnode);
     for (int index = 0; index < count; index++) {
-      vnodes[firstRow + index] = vnode;
       sequences[firstRow + index] = firstSequence + index;
     }
   }
@@ -84,25 +90,52 @@ public final class RowGenerator {
   /** Generates and commits reserved rows whose vnodes and sequences are stored. */
   void commitGeneratedRows(RowBatch output, int rowCount) {
     int firstRow = output.getRowCount();
+    Scratch scratch = idleScratches.poll();
+    if (scratch == null || scratch.states().length < rowCount) {
+      scratch = Scratch.allocateArrays(rowCount + rowCount / 4);
+    }
+    RowSpan span = new RowSpan(output, firstRow, rowCount, salt, scratch);
+    computeStates(span);
+    long[] keyBits = span.drawBits(Schema.MAX_COLUMN_COUNT);
+    long[] firstKeyBits = span.mixValues(keyBits, 0, scratch.values());
     int[] vnodes = output.getVnodes();
-    long[] sequences = output.getSequences();
-    long[] states = new long[rowCount];
-    int[] keys = new int[rowCount];
-    long[] times = new long[rowCount];
-    for (int index = 0; index < rowCount; index++) {
-      int vnode = vnodes[firstRow + index];
-      long sequence = sequences[firstRow + index];
-      long state = KeyHasher.mixBits(salt ^ (((long) vnode << SEQUENCE_BITS) + sequence));
-      states[index] = state;
-      keys[index] = keySpace.sampleKey(vnode, RowSpan.deriveBits(state, Schema.MAX_COLUMN_COUNT));
-      long gapMicros = eventGapsMicros[vnode];
-      times[index] =
-          FIRST_EVENT_MICROS + sequence * gapMicros + RowSpan.reduceToRange(state, gapMicros);
+    for (int start = 0, end = 0; start < rowCount; start = end) {
+      int vnode = vnodes[firstRow + start];
+      while (end < rowCount && vnodes[firstRow + end] == vnode) {
+        end++;
+      }
+      keySpace.sampleKeys(vnode, keyBits, firstKeyBits, scratch.keys(), start, end);
+      computeTimes(scratch, eventGapsMicros[vnode], start, end);
     }
     Arrays.fill(
         output.getOperationCodes(), firstRow, firstRow + rowCount, Operation.INSERT.getCode());
-    layout.fillColumns(
-        new RowSpan(output, firstRow, salt, states, keys, times, new long[rowCount]));
+    layout.fillColumns(span);
+    idleScratches.push(scratch);
     output.commitRows(rowCount);
+  }
+
+  /** Computes the states, and leaves the sequences in the array of times. */
+  private void computeStates(RowSpan span) {
+    int[] vnodes = span.batch().getVnodes();
+    long[] sequences = span.scratch().times();
+    long[] states = span.scratch().states();
+    System.arraycopy(span.batch().getSequences(), span.firstRow(), sequences, 0, span.rowCount());
+    for (int index = 0; index < span.rowCount(); index++) {
+      states[index] =
+          salt ^ (((long) vnodes[span.firstRow() + index] << SEQUENCE_BITS) + sequences[index]);
+    }
+    span.mixValues(states, 0, states);
+  }
+
+  /** Replaces the sequences of rows {@code [from, to)} of one vnode with their event times. */
+  private static void computeTimes(Scratch scratch, long gapMicros, int from, int to) {
+    long[] times = scratch.times();
+    long[] states = scratch.states();
+    for (int index = from; index < to; index++) {
+      times[index] =
+          FIRST_EVENT_MICROS
+              + times[index] * gapMicros
+              + RowSpan.reduceToRange(states[index], gapMicros);
+    }
   }
 }

@@ -41,23 +41,37 @@ final class TextFillers {
    * Sets the offsets of equally long values, and returns the data with 8 spare bytes after them.
    */
   static byte[] reserveFixedLength(RowSpan span, ColumnVector vector, int length) {
-    int byteCount = Math.toIntExact((long) span.getRowCount() * length + Long.BYTES);
+    int byteCount = Math.toIntExact((long) span.rowCount() * length + Long.BYTES);
     byte[] data = vector.reserveData(span.firstRow(), byteCount);
     int[] offsets = vector.getOffsets();
     int firstOffset = offsets[span.firstRow()];
-    for (int index = 1; index <= span.getRowCount(); index++) {
+    for (int index = 1; index <= span.rowCount(); index++) {
       offsets[span.firstRow() + index] = firstOffset + index * length;
     }
     return data;
   }
 
-  /** Writes a number below 10^8 as ASCII digits, splitting it in parallel within one word. */
-  static void writeEightDigits(byte[] data, int offset, int number) {
-    long quads = (number / 10_000) | ((long) (number % 10_000) << 32);
-    long highPairs = ((quads * 10_486) >>> 20) & 0x0000007F0000007FL;
-    long pairs = highPairs | ((quads - highPairs * 100) << 16);
-    long tens = ((pairs * 103) >>> 10) & 0x000F000F000F000FL;
-    LONG_VIEW.set(data, offset, tens | ((pairs - tens * 10) << 8) | 0x3030303030303030L);
+  /** Fills a column with the ASCII digits of {@code numbers} below 10^8, and overwrites those. */
+  static void storeEightDigits(RowSpan span, int column, long[] numbers) {
+    // Each step divides all parts of a word at once, by a multiplication and a shift.
+    for (int index = 0; index < span.rowCount(); index++) {
+      long highQuad = (numbers[index] * 109_951_163) >>> 40;
+      numbers[index] = highQuad | ((numbers[index] - highQuad * 10_000) << 32);
+    }
+    for (int index = 0; index < span.rowCount(); index++) {
+      long highPairs = ((numbers[index] * 10_486) >>> 20) & 0x0000007F0000007FL;
+      numbers[index] = highPairs | ((numbers[index] - highPairs * 100) << 16);
+    }
+    for (int index = 0; index < span.rowCount(); index++) {
+      long tens = ((numbers[index] * 103) >>> 10) & 0x000F000F000F000FL;
+      numbers[index] = tens | ((numbers[index] - tens * 10) << 8) | 0x3030303030303030L;
+    }
+    ColumnVector vector = span.batch().getColumn(column);
+    byte[] data = reserveFixedLength(span, vector, Long.BYTES);
+    int offset = vector.getOffsets()[span.firstRow()];
+    for (int index = 0; index < span.rowCount(); index++) {
+      LONG_VIEW.set(data, offset + index * Long.BYTES, numbers[index]);
+    }
   }
 
   static ColumnFiller createRandomBytes(int length) {
@@ -65,7 +79,7 @@ final class TextFillers {
       ColumnVector vector = span.batch().getColumn(column);
       byte[] data = reserveFixedLength(span, vector, length);
       long[] bits = span.drawBits(column);
-      for (int index = 0; index < span.getRowCount(); index++) {
+      for (int index = 0; index < span.rowCount(); index++) {
         long state = bits[index];
         int start = vector.getOffsets()[span.firstRow() + index];
         for (int written = 0; written < length; written += Long.BYTES) {
@@ -80,7 +94,7 @@ final class TextFillers {
       ColumnVector vector = span.batch().getColumn(column);
       byte[] data = reserveFixedLength(span, vector, length);
       long[] bits = span.drawBits(column);
-      for (int index = 0; index < span.getRowCount(); index++) {
+      for (int index = 0; index < span.rowCount(); index++) {
         int start = vector.getOffsets()[span.firstRow() + index];
         writeWords(data, start, start + length, bits[index]);
       }
@@ -119,7 +133,7 @@ final class TextFillers {
           return "{\"session\":\""
               + Long.toHexString(RowSpan.deriveBits(state, -1))
               + "\",\"customer\":"
-              + span.keys()[index]
+              + span.scratch().keys()[index]
               + ",\"device\":{\"model\":\"model-"
               + LABEL_RANKS.sampleValue(RowSpan.deriveBits(state, -2))
               + "\",\"trusted\":"
@@ -140,7 +154,7 @@ final class TextFillers {
   static void fillStrings(RowSpan span, int column, IntFunction<String> values) {
     ColumnVector vector = span.batch().getColumn(column);
     int[] offsets = vector.getOffsets();
-    for (int index = 0; index < span.getRowCount(); index++) {
+    for (int index = 0; index < span.rowCount(); index++) {
       int row = span.firstRow() + index;
       byte[] bytes = values.apply(index).getBytes(UTF_8);
       System.arraycopy(bytes, 0, vector.reserveData(row, bytes.length), offsets[row], bytes.length);

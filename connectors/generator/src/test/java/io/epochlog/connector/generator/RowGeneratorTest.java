@@ -18,7 +18,6 @@ import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
-import java.nio.charset.StandardCharsets;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -180,11 +179,24 @@ class RowGeneratorTest {
 
   @Test
   void writesEightDigits() {
-    byte[] digits = new byte[8];
-    for (int half = 0; half < 10_000; half++) {
-      int number = half * 10_000 + 9_999 - half;
-      TextFillers.writeEightDigits(digits, 0, number);
-      assertThat(new String(digits, StandardCharsets.UTF_8)).isEqualTo("%08d", number);
+    long[] numbers =
+        LongStream.range(0, 10_000)
+            .flatMap(half -> LongStream.of(half * 10_000, half * 10_000 + 9_999))
+            .toArray();
+    RowBatch rows =
+        new RowBatch(new Schema(List.of(new Column("digits", ColumnType.STRING)), List.of()));
+    RowSpan span =
+        new RowSpan(
+            rows,
+            rows.reserveRows(numbers.length),
+            numbers.length,
+            /* salt= */ 0,
+            RowSpan.Scratch.allocateArrays(0));
+
+    TextFillers.storeEightDigits(span, 0, numbers.clone());
+
+    for (int row = 0; row < numbers.length; row++) {
+      assertThat(rows.getColumn(0).getString(row)).isEqualTo("%08d", numbers[row]);
     }
   }
 
