@@ -40,6 +40,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Messag
   private final Queue<OutboundMessage> urgentQueue = new ArrayDeque<>();
   private final Queue<OutboundMessage> orderedQueue = new ArrayDeque<>();
   private @Nullable Channel channel;
+  private @Nullable ReceiveThreshold receiveThreshold;
   private @Nullable Identity peer;
   private boolean established;
   private boolean writeScheduled;
@@ -78,6 +79,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Messag
 
   final void attachChannel(Channel newChannel, @Nullable SslHandler tls) {
     channel = newChannel;
+    receiveThreshold = new ReceiveThreshold(newChannel);
     if (tls == null) {
       newChannel
           .config()
@@ -219,6 +221,24 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Messag
       decoder.decodeBytes(input);
     } finally {
       input.release();
+    }
+  }
+
+  @Override
+  public final void channelReadComplete(ChannelHandlerContext handlerContext) {
+    expectBytes(decoder.getMissingFragmentBytes());
+  }
+
+  /** Called once in each tick interval. */
+  final void handleTick() {
+    // Bytes that arrive slowly must be read, because they show that the peer is alive.
+    expectBytes(0);
+    checkLiveness();
+  }
+
+  private void expectBytes(int missingBytes) {
+    if (receiveThreshold != null && !closed) {
+      receiveThreshold.expectBytes(missingBytes);
     }
   }
 

@@ -62,6 +62,11 @@ final class MessageDecoder {
     return readTarget;
   }
 
+  /** Returns how many bytes the current frame lacks, or 0 between frames. */
+  int getMissingFragmentBytes() {
+    return missingFragmentBytes;
+  }
+
   /** Consumes {@code input} without releasing it. Throws if it violates the protocol. */
   @SuppressWarnings("ReferenceEquality") // ByteBuf.equals compares contents.
   void decodeBytes(ByteBuf input) {

@@ -183,7 +183,7 @@ final class NettyEndpoint implements Endpoint {
 
   private void checkConnections() {
     loop.schedule(context.options().tickInterval(), this::checkConnections);
-    listConnections().forEach(Connection::checkLiveness);
+    listConnections().forEach(Connection::handleTick);
   }
 
   private List<Connection> listConnections() {
