@@ -7,6 +7,7 @@ import io.epochlog.blob.disk.BlobDisk.Extent;
 import io.epochlog.blob.disk.BlobDisk.Writer;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
@@ -23,12 +24,13 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 final class DirectFileAccess implements FileAccess {
   static final int BLOCK_BYTES = 4096;
 
-  private static final int STAGING_BYTES = 1 << 20;
+  private static final int STAGING_BYTES = HugePages.PAGE_BYTES;
   private static final byte[] ZEROS = new byte[BLOCK_BYTES];
 
   /** A stack, so that the buffer most likely to be in a CPU cache is used next. */
   private final Deque<ByteBuffer> idleBuffers = new ConcurrentLinkedDeque<>();
 
+  private final Arena arena = Arena.ofAuto();
   private final OpenOption directOption;
 
   /** Uses reflection, because javac has an unsuppressible warning for this exported JDK class. */
@@ -73,11 +75,7 @@ final class DirectFileAccess implements FileAccess {
 
   private ByteBuffer acquireBuffer() {
     ByteBuffer buffer = idleBuffers.poll();
-    return buffer != null
-        ? buffer.clear()
-        : ByteBuffer.allocateDirect(STAGING_BYTES + BLOCK_BYTES)
-            .alignedSlice(BLOCK_BYTES)
-            .slice(0, STAGING_BYTES);
+    return buffer != null ? buffer.clear() : HugePages.allocatePage(arena);
   }
 
   private static int alignUp(int byteCount) {
