@@ -8,14 +8,10 @@ import io.epochlog.core.id.NodeId;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.testing.PostgresServer;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -24,7 +20,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class LongOutageIT {
   private static final long OUTAGE_MILLIS = 1_000 * Long.getLong("epochlog.outageSeconds", 40);
   private static final long MAX_HEAP_GROWTH_BYTES = 32L << 20;
-  private static final Pattern HISTOGRAM_TOTAL = Pattern.compile("Total\\s+\\d+\\s+(\\d+)");
 
   @RegisterExtension final TestCluster cluster = new TestCluster();
   @AutoClose private final PostgresServer postgres = PostgresServer.startNew();
@@ -94,20 +89,10 @@ class LongOutageIT {
             });
   }
 
-  /** A class histogram follows a full collection, so its total is the live heap. */
   private Map<NodeId, Long> measureLiveHeaps() throws IOException {
     Map<NodeId, Long> heaps = new TreeMap<>();
     for (LocalNode node : cluster.getCluster().getNodes()) {
-      String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-      Process process =
-          new ProcessBuilder(
-                  jcmd, Long.toString(node.findProcess().orElseThrow().pid()), "GC.class_histogram")
-              .redirectErrorStream(true)
-              .start();
-      String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-      Matcher total = HISTOGRAM_TOTAL.matcher(output);
-      assertThat(total.find()).as(output).isTrue();
-      heaps.put(node.getId(), Long.parseLong(total.group(1)));
+      heaps.put(node.getId(), node.measureLiveHeapBytes());
     }
     return heaps;
   }

@@ -160,11 +160,19 @@ public final class JobCommand extends AdminCommand {
               names = "--historical-read-limit",
               paramLabel = "SIZE|none",
               description = "Bytes per second, for the whole cluster.")
-          @Nullable String readLimit) {
-    if (backlogCap == null && readLimit == null) {
-      throw new CommandException("pass --backlog-cap, --historical-read-limit or both");
+          @Nullable String readLimit,
+      @Option(names = "--checkpoint-interval", paramLabel = "TIME", description = "Such as 5s.")
+          @Nullable String interval) {
+    if (backlogCap == null && readLimit == null && interval == null) {
+      throw new CommandException(
+          "pass --backlog-cap, --historical-read-limit or --checkpoint-interval");
     }
     UpdateJobRequest.Builder update = createUpdate(jobName);
+    if (interval != null) {
+      update.setCheckpointIntervalMs(
+          parseOption("--checkpoint-interval", interval, Limits::parseCheckpointInterval)
+              .toMillis());
+    }
     if (backlogCap != null) {
       update.setBacklogCapBytes(parseOption("--backlog-cap", backlogCap, Limits::parseBacklogCap));
     }

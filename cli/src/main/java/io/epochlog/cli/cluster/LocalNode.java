@@ -18,12 +18,15 @@ import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -116,6 +119,22 @@ public final class LocalNode {
     if (!Polling.waitUntil(STOP_TIMEOUT, POLL_INTERVAL, () -> !isRunning())) {
       throw new CommandException(getId() + " is still running after SIGKILL");
     }
+  }
+
+  /** Returns the heap in use after a full collection, which pauses the running node. */
+  public long measureLiveHeapBytes() throws IOException {
+    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+    Process process =
+        new ProcessBuilder(
+                jcmd, Long.toString(findProcess().orElseThrow().pid()), "GC.class_histogram")
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    Matcher total = Pattern.compile("Total\\s+\\d+\\s+(\\d+)").matcher(output);
+    if (!total.find()) {
+      throw new IOException("jcmd printed no class histogram for " + getId() + ": " + output);
+    }
+    return Long.parseLong(total.group(1));
   }
 
   /** Sends SIGSTOP. */

@@ -1,6 +1,7 @@
 package io.epochlog.cli.common;
 
 import io.epochlog.core.text.Quantities;
+import java.time.Duration;
 import java.util.OptionalLong;
 
 /**
@@ -8,6 +9,7 @@ import java.util.OptionalLong;
  * IllegalArgumentException} for a wrong value.
  */
 public final class Limits {
+  private static final int MIN_CHECKPOINT_INTERVAL_MILLIS = 10;
   private static final String NO_LIMIT = "none";
 
   private Limits() {}
@@ -19,6 +21,16 @@ public final class Limits {
       throw new IllegalArgumentException("expected a size above 0, but got \"" + text + "\"");
     }
     return capBytes;
+  }
+
+  /** Parses the time between barriers. */
+  public static Duration parseCheckpointInterval(String text) {
+    Duration interval = Quantities.parseDuration(text);
+    if (interval.toMillis() < MIN_CHECKPOINT_INTERVAL_MILLIS) {
+      throw new IllegalArgumentException(
+          "expected at least " + MIN_CHECKPOINT_INTERVAL_MILLIS + "ms, but got \"" + text + "\"");
+    }
+    return interval;
   }
 
   /** Parses bytes per second, such as {@code 50MiB} or {@code 50MiB/s}; empty for {@code none}. */

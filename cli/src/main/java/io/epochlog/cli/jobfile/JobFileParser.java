@@ -32,7 +32,6 @@ import java.util.UUID;
 public final class JobFileParser {
   private static final int DEFAULT_VNODE_COUNT = 4096;
   private static final Duration DEFAULT_CHECKPOINT_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration MIN_CHECKPOINT_INTERVAL = Duration.ofMillis(10);
   private static final String EXTERNAL_SOURCE_TYPE = "external";
   private static final String ROWS_PER_SECOND = "rows_per_second";
   private static final String PARTITIONED_BY_KEY = "partitioned_by_key";
@@ -146,7 +145,7 @@ public final class JobFileParser {
             .orElse(DEFAULT_VNODE_COUNT);
     Duration checkpointInterval =
         root.findField("checkpoint_interval")
-            .map(JobFileParser::parseCheckpointInterval)
+            .map(value -> value.parseText(Limits::parseCheckpointInterval))
             .orElse(DEFAULT_CHECKPOINT_INTERVAL);
     JobSpec.Builder job =
         JobSpec.newBuilder()
@@ -159,14 +158,6 @@ public final class JobFileParser {
         .map(value -> value.parseText(Limits::parseReadLimit))
         .ifPresent(limit -> limit.ifPresent(job::setHistoricalReadLimit));
     return job;
-  }
-
-  private static Duration parseCheckpointInterval(YamlValue value) {
-    Duration interval = value.parseText(Quantities::parseDuration);
-    if (interval.compareTo(MIN_CHECKPOINT_INTERVAL) < 0) {
-      throw value.createTypeError("at least " + MIN_CHECKPOINT_INTERVAL.toMillis() + "ms");
-    }
-    return interval;
   }
 
   private static long parseRowRate(YamlValue section) {

@@ -81,6 +81,9 @@ final class JobCommands {
     if (update.hasParallelism()) {
       spec.setParallelism(update.getParallelism());
     }
+    if (update.hasCheckpointIntervalMs()) {
+      spec.setCheckpointIntervalMs(update.getCheckpointIntervalMs());
+    }
     if (update.hasBacklogCapBytes()) {
       spec.setBacklogCapBytes(update.getBacklogCapBytes());
     }

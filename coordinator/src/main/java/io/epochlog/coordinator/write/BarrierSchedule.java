@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 /** When a log's barriers are due. A late barrier covers the ones that it overtook. */
 final class BarrierSchedule {
   private final EventLoop loop;
-  private final long intervalNanos;
+  private final LogState log;
   private boolean started;
 
   /** When the oldest barrier that no checkpoint covers was or will be due. */
@@ -19,8 +19,8 @@ final class BarrierSchedule {
   /** Continues the schedule of the previous leader, so that time lost in a failover shows. */
   BarrierSchedule(EventLoop loop, LogState log) {
     this.loop = loop;
+    this.log = log;
     long intervalMillis = log.getSpec().getCheckpointIntervalMs();
-    intervalNanos = TimeUnit.MILLISECONDS.toNanos(intervalMillis);
     if (log.getNextDueAtMillis() != 0) {
       startAfter(
           TimeUnit.MILLISECONDS.toNanos(
@@ -31,20 +31,20 @@ final class BarrierSchedule {
   /** Makes the first barrier of a new job due one interval from now. */
   void startIfNew() {
     if (!started) {
-      startAfter(intervalNanos);
+      startAfter(getIntervalNanos());
     }
   }
 
   /** Returns the time until a barrier should be issued, which is not positive if one is due. */
   long getNanosUntilDue() {
-    return started ? nextDueNanos - loop.getNanoTime() : intervalNanos;
+    return started ? nextDueNanos - loop.getNanoTime() : getIntervalNanos();
   }
 
   /** Records a barrier. One that is ahead of schedule does not move the scheduled ones. */
   void recordBarrier() {
     long nowNanos = loop.getNanoTime();
     if (nowNanos - nextDueNanos >= 0) {
-      nextDueNanos += ((nowNanos - nextDueNanos) / intervalNanos + 1) * intervalNanos;
+      nextDueNanos += ((nowNanos - nextDueNanos) / getIntervalNanos() + 1) * getIntervalNanos();
     }
     if (nowNanos - oldestDueNanos < 0) {
       oldestDueNanos = nowNanos;
@@ -55,7 +55,7 @@ final class BarrierSchedule {
   void recordAbort() {
     if (nextDueNanos - oldestDueNanos > 0 && loop.getNanoTime() - oldestDueNanos >= 0) {
       nextDueNanos -=
-          Math.ceilDiv(nextDueNanos - loop.getNanoTime(), intervalNanos) * intervalNanos;
+          Math.ceilDiv(nextDueNanos - loop.getNanoTime(), getIntervalNanos()) * getIntervalNanos();
     }
   }
 
@@ -70,6 +70,10 @@ final class BarrierSchedule {
 
   long getNextDueAtMillis() {
     return convertToWallTime(nextDueNanos);
+  }
+
+  private long getIntervalNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(log.getSpec().getCheckpointIntervalMs());
   }
 
   private void startAfter(long delayNanos) {

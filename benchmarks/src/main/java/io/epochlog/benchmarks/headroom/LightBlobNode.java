@@ -1,0 +1,78 @@
+package io.epochlog.benchmarks.headroom;
+
+import io.epochlog.rpc.proto.BlobHeartbeatRequest;
+import io.epochlog.rpc.proto.Replica;
+import io.epochlog.rpc.proto.ReplicaLength;
+import io.epochlog.rpc.proto.Request;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** Sends a blob node's heartbeats and inventory, and stores nothing. */
+final class LightBlobNode {
+  private final PollingClient client;
+  private final BlobHeartbeatRequest.Builder heartbeat;
+  private final Map<Long, Long> lengths = new HashMap<>();
+  private final Set<Long> changedBlobIds = new HashSet<>();
+  private boolean sendFullInventory = true;
+
+  LightBlobNode(PollingClient client, String nodeId) {
+    this.client = client;
+    heartbeat =
+        BlobHeartbeatRequest.newBuilder()
+            .setNode(Replica.newBuilder().setNodeId(nodeId).setAddress(nodeId + ".invalid:7400"))
+            .setFailureDomain(nodeId)
+            .setFreeBytes(1L << 44);
+  }
+
+  void start() {
+    client
+        .getLoop()
+        .execute(
+            () ->
+                client.repeatRequest(
+                    Duration.ofMillis(250),
+                    this::createHeartbeat,
+                    reply -> {
+                      sendFullInventory = reply.getBlobHeartbeat().getSendFullInventory();
+                      reply
+                          .getBlobHeartbeat()
+                          .getDeleteBlobIdsList()
+                          .forEach(
+                              blobId -> {
+                                lengths.remove(blobId);
+                                changedBlobIds.add(blobId);
+                              });
+                    }));
+  }
+
+  /** Stands for an append. Any thread may call it. */
+  void recordLength(long blobId, long length) {
+    client
+        .getLoop()
+        .execute(
+            () -> {
+              lengths.put(blobId, length);
+              changedBlobIds.add(blobId);
+            });
+  }
+
+  private Request.Builder createHeartbeat() {
+    heartbeat
+        .clearReplicas()
+        .setHeartbeatNumber(heartbeat.getHeartbeatNumber() + 1)
+        .setFullInventory(sendFullInventory);
+    for (long blobId : sendFullInventory ? lengths.keySet() : changedBlobIds) {
+      heartbeat.addReplicas(
+          ReplicaLength.newBuilder()
+              .setBlobId(blobId)
+              .setLength(lengths.getOrDefault(blobId, -1L)));
+    }
+    changedBlobIds.clear();
+    // If this heartbeat fails, its changes are lost, so the next one lists everything.
+    sendFullInventory = true;
+    return Request.newBuilder().setBlobHeartbeat(heartbeat);
+  }
+}

@@ -1,0 +1,61 @@
+package io.epochlog.benchmarks.headroom;
+
+import io.epochlog.rpc.proto.PollAssignmentsRequest;
+import io.epochlog.rpc.proto.ReaderAssignment;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.WorkerIdentity;
+import io.epochlog.rpc.proto.WriterAssignment;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** Polls for assignments and starts them. A writer or a lane ends when it is fenced. */
+final class LightWorker {
+  private final PollingClient client;
+  private final WorkerIdentity identity;
+  private final Set<String> startedAssignments = new HashSet<>();
+  private long version;
+
+  LightWorker(PollingClient client, String nodeId) {
+    this.client = client;
+    identity = WorkerIdentity.newBuilder().setNodeId(nodeId).setIncarnation(1).build();
+  }
+
+  void start(Map<String, LightBlobNode> blobNodes, int cutsPerBlob, boolean sinkAvailable) {
+    Supplier<Request.Builder> poll =
+        () ->
+            Request.newBuilder()
+                .setPollAssignments(
+                    PollAssignmentsRequest.newBuilder()
+                        .setWorker(identity)
+                        .setProcessorCount(1)
+                        .setVersion(version));
+    client
+        .getLoop()
+        .execute(
+            () ->
+                client.repeatRequest(
+                    Duration.ZERO,
+                    poll,
+                    reply -> {
+                      version = reply.getPollAssignments().getVersion();
+                      for (WriterAssignment writer : reply.getPollAssignments().getWritersList()) {
+                        if (startedAssignments.add(
+                            "writer " + writer.getStartPhase().getGeneration())) {
+                          new LightWriter(client, identity, writer, blobNodes, cutsPerBlob).start();
+                        }
+                      }
+                      for (ReaderAssignment lane : reply.getPollAssignments().getReadersList()) {
+                        if (startedAssignments.add(
+                            "lane "
+                                + lane.getStartPhase().getGeneration()
+                                + " "
+                                + lane.getLaneIndex())) {
+                          new LightLane(client, identity, lane).start(sinkAvailable);
+                        }
+                      }
+                    }));
+  }
+}

@@ -1,0 +1,172 @@
+package io.epochlog.benchmarks.headroom;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.epochlog.rpc.proto.AllocateBlobsRequest;
+import io.epochlog.rpc.proto.BlobConstraint;
+import io.epochlog.rpc.proto.BlobExtent;
+import io.epochlog.rpc.proto.BlobPlacement;
+import io.epochlog.rpc.proto.CutReport;
+import io.epochlog.rpc.proto.IndexLocation;
+import io.epochlog.rpc.proto.PhaseKind;
+import io.epochlog.rpc.proto.PollWriterRequest;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.SplitOffset;
+import io.epochlog.rpc.proto.WorkerIdentity;
+import io.epochlog.rpc.proto.WriterAssignment;
+import io.epochlog.rpc.proto.WriterId;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Map;
+
+/**
+ * Answers each barrier at once, with rows in every vnode and a new offset for every split. After
+ * epoch e each vnode ends at sequence {@code e * ROWS_PER_EPOCH}, so lanes need not read an index.
+ */
+final class LightWriter {
+  static final long ROWS_PER_EPOCH = 500;
+  static final long BYTES_PER_ROW = 72;
+  private static final int INDEX_BYTES = 1_000;
+
+  private final PollingClient client;
+  private final WriterAssignment assignment;
+  private final WriterId id;
+  private final Map<String, LightBlobNode> blobNodes;
+  private final int cutsPerBlob;
+  private final Deque<BlobPlacement> blobs = new ArrayDeque<>();
+  private long pollNumber;
+  private long barrierEpoch;
+  private long nextSequence;
+  private long blobLength;
+  private int blobCutCount;
+
+  LightWriter(
+      PollingClient client,
+      WorkerIdentity worker,
+      WriterAssignment assignment,
+      Map<String, LightBlobNode> blobNodes,
+      int cutsPerBlob) {
+    this.client = client;
+    this.assignment = assignment;
+    this.blobNodes = blobNodes;
+    this.cutsPerBlob = cutsPerBlob;
+    id =
+        WriterId.newBuilder()
+            .setLogId(assignment.getStartPhase().getLogId())
+            .setGeneration(assignment.getStartPhase().getGeneration())
+            .setWorker(worker)
+            .build();
+    nextSequence = assignment.getNextSequences(0);
+  }
+
+  /** Records an open blob and a standby, and then reports the start phase. */
+  void start() {
+    allocateBlobs(
+        2,
+        () -> {
+          sendReport(ReportPhaseRequest.newBuilder().setPhase(assignment.getStartPhase()));
+          client.repeatRequest(
+              Duration.ZERO,
+              this::createPoll,
+              reply -> handleBarrier(reply.getPollWriter().getBarrierEpoch()));
+        });
+  }
+
+  private Request.Builder createPoll() {
+    return Request.newBuilder()
+        .setPollWriter(
+            PollWriterRequest.newBuilder()
+                .setWriter(id)
+                .setPollNumber(++pollNumber)
+                .setBarrierEpoch(barrierEpoch)
+                .setUnfinishedSplitCount(assignment.getSplitsCount()));
+  }
+
+  private void allocateBlobs(int count, Runnable onAllocated) {
+    AllocateBlobsRequest.Builder request =
+        AllocateBlobsRequest.newBuilder()
+            .setWriter(id)
+            .addAllConstraints(Collections.nCopies(count, BlobConstraint.getDefaultInstance()));
+    client.sendRequest(
+        () -> Request.newBuilder().setAllocateBlobs(request),
+        reply -> {
+          if (reply.getAllocateBlobs().getBlobsCount() == 0) {
+            client
+                .getLoop()
+                .schedule(Duration.ofMillis(100), () -> allocateBlobs(count, onAllocated));
+          } else {
+            blobs.addAll(reply.getAllocateBlobs().getBlobsList());
+            onAllocated.run();
+          }
+        });
+  }
+
+  private void handleBarrier(long epoch) {
+    if (epoch <= barrierEpoch || blobs.isEmpty()) {
+      return;
+    }
+    barrierEpoch = epoch;
+    CutReport.Builder cut = CutReport.newBuilder().setCutNumber(epoch);
+    long rowCount = epoch * ROWS_PER_EPOCH - nextSequence;
+    for (int vnode = assignment.getVnodes().getStart();
+        vnode < assignment.getVnodes().getEnd();
+        vnode++) {
+      cut.getCountsBuilder()
+          .addVnodes(vnode)
+          .addFirstSequences(nextSequence)
+          .addRowCounts(rowCount)
+          .addStoredBytes(rowCount * BYTES_PER_ROW);
+      blobLength += rowCount * BYTES_PER_ROW;
+    }
+    nextSequence += rowCount;
+    ByteString offset =
+        ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(0, nextSequence));
+    assignment
+        .getSplitsList()
+        .forEach(
+            split ->
+                cut.addOffsets(
+                    SplitOffset.newBuilder().setSplitId(split.getSplitId()).setOffset(offset)));
+    addExtent(cut);
+    sendReport(
+        ReportPhaseRequest.newBuilder()
+            .setPhase(
+                assignment.getStartPhase().toBuilder()
+                    .setKind(PhaseKind.CHECKPOINT)
+                    .setEpoch(epoch))
+            .setCut(cut));
+  }
+
+  private void addExtent(CutReport.Builder cut) {
+    BlobPlacement blob = blobs.element();
+    IndexLocation.Builder index =
+        IndexLocation.newBuilder()
+            .setCutNumber(cut.getCutNumber())
+            .setOffset(blobLength)
+            .setLength(INDEX_BYTES);
+    blobLength += INDEX_BYTES;
+    cut.addExtents(
+        BlobExtent.newBuilder().setBlobId(blob.getBlobId()).setLength(blobLength).setIndex(index));
+    blob.getReplicasList()
+        .forEach(
+            replica ->
+                requireNonNull(blobNodes.get(replica.getNodeId()))
+                    .recordLength(blob.getBlobId(), blobLength));
+    if (++blobCutCount == cutsPerBlob) {
+      cut.addClosedBlobIds(blobs.remove().getBlobId());
+      blobCutCount = 0;
+      blobLength = 0;
+      allocateBlobs(1, () -> {});
+    }
+  }
+
+  private void sendReport(ReportPhaseRequest.Builder report) {
+    report.setWorker(id.getWorker()).addAllActors(assignment.getActorsList());
+    client.sendRequest(() -> Request.newBuilder().setReportPhase(report), _ -> {});
+  }
+}

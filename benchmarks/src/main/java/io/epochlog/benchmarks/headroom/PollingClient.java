@@ -1,0 +1,58 @@
+package io.epochlog.benchmarks.headroom;
+
+import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.rpc.CoordinatorClient;
+import io.epochlog.rpc.Endpoint;
+import io.epochlog.rpc.NodeRuntime;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.config.ClusterConfig;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** A connection to the coordinator with its own thread, as each side of a real node has. */
+final class PollingClient {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
+  private final EventLoop loop;
+  private final CoordinatorClient coordinator;
+
+  PollingClient(NodeRuntime runtime, ClusterConfig cluster, String name) {
+    Endpoint endpoint = runtime.createEndpoint(name);
+    loop = endpoint.getLoop();
+    coordinator = new CoordinatorClient(endpoint, cluster, runtime.createRandom());
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  /** Repeats a request until it is answered, or the caller is fenced. */
+  void sendRequest(Supplier<Request.Builder> request, Consumer<Response> onResponse) {
+    coordinator
+        .call(request.get().build(), CALL_TIMEOUT)
+        .whenComplete(
+            (response, failure) -> {
+              if (failure == null) {
+                onResponse.accept(response);
+              } else if (RpcException.convertFailure(failure).getCode() != ErrorCode.FENCED) {
+                loop.schedule(RETRY_DELAY, () -> sendRequest(request, onResponse));
+              }
+            });
+  }
+
+  /** Sends a request again {@code delay} after each answer, until the caller is fenced. */
+  void repeatRequest(
+      Duration delay, Supplier<Request.Builder> request, Consumer<Response> onResponse) {
+    sendRequest(
+        request,
+        response -> {
+          onResponse.accept(response);
+          loop.schedule(delay, () -> repeatRequest(delay, request, onResponse));
+        });
+  }
+}
