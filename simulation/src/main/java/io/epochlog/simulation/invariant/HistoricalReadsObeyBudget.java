@@ -16,8 +16,8 @@ public final class HistoricalReadsObeyBudget extends Invariant {
   /** Unused budget of this age may still be granted. */
   private static final double BURST_SECONDS = 0.11;
 
-  /** The grants since a job's settings last changed. */
-  private record Window(long startNanos, long grantedBytes) {}
+  /** The grants since a job's settings last changed, and the largest at the time of the last one. */
+  private record Window(long startNanos, long grantedBytes, long lastNanos, long largestBytes) {}
 
   private final Map<String, Window> windowsByLogId = new HashMap<>();
   private long unspentBytes;
@@ -50,22 +50,24 @@ public final class HistoricalReadsObeyBudget extends Invariant {
     }
   }
 
-  /** A grant is never split, so the limit applies to the bytes before it. */
+  /** A grant is never split, so the limit applies to the bytes before the last one. Grants of one instant are answered in any order, so the largest of them counts as the last. */
   private void checkCeiling(String logId, long grantedBytes) {
     LogState log = world.getMetadata().findLog(logId);
     if (log == null || !log.getSpec().hasHistoricalReadLimit()) {
       return;
     }
     long nowNanos = world.getCluster().getNanoTime();
-    Window window = windowsByLogId.getOrDefault(logId, new Window(nowNanos, 0));
+    Window window = windowsByLogId.getOrDefault(logId, new Window(nowNanos, 0, nowNanos, 0));
+    long totalBytes = window.grantedBytes + grantedBytes;
+    long largestBytes = Math.max(grantedBytes, window.lastNanos == nowNanos ? window.largestBytes : 0);
     double seconds = (nowNanos - window.startNanos) / 1e9;
     long limit = log.getSpec().getHistoricalReadLimit();
     require(
-        window.grantedBytes <= (double) limit * (seconds + BURST_SECONDS),
+        totalBytes - largestBytes <= (double) limit * (seconds + BURST_SECONDS),
         "%d bytes were granted in %.3f s; the ceiling is %d bytes per second",
-        window.grantedBytes,
+        totalBytes - largestBytes,
         seconds,
         limit);
-    windowsByLogId.put(logId, new Window(window.startNanos, window.grantedBytes + grantedBytes));
+    windowsByLogId.put(logId, new Window(window.startNanos, totalBytes, nowNanos, largestBytes));
   }
 }
