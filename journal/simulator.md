@@ -1,0 +1,59 @@
+# Simulator
+
+Tests on real processes reach a few interleavings a minute. The races in this design last milliseconds and need two or three faults at once. The simulator runs the production `Coordinator`, `Worker` and `BlobServer` on one thread instead; `docs/testing.md` lists its faults and invariants.
+
+## Decisions
+
+**The expected output comes from source offsets.** An oracle that decoded the stored blobs would share the writer's mistakes. Each produced row has an id and names its predecessor, and an offset is a row id. A replay produces new rows, so a split is a tree, and a committed offset selects one path. A row of an aborted epoch is on no selected path.
+
+**Blocking without threads.** A sink call or an fsync must be able to hang. Real threads with handoffs would cost a context switch for each call. Here the call returns at once, and the executor withholds the task's result and keeps its thread occupied until the call is released. The outcome is thus fixed when a call starts; a commit that takes effect later is modelled as an error followed by a late commit.
+
+**A model of Raft, not Ratis.** Ratis has its own threads and clock. The model keeps what the coordinator must tolerate: deposed leaders that still serve, entries whose fate the next leader decides, and failures of appends that commit.
+
+**Faults follow messages.** A checkpoint is open for a few milliseconds, so half of the faults start within 5 ms of a report, an append, an allocation or a read. Each seed enables a random subset of the fault kinds. I did not measure either choice by itself.
+
+**Defensive checks count as failures.** A refused command or a stopped lane keeps the data right and would hide its cause, so `NoInternalErrors` fails the seed.
+
+## Bugs found
+
+| Found after | Bug | Fix |
+|---|---|---|
+| The first seeds | The coordinator did not serve `probe_leader`, so a client could not leave a frozen leader | Serve it, after confirming leadership |
+| 423 seeds | A blob that expired while busy and without a standby stayed open, and was never reclaimed, once the writer went idle | Check the expiry again after each acknowledgement |
+| 1,590 seeds | After `OVERLOADED` a writer switched blobs and resent every frame at once, which overloaded the next replicas, without end | Halving the bytes in flight passed 20,000 seeds. The same storm appeared on real processes, and `AppendSender`, which resends to the same replica, replaced that fix |
+| 4,443 seeds | A retried `AddSink` that arrived after `RemoveSink` recreated the id at a later position, over the sink's old progress. `SubmitJob` after `DropJob` had the same flaw | The metadata keeps the last 1,000 retired ids |
+
+Two failures were the simulator's own. Its disk did not sync the directory at a node's start, which the real one does. And `HistoricalReadsObeyBudget` assumed that grants of one instant are answered in the order in which they are made.
+
+## Planted faults
+
+`simulation/check-planted-faults` applies each patch alone. All were caught. The seed is the first failure that one of three threads reported, counting from 1.
+
+| Patch | Fault | Seed | Caught by |
+|---|---|---|---|
+| `acknowledge-before-sync` | A blob node acknowledges an append without an fsync. | 2 | `SavedRowsAreDurable` |
+| `assume-commit-succeeded` | A lane treats a commit with an unknown outcome as successful. | 6 | `ReclamationFollowsCommit` |
+| `barrier-waits-for-credit` | An actor handles a barrier only when it has credit. | 6 | `CheckpointsIgnoreSinks` |
+| `close-blob-early` | A writer closes a blob that holds a block of the next cut. | 81 | `NoInternalErrors` |
+| `commit-partial-epoch` | A lane commits inside an epoch when the next block has not arrived. | 1 | an exception in the worker |
+| `count-reports` | A phase finishes when enough reports have arrived, whoever sent them. | 2 | `PhasesNeedPlannedActors` |
+| `delete-open-blob` | A blob is deleted once its committed rows are delivered, even if it is open. | 2 | `ReclamationFollowsCommit` |
+| `drop-compare-and-set` | The sink commits without comparing its progress. The check belongs to each connector, so this patches the simulated one. | 70 | `RowsCommitOnceInOrder` |
+| `ignore-backlog-in-credit` | Credit is granted up to the cap, whatever the backlog. | 2447 | `BacklogStaysWithinCap` |
+| `ignore-generation` | A phase counts a report of any generation. | 85 | `PhasesNeedPlannedActors` |
+| `leak-prefetched-frames` | A lane keeps its prefetched frames when its connection closes. | 1 | `DroppedJobsLeakNothing` |
+| `read-uncommitted-epoch` | The leader shows a cut to readers when it is reported, before its checkpoint commits. | 2 | `SinksSeeOnlySavedRows` |
+| `read-without-budget` | A lane reads history without asking for budget. | 67 | `HistoricalReadsObeyBudget` |
+| `reclaim-behind-fastest-lane` | A blob is deleted once the first of its vnodes is truncated past it. | 1 | `ReclamationFollowsCommit` |
+| `replace-replica-early` | A replica is moved in the metadata before its copy exists. | 48 | `SavedRowsAreDurable` |
+| `skip-directory-sync` | A blob node acknowledges the first append without syncing the directory. | 2 | `SavedRowsAreDurable` |
+| `truncate-before-commit` | A lane reports its truncation points before the sink has committed. | 20 | `ReclamationFollowsCommit` |
+| `wait-for-two-replicas` | A writer treats frames as durable after two acknowledgements. | 2 | `SavedRowsAreDurable` |
+
+`drop-compare-and-set` shows that the simulator produces the races that need the check. It says nothing about the real connectors. `close-blob-early` (seed 1,337 in an earlier run) and `ignore-backlog-in-credit` can escape the 600 seeds of CI. The cap's invariant is loose: it allows the largest row for each of 8 actors, 25 KB, against caps of 0.5 to 50 KB.
+
+## Result
+
+Seeds 1 to 100,000 passed: 993 million events and 468 hours of simulated time, in about 5 minutes with 12 threads on a heavily shared machine. A seed took about 32 ms of CPU in a run of 10,000. The rarest branches were a commit fenced by the sink (1,249 seeds), a fenced claim (1,893) and a denied budget request (2,060).
+
+The clusters are small: at most 4 workers, 6 blob nodes, 8 actors and 24 vnodes. External checkpoints are not simulated.
