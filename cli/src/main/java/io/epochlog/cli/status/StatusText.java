@@ -98,7 +98,7 @@ public final class StatusText {
   private static String formatReplication(GetStatusResponse status) {
     String blobCount = formatCount(status.getBlobCount());
     if (status.getUnavailableBlobs() > 0) {
-      return "UNAVAILABLE: %s of %s blobs have no replica on a node that is up; start the blob nodes"
+      return "UNAVAILABLE: %s of %s blobs have no complete replica on a node that is up; start the blob nodes, or restore a disk"
           .formatted(formatCount(status.getUnavailableBlobs()), blobCount);
     }
     if (status.getUnderReplicatedBlobs() > 0) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import io.epochlog.cli.cluster.LocalNode;
+import io.epochlog.cli.common.Polling;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobStatus;
@@ -29,7 +30,8 @@ class DiskLossIT {
   private static final Duration ELECTION_PERIOD = Duration.ofSeconds(8);
 
   @AutoClose
-  private final FaultCluster cluster = new FaultCluster(null, FaultCluster.findBasePort(), 5_000);
+  private final FaultCluster cluster =
+      new FaultCluster(null, FaultCluster.findBasePort(), new Workload());
 
   private final JobControl job = cluster.getJob();
 
@@ -101,7 +103,6 @@ class DiskLossIT {
                 next.getUnavailableBlobs() == 1
                     && next.getJobs(0).getSinks(0).getLastError().contains("blob " + blobId));
     String error = status.getJobs(0).getSinks(0).getLastError();
-    System.out.println(error);
     assertThat(error).containsPattern("epochs? \\d+");
     job.waitForSavedRows();
     assertThat(job.waitForSavedRows().getSinks(0).getTruncatedEpoch())
@@ -116,9 +117,47 @@ class DiskLossIT {
     cluster.markSucceeded();
   }
 
-  private static List<Path> findCopiesOfNewestBlob(List<LocalNode> nodes) {
+  @Test
+  void deletesNoBlobWhileTheCoordinatorsHaveLostTheirMetadata() throws Exception {
+    job.updateSink(UpdateSinkRequest.newBuilder().setPaused(true));
+    job.waitForSavedRows();
+    job.waitForSavedRows();
+    List<LocalNode> coordinators = cluster.getNodes(Role.COORDINATOR);
+    coordinators.forEach(LocalNode::killProcess);
+    for (LocalNode coordinator : coordinators) {
+      NodeDisks.takeSnapshot(coordinator);
+      NodeDisks.wipeDisk(coordinator);
+    }
+    List<Path> blobFiles = listBlobFiles(cluster.getNodes(Role.BLOB));
+    cluster.startNodes(coordinators);
+
+    GetStatusResponse status =
+        job.waitForStatus(
+            "the reason why blobs are left alone",
+            next ->
+                next.getEventsList().stream()
+                    .anyMatch(event -> event.getMessage().contains("holds blobs of metadata")));
+    assertThat(status.getJobsList()).isEmpty();
+    Polling.sleepFor(Duration.ofSeconds(3));
+    assertThat(listBlobFiles(cluster.getNodes(Role.BLOB))).isNotEmpty().containsAll(blobFiles);
+
+    coordinators.forEach(LocalNode::killProcess);
+    for (LocalNode coordinator : coordinators) {
+      NodeDisks.restoreSnapshot(coordinator);
+    }
+    cluster.startNodes(coordinators);
+    job.updateSink(UpdateSinkRequest.newBuilder().setPaused(false));
+    cluster.finishAndCheck();
+  }
+
+  private static List<Path> listBlobFiles(List<LocalNode> nodes) {
     return nodes.stream()
         .flatMap(node -> BlobWatcher.listBlobFiles(node.getDataDirectory()).stream())
+        .toList();
+  }
+
+  private static List<Path> findCopiesOfNewestBlob(List<LocalNode> nodes) {
+    return listBlobFiles(nodes).stream()
         .collect(
             Collectors.groupingBy(
                 file -> Long.parseLong(MoreFiles.getNameWithoutExtension(file)),

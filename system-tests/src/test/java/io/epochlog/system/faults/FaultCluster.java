@@ -1,6 +1,7 @@
 package io.epochlog.system.faults;
 
 import static com.google.common.base.Verify.verify;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
@@ -14,6 +15,7 @@ import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.tls.Role;
 import io.epochlog.testing.PostgresServer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,7 +41,7 @@ final class FaultCluster implements AutoCloseable {
   private final LocalCluster cluster;
   private final RecordedJob job;
 
-  FaultCluster(@Nullable Path parentDirectory, int basePort, long rowsPerSecond) throws Exception {
+  FaultCluster(@Nullable Path parentDirectory, int basePort, Workload workload) throws Exception {
     try {
       temporary = new TemporaryCluster(parentDirectory, "epochlog-faults-", System.err::println);
       closer.register(temporary::close);
@@ -60,7 +62,7 @@ final class FaultCluster implements AutoCloseable {
               getNodes(Role.BLOB).stream().map(LocalNode::getDataDirectory).toList(),
               temporary.getDirectory());
       closer.register(job::close);
-      job.startJob(rowsPerSecond);
+      job.startJob(workload);
     } catch (Exception | AssertionError e) {
       closer.close();
       throw e;
@@ -126,6 +128,11 @@ final class FaultCluster implements AutoCloseable {
   /** Checks the history. Unless this or {@link #markSucceeded} succeeds, the logs are kept. */
   void finishAndCheck() throws Exception {
     job.finishAndCheck();
+    for (LocalNode node : getNodes()) {
+      if (Files.readString(node.getLogFile(), ISO_8859_1).contains("Uncaught exception")) {
+        throw new AssertionError("an uncaught exception is in " + node.getLogFile());
+      }
+    }
     markSucceeded();
   }
 
@@ -153,7 +160,7 @@ final class FaultCluster implements AutoCloseable {
                 .addJvmOptions(role, "-Djava.net.preferIPv4Stack=true", "-XX:TieredStopAtLevel=1"));
     for (int index = 0; index < nodeIds.size(); index++) {
       FaultControl control = new FaultControl(directory.resolve("cluster/" + nodeIds.get(index)));
-      control.setValue(FaultControl.Setting.NODE_INDEX, index);
+      control.setValue(FaultControl.Setting.SOURCE_INDEX, index);
       control.setValue(FaultControl.Setting.PROXY_PORT, proxy.getPort());
       controls.put(nodeIds.get(index), control);
       proxy.addDestination(basePort + 2 * index, nodeIds.get(index));

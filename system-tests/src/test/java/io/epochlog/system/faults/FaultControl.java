@@ -16,7 +16,7 @@ import java.nio.file.Path;
 final class FaultControl {
   /** The fields of the C structure. 0 turns a fault off. */
   enum Setting {
-    NODE_INDEX,
+    SOURCE_INDEX,
     PROXY_PORT,
     CLOCK_OFFSET_SECONDS,
     DISK_FULL,

@@ -43,7 +43,7 @@ final class NodeDisks {
     MoreFiles.deleteRecursively(node.getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
   }
 
-  /** Copies the disk of a running node, as a volume snapshot does. */
+  /** Copies the disk of a node, which may be running, as a volume snapshot does. */
   static void takeSnapshot(LocalNode node) throws IOException {
     node.freezeProcess();
     try (Stream<Path> paths = Files.walk(node.getDataDirectory())) {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Runs the recorded job on an existing cluster, into which something else injects faults. */
@@ -24,8 +25,7 @@ final class ObserveCommand implements Callable<Void> {
   @Option(names = "--sink-user", description = "A PostgreSQL user that needs no password.")
   private String sinkUser = "postgres";
 
-  @Option(names = "--rate", description = "Rows per second.")
-  private long rowsPerSecond = 10_000;
+  @Mixin private Workload workload = new Workload();
 
   @Option(names = "--seconds", description = "The time by which all faults have ended.")
   private long durationSeconds = 300;
@@ -41,7 +41,7 @@ final class ObserveCommand implements Callable<Void> {
             new SinkTable(sinkUrl, sinkUser),
             List.of(),
             directory)) {
-      job.startJob(rowsPerSecond);
+      job.startJob(workload);
       RecordedJob.printEvent("recording");
       Polling.sleepFor(Duration.ofSeconds(durationSeconds));
       job.finishAndCheck();

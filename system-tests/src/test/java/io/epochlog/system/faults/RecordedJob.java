@@ -66,11 +66,11 @@ final class RecordedJob implements AutoCloseable {
   }
 
   /** Submits the job, starts to record, and returns once the sink has rows. */
-  void startJob(long rowsPerSecond) throws IOException, SQLException {
+  void startJob(Workload workload) throws IOException, SQLException {
     table.createTable();
     String jobText =
         """
-        {name: %s, parallelism: %s, vnodes: %s, backlog_cap: %s,
+        {name: %s, parallelism: %s, vnodes: %s, backlog_cap: %s, checkpoint_interval: %s,
          source: {type: %s, rows_per_second: %s},
          sinks: [{name: %s, type: postgres, url: "%s", user: "%s", table: %s, timeout: 10s}]}
         """
@@ -79,8 +79,9 @@ final class RecordedJob implements AutoCloseable {
                 PARALLELISM,
                 VNODE_COUNT,
                 BACKLOG_CAP_BYTES,
+                workload.getCheckpointInterval(),
                 ChainedSourceFactory.TYPE,
-                rowsPerSecond,
+                workload.getRowsPerSecond(),
                 SINK_NAME,
                 table.url(),
                 table.user(),

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Runs the seeded fault test on a temporary local cluster. */
@@ -20,8 +21,7 @@ final class RunCommand implements Callable<Void> {
   @Option(names = "--seconds", description = "For how long faults are injected.")
   private long durationSeconds = 600;
 
-  @Option(names = "--rate", description = "Rows per second.")
-  private long rowsPerSecond = 10_000;
+  @Mixin private Workload workload = new Workload();
 
   @Option(names = "--dir", description = "The parent of the cluster's directory.")
   private @Nullable Path directory;
@@ -32,7 +32,7 @@ final class RunCommand implements Callable<Void> {
   @Override
   public Void call() throws Exception {
     int firstPort = basePort != null ? basePort : FaultCluster.findBasePort();
-    try (FaultCluster cluster = new FaultCluster(directory, firstPort, rowsPerSecond)) {
+    try (FaultCluster cluster = new FaultCluster(directory, firstPort, workload)) {
       new FaultRun(cluster, seed).runAndCheck(Duration.ofSeconds(durationSeconds));
     }
     return null;

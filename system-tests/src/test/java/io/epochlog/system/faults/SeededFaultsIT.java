@@ -7,7 +7,8 @@ import org.junit.jupiter.api.Test;
 class SeededFaultsIT {
   @Test
   void keepsEveryPromiseUnderSimultaneousFaults() throws Exception {
-    try (FaultCluster cluster = new FaultCluster(null, FaultCluster.findBasePort(), 5_000)) {
+    try (FaultCluster cluster =
+        new FaultCluster(null, FaultCluster.findBasePort(), new Workload())) {
       new FaultRun(cluster, 1).runAndCheck(Duration.ofSeconds(60));
     }
   }

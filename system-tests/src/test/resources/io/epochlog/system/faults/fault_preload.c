@@ -17,7 +17,7 @@
 
 // In the order of FaultControl.Setting.
 struct control {
-  int64_t node_index, proxy_port, clock_offset_seconds, disk_full, sync_delay_millis, sync_failure;
+  int64_t source_index, proxy_port, clock_offset_seconds, disk_full, sync_delay_millis, sync_failure;
 };
 
 static const struct control NO_FAULTS;
@@ -91,7 +91,7 @@ int fdatasync(int file) {
   return sync_file(next, file);
 }
 
-// Connects to the proxy instead, from the address 127.(node_index + 1).(port / 256).(port % 256).
+// Connects to the proxy instead, from the address 127.(source_index + 1).(port / 256).(port % 256).
 int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t length) {
   DECLARE_NEXT(connect);
   if (!control->proxy_port || address.__sockaddr__->sa_family != AF_INET) {
@@ -99,7 +99,7 @@ int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t length) {
   }
   struct sockaddr_in proxy = *address.__sockaddr_in__, source = {.sin_family = AF_INET};
   source.sin_addr.s_addr =
-      htonl(127u << 24 | (control->node_index + 1) << 16 | ntohs(proxy.sin_port));
+      htonl(127u << 24 | (control->source_index + 1) << 16 | ntohs(proxy.sin_port));
   proxy.sin_port = htons(control->proxy_port);
   return bind(socket, &source, sizeof source) ? -1 : next(socket, &proxy, sizeof proxy);
 }
