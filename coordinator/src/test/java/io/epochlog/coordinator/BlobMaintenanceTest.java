@@ -58,6 +58,22 @@ class BlobMaintenanceTest {
   }
 
   @Test
+  void copiesAnOpenBlobOnlyOnceNoCheckpointCanExtendIt() {
+    BlobPlacement open = coordinator.commitBlob(500, /* closed= */ false);
+    String damagedId = open.getReplicas(0).getNodeId();
+    coordinator.getHeartbeat(damagedId).getReplicasBuilderList().getLast().setLength(40);
+    coordinator.runFor(Duration.ofSeconds(2));
+    assertThat(coordinator.getStatus().getUnderReplicatedBlobs()).isEqualTo(1);
+    assertThat(coordinator.getBlobReply(damagedId).getRepairsList()).isEmpty();
+
+    coordinator.restartLeadership();
+    coordinator.runFor(Duration.ofSeconds(2));
+    assertThat(coordinator.getBlobReply(damagedId).getRepairsList())
+        .map(RepairTask::getLength)
+        .containsExactly(500L);
+  }
+
+  @Test
   void deletesOnlyBlobsThatACommandDeleted() {
     coordinator.runFor(Duration.ofSeconds(5));
     assertThat(coordinator.getBlobReply(holders.getFirst()).getDeleteBlobIdsList()).isEmpty();

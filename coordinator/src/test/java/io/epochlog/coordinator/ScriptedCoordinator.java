@@ -221,6 +221,10 @@ final class ScriptedCoordinator implements ReplicatedLog {
 
   /** Commits one row of {@code bytes} from worker-0 in a new blob, and closes the blob. */
   BlobPlacement commitBlob(int bytes) {
+    return commitBlob(bytes, /* closed= */ true);
+  }
+
+  BlobPlacement commitBlob(int bytes, boolean closed) {
     AllocateBlobsRequest.Builder request =
         AllocateBlobsRequest.newBuilder()
             .setWriter(getWriterId("worker-0"))
@@ -249,7 +253,7 @@ final class ScriptedCoordinator implements ReplicatedLog {
                 .setBlobId(blob.getBlobId())
                 .setLength(bytes)
                 .setIndex(IndexLocation.newBuilder().setLength(1)))
-        .addClosedBlobIds(blob.getBlobId());
+        .addAllClosedBlobIds(closed ? List.of(blob.getBlobId()) : List.of());
     sendReport(report);
     sendReport(awaitBarrier("worker-1"));
     return blob;

@@ -48,6 +48,7 @@ import io.epochlog.rpc.proto.WriterId;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
@@ -181,6 +182,25 @@ class MetadataStateMachineTest {
     assertThat(machine.getState().getBlobs().findReclaimableBlobs(getLog(), 10))
         .containsExactly(closedBlobId);
     assertThat(tryDeleteBlob(closedBlobId)).isTrue();
+  }
+
+  @Test
+  void reclaimsEachBlobAsASlowDrainPassesIt() {
+    List<Long> blobIds = new ArrayList<>();
+    List<Truncate.Builder> truncations = new ArrayList<>();
+    for (int i = 0; i < 10; i++) {
+      blobIds.add(blobId);
+      commitEpoch();
+      truncations.add(createTruncation(SINK_ID));
+      startWriters();
+    }
+
+    for (int i = 0; i < truncations.size(); i++) {
+      applyCommand(Command.newBuilder().setTruncate(truncations.get(i)));
+      assertThat(machine.getState().getBlobs().findReclaimableBlobs(getLog(), 100))
+          .containsExactly(blobIds.get(i));
+      assertThat(tryDeleteBlob(blobIds.get(i))).isTrue();
+    }
   }
 
   @Test
