@@ -1,5 +1,6 @@
 package io.epochlog.benchmarks.kafka;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.epochlog.cli.common.Polling;
 import io.epochlog.client.connector.SourceReader;
@@ -14,6 +15,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -28,6 +30,13 @@ final class BarrierProducer {
 
   private static final long POLL_BYTES = 256 << 10;
   private static final long IDLE_MILLIS = 100;
+
+  /**
+   * A worker runs its actors on a few threads. Without this limit, 400 producers that are behind
+   * take the processors from the JIT compiler and from their own network threads.
+   */
+  private static final Semaphore SEND_PERMITS =
+      new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors() * 3 / 8), true);
 
   private final int index;
   private final int[] partitions;
@@ -70,22 +79,26 @@ final class BarrierProducer {
       Long timestamp = workload.getDueMillis(barrier);
       producer.beginTransaction();
       do {
-        rows.clear();
-        reader.pollRows(rows, POLL_ROW_COUNT, POLL_BYTES);
-        codec.encodeRows(rows);
-        for (int row = 0; row < rows.getRowCount(); row++) {
-          int vnodeIndex = rows.getVnode(row) - vnodes.start();
-          rowCounts[vnodeIndex]++;
-          // send() copies the value, and commitTransaction() throws if any send has failed.
-          producer.send(
-              new ProducerRecord<>(
-                  Workload.TOPIC,
-                  partitionsByVnode.get(vnodeIndex),
-                  timestamp,
-                  null,
-                  codec.getRecord(row)));
+        Duration timeout = Duration.ofMillis(dueMillis - System.currentTimeMillis());
+        if (Uninterruptibles.tryAcquireUninterruptibly(SEND_PERMITS, timeout)) {
+          rows.clear();
+          reader.pollRows(rows, POLL_ROW_COUNT, POLL_BYTES);
+          codec.encodeRows(rows);
+          for (int row = 0; row < rows.getRowCount(); row++) {
+            int vnodeIndex = rows.getVnode(row) - vnodes.start();
+            rowCounts[vnodeIndex]++;
+            // send() copies the value, and commitTransaction() throws if any send has failed.
+            producer.send(
+                new ProducerRecord<>(
+                    Workload.TOPIC,
+                    partitionsByVnode.get(vnodeIndex),
+                    timestamp,
+                    null,
+                    codec.getRecord(row)));
+          }
+          SEND_PERMITS.release();
+          sentCount += rows.getRowCount();
         }
-        sentCount += rows.getRowCount();
         if (sentCount >= dueCount) {
           long remainingMillis = dueMillis - System.currentTimeMillis();
           Polling.sleepFor(Duration.ofMillis(Math.clamp(remainingMillis, 0, IDLE_MILLIS)));

@@ -117,7 +117,7 @@ final class KafkaOptions {
   /** Returns the quota of each broker, in bytes per second. */
   Optional<Double> findBrokerReadQuota() {
     return Optional.ofNullable(readQuota)
-        .map(quota -> (double) parseSize("--read-quota", quota) / BROKER_COUNT);
+        .map(quota -> (double) Math.ceilDiv(parseSize("--read-quota", quota), BROKER_COUNT));
   }
 
   void validateOptions(int vnodeCount) {
