@@ -1,7 +1,6 @@
 package io.epochlog.worker;
 
 import io.epochlog.client.connector.Source;
-import io.epochlog.client.connector.Split;
 import io.epochlog.client.connector.SplitError;
 import io.epochlog.client.writer.ActorWriter;
 import io.epochlog.client.writer.InputStatus;
@@ -177,17 +176,17 @@ final class JobWriter implements LogWriter.Listener, AutoCloseable {
 
   private static List<SourceActor> createActors(
       List<ActorWriter> writers, List<SplitState> states) {
-    NavigableMap<Integer, List<Split>> splitsByVnode = new TreeMap<>();
+    NavigableMap<Integer, List<SplitState>> splitsByVnode = new TreeMap<>();
     for (SplitState state : states) {
-      VnodeRange vnodes = VnodeRanges.fromMessage(state.getVnodes());
       splitsByVnode
-          .computeIfAbsent(vnodes.start(), start -> new ArrayList<>())
-          .add(new Split(state.getSplitId(), vnodes, state.getOffset()));
+          .computeIfAbsent(state.getVnodes().getStart(), start -> new ArrayList<>())
+          .add(state);
     }
     List<SourceActor> actors = new ArrayList<>();
     for (ActorWriter writer : writers) {
       VnodeRange vnodes = writer.getVnodes();
-      Collection<List<Split>> splits = splitsByVnode.subMap(vnodes.start(), vnodes.end()).values();
+      Collection<List<SplitState>> splits =
+          splitsByVnode.subMap(vnodes.start(), vnodes.end()).values();
       actors.add(new SourceActor(writer, splits.stream().flatMap(List::stream).toList()));
     }
     return actors;

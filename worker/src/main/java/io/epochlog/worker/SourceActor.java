@@ -10,7 +10,9 @@ import io.epochlog.client.writer.ActorWriter;
 import io.epochlog.client.writer.InvalidRowException;
 import io.epochlog.core.row.InvalidValueException;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.SplitOffset;
+import io.epochlog.rpc.proto.SplitState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +48,7 @@ final class SourceActor {
 
   private final ActorWriter writer;
   private final List<Split> splits;
+  private final int[] splitIndexes;
   private final List<ByteString> reportedOffsets;
   private @Nullable SourceReader reader;
   private Map<String, ByteString> polledOffsets = Map.of();
@@ -60,9 +63,18 @@ final class SourceActor {
   private volatile int unfinishedSplitCount;
   private volatile List<SplitError> errors = List.of();
 
-  SourceActor(ActorWriter writer, List<Split> splits) {
+  SourceActor(ActorWriter writer, List<SplitState> states) {
     this.writer = writer;
-    this.splits = new ArrayList<>(splits);
+    this.splitIndexes = states.stream().mapToInt(SplitState::getSplitIndex).toArray();
+    this.splits =
+        new ArrayList<>(
+            Lists.transform(
+                states,
+                state ->
+                    new Split(
+                        state.getSplitId(),
+                        VnodeRanges.fromMessage(state.getVnodes()),
+                        state.getOffset())));
     this.reportedOffsets = new ArrayList<>(Lists.transform(splits, Split::offset));
     this.unfinishedSplitCount = splits.size();
   }
@@ -126,7 +138,10 @@ final class SourceActor {
         Split split = splits.get(index);
         if (!split.offset().equals(reportedOffsets.set(index, split.offset()))) {
           changedOffsets.add(
-              SplitOffset.newBuilder().setSplitId(split.id()).setOffset(split.offset()).build());
+              SplitOffset.newBuilder()
+                  .setSplitIndex(splitIndexes[index])
+                  .setOffset(split.offset())
+                  .build());
         }
       }
       writer.endCut(changedOffsets, ended);

@@ -97,7 +97,7 @@ final class WorkerFixture {
       assertThat(rows.getColumn(0).getLong(row)).isEqualTo(rowCount - 1);
     }
     for (SplitOffset offset : report.getCut().getOffsetsList()) {
-      assertThat(savedOffsets.put(offset.getSplitId(), offset.getOffset()))
+      assertThat(savedOffsets.put("split-" + offset.getSplitIndex(), offset.getOffset()))
           .isNotEqualTo(offset.getOffset());
     }
     Map<String, ByteString> expectedOffsets = new TreeMap<>();

@@ -131,7 +131,9 @@ final class LightWriter {
         .forEach(
             split ->
                 cut.addOffsets(
-                    SplitOffset.newBuilder().setSplitId(split.getSplitId()).setOffset(offset)));
+                    SplitOffset.newBuilder()
+                        .setSplitIndex(split.getSplitIndex())
+                        .setOffset(offset)));
     addExtent(cut);
     sendReport(
         ReportPhaseRequest.newBuilder()

@@ -219,7 +219,7 @@ public final class Leader {
     getWriters(request.getWriter()).getAssignment(request.getWriter());
     SplitTable splits = cluster.getJob(request.getWriter().getLogId()).getLog().getSplits();
     List<String> newIds =
-        request.getSplitIdsList().stream().filter(id -> splits.findSplit(id) == null).toList();
+        request.getSplitIdsList().stream().filter(id -> !splits.containsSplit(id)).toList();
     return newIds.isEmpty()
         ? completedFuture(createEmptyResponse())
         : runCommand(

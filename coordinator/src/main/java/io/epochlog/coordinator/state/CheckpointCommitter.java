@@ -106,6 +106,6 @@ final class CheckpointCommitter {
               .build());
     }
     return tracker.isComplete()
-        && log.getWriters().getPlan().getSplitCount() == log.getSplits().getSplits().size();
+        && log.getWriters().getPlan().getSplitCount() == log.getSplits().getSplitCount();
   }
 }

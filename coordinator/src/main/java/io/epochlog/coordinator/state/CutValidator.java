@@ -10,7 +10,6 @@ import io.epochlog.rpc.proto.CutReport;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.SplitOffset;
-import io.epochlog.rpc.proto.SplitState;
 import io.epochlog.rpc.proto.VnodeCounts;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
@@ -62,9 +61,11 @@ final class CutValidator {
     checkCounts(cut.getCounts());
     checkExtents(cut);
     for (SplitOffset offset : cut.getOffsetsList()) {
-      SplitState split = log.getSplits().findSplit(offset.getSplitId());
-      if (split == null || !ownsVnode(split.getVnodes().getStart())) {
-        throw createRefusal("it does not own split " + offset.getSplitId());
+      int index = offset.getSplitIndex();
+      if (index < 0
+          || index >= log.getSplits().getSplitCount()
+          || !ownsVnode(log.getSplits().getVnodes(index).start())) {
+        throw createRefusal("it does not own split " + index);
       }
     }
     for (long blobId : cut.getClosedBlobIdsList()) {

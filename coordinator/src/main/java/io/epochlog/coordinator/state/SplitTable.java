@@ -1,53 +1,73 @@
 package io.epochlog.coordinator.state;
 
+import com.google.protobuf.ByteString;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.SplitOffset;
 import io.epochlog.rpc.proto.SplitState;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /** A source's splits, each bound for good to one of a fixed number of equal vnode ranges. */
 public final class SplitTable {
-  private final Map<String, SplitState> splits = new LinkedHashMap<>();
+  private final Set<String> ids = new LinkedHashSet<>();
+  private final List<ByteString> offsets = new ArrayList<>();
   private final VnodeRange allVnodes;
   private final int rangeCount;
 
   SplitTable(VnodeRange allVnodes, int rangeCount, List<SplitState> stored) {
     this.allVnodes = allVnodes;
     this.rangeCount = rangeCount;
-    stored.forEach(split -> splits.put(split.getSplitId(), split));
+    for (SplitState split : stored) {
+      ids.add(split.getSplitId());
+      offsets.add(split.getOffset());
+    }
   }
 
   public int getRangeCount() {
     return rangeCount;
   }
 
-  /** Returns a view of the splits, in the order in which they were added. */
-  public Collection<SplitState> getSplits() {
-    return Collections.unmodifiableCollection(splits.values());
+  public int getSplitCount() {
+    return offsets.size();
   }
 
-  /** Returns the split named {@code id}, if there is one. */
-  public @Nullable SplitState findSplit(String id) {
-    return splits.get(id);
-  }
-
-  void addSplits(List<String> ids) {
+  /** Returns a copy of the splits, in the order in which they were added. */
+  public List<SplitState> getSplits() {
+    List<SplitState> splits = new ArrayList<>();
     for (String id : ids) {
-      VnodeRange range = allVnodes.getPart(splits.size() % rangeCount, rangeCount);
-      splits.putIfAbsent(
-          id,
-          SplitState.newBuilder().setSplitId(id).setVnodes(VnodeRanges.toMessage(range)).build());
+      int index = splits.size();
+      splits.add(
+          SplitState.newBuilder()
+              .setSplitId(id)
+              .setSplitIndex(index)
+              .setVnodes(VnodeRanges.toMessage(getVnodes(index)))
+              .setOffset(offsets.get(index))
+              .build());
+    }
+    return splits;
+  }
+
+  /** Returns whether a split is named {@code id}. */
+  public boolean containsSplit(String id) {
+    return ids.contains(id);
+  }
+
+  VnodeRange getVnodes(int splitIndex) {
+    return allVnodes.getPart(splitIndex % rangeCount, rangeCount);
+  }
+
+  void addSplits(List<String> newIds) {
+    for (String id : newIds) {
+      if (ids.add(id)) {
+        offsets.add(ByteString.EMPTY);
+      }
     }
   }
 
   void setOffset(SplitOffset offset) {
-    splits.computeIfPresent(
-        offset.getSplitId(), (_, split) -> split.toBuilder().setOffset(offset.getOffset()).build());
+    offsets.set(offset.getSplitIndex(), offset.getOffset());
   }
 }

@@ -272,7 +272,7 @@ public final class WriterController {
     Plan plan = log.getWriters().getPlan();
     return plan.getParallelism() != log.getSpec().getParallelism()
         || plan.getColumnCount() != log.getSpec().getSchema().getColumnsCount()
-        || plan.getSplitCount() != log.getSplits().getSplits().size()
+        || plan.getSplitCount() != log.getSplits().getSplitCount()
         || workers.needsRebalance(
             plan,
             createPlanner()
@@ -297,7 +297,7 @@ public final class WriterController {
             .planWriters(
                 log.getSpec().getParallelism(), log.getSplits().getRangeCount(), loads.getLoads())
             .setColumnCount(log.getSpec().getSchema().getColumnsCount())
-            .setSplitCount(log.getSplits().getSplits().size());
+            .setSplitCount(log.getSplits().getSplitCount());
     long number = log.getWriters().getGeneration().value() + 1;
     submitCommand(
         Command.newBuilder()

@@ -373,7 +373,7 @@ class MetadataStateMachineTest {
   private void startWriters() {
     long generation = getLog().getWriters().getGeneration().value() + 1;
     Plan.Builder plan =
-        Plan.newBuilder().addGroups(GROUP).setSplitCount(getLog().getSplits().getSplits().size());
+        Plan.newBuilder().addGroups(GROUP).setSplitCount(getLog().getSplits().getSplitCount());
     applyCommand(
         Command.newBuilder()
             .setStartGeneration(

@@ -57,6 +57,7 @@ public final class WriterAssignments {
           .addNextSequences(0)
           .addSplitsBuilder()
           .setSplitId("split-" + vnode)
+          .setSplitIndex(vnode)
           .setVnodes(VnodeRanges.toMessage(new VnodeRange(vnode, vnode + 1)));
     }
     return assignment;
