@@ -11,6 +11,7 @@ import io.epochlog.rpc.proto.CutReport;
 import io.epochlog.rpc.proto.IndexLocation;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollWriterRequest;
+import io.epochlog.rpc.proto.PollWriterResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.SplitOffset;
@@ -71,9 +72,7 @@ final class LightWriter {
         () -> {
           sendReport(ReportPhaseRequest.newBuilder().setPhase(assignment.getStartPhase()));
           client.repeatRequest(
-              Duration.ZERO,
-              this::createPoll,
-              reply -> handleBarrier(reply.getPollWriter().getBarrierEpoch()));
+              Duration.ZERO, this::createPoll, reply -> scheduleBarrier(reply.getPollWriter()));
         });
   }
 
@@ -106,11 +105,18 @@ final class LightWriter {
         });
   }
 
-  private void handleBarrier(long epoch) {
-    if (epoch <= barrierEpoch || blobs.isEmpty()) {
-      return;
+  private void scheduleBarrier(PollWriterResponse poll) {
+    if (poll.getBarrierEpoch() > barrierEpoch && !blobs.isEmpty()) {
+      barrierEpoch = poll.getBarrierEpoch();
+      client
+          .getLoop()
+          .schedule(
+              Duration.ofNanos(poll.getBarrierDelayUs() * 1_000),
+              () -> reportCut(poll.getBarrierEpoch()));
     }
-    barrierEpoch = epoch;
+  }
+
+  private void reportCut(long epoch) {
     CutReport.Builder cut = CutReport.newBuilder().setCutNumber(epoch);
     long rowCount = epoch * ROWS_PER_EPOCH - nextSequence;
     for (int vnode = assignment.getVnodes().getStart();

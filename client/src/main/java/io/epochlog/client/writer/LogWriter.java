@@ -62,6 +62,7 @@ public final class LogWriter implements AutoCloseable {
   private final GuardedLoop loop;
   private final CutWriter cuts;
   private final EarlyFlushTimer earlyFlush;
+  private long announcedEpoch;
   private long barrierEpoch;
   private long pollNumber;
 
@@ -128,7 +129,7 @@ public final class LogWriter implements AutoCloseable {
         PollWriterRequest.newBuilder()
             .setWriter(cuts.getWriterId())
             .setPollNumber(++pollNumber)
-            .setBarrierEpoch(barrierEpoch)
+            .setBarrierEpoch(announcedEpoch)
             .setHeldCreditBytes(cuts.getHeldCreditBytes())
             .setBackpressured(pollNumber > 1 && input.waitingForCapacity() && !cuts.hasCredit())
             .setError(input.error() + separator + uploadError)
@@ -141,16 +142,27 @@ public final class LogWriter implements AutoCloseable {
   }
 
   private void handlePollResponse(PollWriterResponse response) {
-    if (response.getBarrierEpoch() > barrierEpoch) {
-      barrierEpoch = response.getBarrierEpoch();
-      earlyFlush.recordBarrier();
-      listener.handleBarrier(barrierEpoch);
+    if (response.getBarrierEpoch() > announcedEpoch) {
+      announcedEpoch = response.getBarrierEpoch();
+      if (response.getBarrierDelayUs() == 0) {
+        startBarrier();
+      } else {
+        loop.schedule(Duration.ofNanos(response.getBarrierDelayUs() * 1_000), this::startBarrier);
+      }
     }
     cuts.setUnusableNodes(response.getUnusableNodeIdsList());
     listener.setRowRate(response.getRowsPerSecond());
     cuts.setCreditLimit(response.getCreditLimitBytes());
-    earlyFlush.announceBarrier(Duration.ofMillis(response.getNextBarrierInMs()));
+    if (barrierEpoch == announcedEpoch) {
+      earlyFlush.announceBarrier(Duration.ofMillis(response.getNextBarrierInMs()));
+    }
     pollCoordinator();
+  }
+
+  private void startBarrier() {
+    barrierEpoch = announcedEpoch;
+    earlyFlush.recordBarrier();
+    listener.handleBarrier(barrierEpoch);
   }
 
   private void startEarlyFlush() {

@@ -2,10 +2,16 @@ package io.epochlog.coordinator.write;
 
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.core.runtime.EventLoop;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /** When a log's barriers are due. A late barrier covers the ones that it overtook. */
 final class BarrierSchedule {
+  private static final long BASE_LEAD_NANOS = Duration.ofMillis(5).toNanos();
+
+  /** Covers answering a writer's poll and receiving its next one. */
+  private static final long LEAD_NANOS_PER_WRITER = 100_000;
+
   private final EventLoop loop;
   private final LogState log;
   private boolean started;
@@ -40,20 +46,37 @@ final class BarrierSchedule {
     return started ? nextDueNanos - loop.getNanoTime() : getIntervalNanos();
   }
 
-  /** Records a barrier. One that is ahead of schedule does not move the scheduled ones. */
-  void recordBarrier() {
-    long nowNanos = loop.getNanoTime();
-    if (nowNanos - nextDueNanos >= 0) {
-      nextDueNanos += ((nowNanos - nextDueNanos) / getIntervalNanos() + 1) * getIntervalNanos();
+  /**
+   * Records a barrier that is cut at {@code cutNanos}. One that is ahead of schedule does not move
+   * the scheduled ones.
+   */
+  void recordBarrier(long cutNanos) {
+    if (cutNanos - nextDueNanos >= 0) {
+      nextDueNanos += ((cutNanos - nextDueNanos) / getIntervalNanos() + 1) * getIntervalNanos();
     }
-    if (nowNanos - oldestDueNanos < 0) {
-      oldestDueNanos = nowNanos;
+    if (cutNanos - oldestDueNanos < 0) {
+      oldestDueNanos = cutNanos;
     }
+  }
+
+  /** Returns when a barrier that is issued now is to be cut: when it is due, if that is near. */
+  long chooseCutNanos(int writerCount) {
+    return getNanosUntilAnnouncement(writerCount) <= 0 && getNanosUntilDue() > 0
+        ? nextDueNanos
+        : loop.getNanoTime();
+  }
+
+  /** Returns the time until the next barrier should be sent to {@code writerCount} writers. */
+  long getNanosUntilAnnouncement(int writerCount) {
+    return getNanosUntilDue()
+        - Math.min(BASE_LEAD_NANOS + writerCount * LEAD_NANOS_PER_WRITER, getIntervalNanos() / 4);
   }
 
   /** Makes an aborted barrier due again. */
   void recordAbort() {
-    if (nextDueNanos - oldestDueNanos > 0 && loop.getNanoTime() - oldestDueNanos >= 0) {
+    if (loop.getNanoTime() - oldestDueNanos < 0) {
+      nextDueNanos = oldestDueNanos;
+    } else if (nextDueNanos - oldestDueNanos > 0) {
       nextDueNanos -=
           Math.ceilDiv(nextDueNanos - loop.getNanoTime(), getIntervalNanos()) * getIntervalNanos();
     }

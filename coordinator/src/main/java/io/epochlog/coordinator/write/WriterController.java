@@ -59,7 +59,7 @@ public final class WriterController {
   private RecordCompletion lastCompletion = RecordCompletion.getDefaultInstance();
   private boolean commandInFlight;
   private boolean finalBarrierIssued;
-  private long barrierIssuedNanos;
+  private long barrierCutNanos;
 
   /** Creates a controller that starts a generation on a later {@link #advance}. */
   public WriterController(
@@ -199,6 +199,8 @@ public final class WriterController {
                 blobNodes.getAvailableBytesPerLog());
     return PollWriterResponse.newBuilder()
         .setBarrierEpoch(current.getBarrierEpoch())
+        .setBarrierDelayUs(
+            Math.max(0, Math.ceilDiv(barrierCutNanos - term.getLoop().getNanoTime(), 1_000)))
         .setNextBarrierInMs(Math.max(0, TimeUnit.NANOSECONDS.toMillis(schedule.getNanosUntilDue())))
         .setCreditLimitBytes(current.getSessions().grantCredit(session, availableBytes))
         .addAllUnusableNodeIds(blobNodes.getUnusableNodeIds())
@@ -327,18 +329,20 @@ public final class WriterController {
   private void issueBarrierWhenDue(WriterGeneration current) {
     schedule.startIfNew();
     boolean isFinal = !finalBarrierIssued && current.getSessions().haveSplitsEnded();
-    if (isFinal || schedule.getNanosUntilDue() <= 0 || needsRescale()) {
+    int writerCount = current.getSessions().getWriterCount();
+    long waitNanos = schedule.getNanosUntilAnnouncement(writerCount);
+    if (isFinal || waitNanos <= 0 || needsRescale()) {
       cancelBarrierTimer();
       finalBarrierIssued |= isFinal;
-      schedule.recordBarrier();
-      barrierIssuedNanos = term.getLoop().getNanoTime();
+      barrierCutNanos = schedule.chooseCutNanos(writerCount);
+      schedule.recordBarrier(barrierCutNanos);
       current.openCheckpoint();
       polls.releaseAll();
     } else if (barrierTimer == null) {
       barrierTimer =
           term.getLoop()
               .schedule(
-                  Duration.ofNanos(Math.max(1, schedule.getNanosUntilDue())),
+                  Duration.ofNanos(waitNanos),
                   () -> {
                     barrierTimer = null;
                     advance();
@@ -379,7 +383,7 @@ public final class WriterController {
             .build();
     backgroundCommands.deferCommand(Command.newBuilder().setRecordCompletion(lastCompletion));
     listener.recordCheckpoint(
-        log, Duration.ofNanos(term.getLoop().getNanoTime() - barrierIssuedNanos));
+        log, Duration.ofNanos(term.getLoop().getNanoTime() - barrierCutNanos));
     if (log.hasInputEnded()) {
       term.recordEvent(
           "job "
