@@ -14,8 +14,12 @@ import io.epochlog.core.schema.Schema;
  * increment mode, chosen by {@code url}, whose options, transactions and fencing apply unchanged.
  */
 public final class DigestSinkFactory implements SinkFactory {
-  /** A lane holds SQLite's write lock only to commit its increments, so many can take turns. */
-  private static final int MAX_SQLITE_CONNECTIONS = 256;
+  /**
+   * Lanes take turns at SQLite's write lock, each with its own fsync, so their number times the
+   * fsync latency must stay below the checkpoint interval. Twelve lanes hash faster than a disk
+   * reads.
+   */
+  private static final int MAX_SQLITE_CONNECTIONS = 12;
 
   @Override
   public String getType() {
