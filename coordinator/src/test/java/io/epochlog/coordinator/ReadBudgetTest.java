@@ -23,8 +23,7 @@ class ReadBudgetTest {
     startLanes(coordinator);
     coordinator.runFor(Duration.ofSeconds(5));
 
-    assertThat(grantedBytesByLane.values().stream().mapToLong(Long::longValue).sum())
-        .isBetween(19_000_000L, 21_000_000L);
+    assertThat(sumGrantedBytes()).isBetween(19_000_000L, 21_000_000L);
     assertThat(grantedBytesByLane)
         .hasSize(4)
         .allSatisfy((_, bytes) -> assertThat(bytes).isGreaterThan(1_000_000L));
@@ -55,6 +54,33 @@ class ReadBudgetTest {
 
     assertThat(raisedBudget).isGreaterThan(initialBudget);
     assertThat(coordinator.getStatus().getHistoricalReadBudget()).isLessThan(raisedBudget);
+  }
+
+  @Test
+  void withholdsBudgetDuringACheckpointAndGrantsItAtTheCommit() {
+    ScriptedCoordinator coordinator = new ScriptedCoordinator(job -> job);
+    coordinator.sendReport(coordinator.awaitBarrier("worker-0"));
+    startLanes(coordinator);
+    coordinator.runFor(Duration.ofMillis(100));
+    assertThat(sumGrantedBytes()).isZero();
+
+    coordinator.sendReport(coordinator.awaitBarrier("worker-1"));
+    assertThat(sumGrantedBytes()).isPositive();
+  }
+
+  @Test
+  void keepsGrantingWhileACheckpointIsStalled() {
+    ScriptedCoordinator coordinator = new ScriptedCoordinator(job -> job);
+    coordinator.awaitBarrier("worker-0");
+    long bytesPerSecond = coordinator.getStatus().getHistoricalReadBudget();
+    startLanes(coordinator);
+    coordinator.runFor(Duration.ofSeconds(1));
+
+    assertThat(sumGrantedBytes()).isGreaterThan(bytesPerSecond);
+  }
+
+  private long sumGrantedBytes() {
+    return grantedBytesByLane.values().stream().mapToLong(Long::longValue).sum();
   }
 
   private void startLanes(ScriptedCoordinator coordinator) {

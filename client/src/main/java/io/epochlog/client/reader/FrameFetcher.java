@@ -127,8 +127,8 @@ final class FrameFetcher {
               }));
     }
 
-    private void sendRead(ReadPriority priority) {
-      context
+    private CompletableFuture<?> sendRead(ReadPriority priority) {
+      return context
           .getBlobClient()
           .readFrames(blob.getId(), blob.getReplicas(), ranges, priority)
           .whenComplete(

@@ -71,14 +71,15 @@ final class LaneClient {
   }
 
   /** Returns the granted bytes, which may be fewer than {@code byteCount}. */
-  CompletableFuture<Long> acquireReadBudget(long byteCount, long epoch) {
+  CompletableFuture<Long> acquireReadBudget(long byteCount, long epoch, Duration expectedLatency) {
     return sendRequest(
             Request.newBuilder()
                 .setAcquireReadBudget(
                     AcquireReadBudgetRequest.newBuilder()
                         .setLane(laneId)
                         .setBytes(byteCount)
-                        .setEpoch(epoch)))
+                        .setEpoch(epoch)
+                        .setExpectedLatencyMs(expectedLatency.toMillis())))
         .thenApply(response -> response.getAcquireReadBudget().getGrantedBytes());
   }
 

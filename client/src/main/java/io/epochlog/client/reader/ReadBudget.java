@@ -1,14 +1,21 @@
 package io.epochlog.client.reader;
 
 import io.epochlog.rpc.Backoff;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Starts historical reads in order as the coordinator grants budget. It asks only for reads that
  * have their memory and can start at once, so no grant is held while the lane waits for its sink.
+ * Little more than one grant is in flight, which keeps the queues of blob nodes short enough to
+ * drain ahead of a barrier.
  */
 final class ReadBudget {
-  private record WaitingRead(long byteCount, long epoch, Runnable start) {}
+  private static final long INITIAL_LATENCY_NANOS = Duration.ofMillis(100).toNanos();
+
+  private record WaitingRead(long byteCount, long epoch, Supplier<CompletableFuture<?>> start) {}
 
   private final ReaderContext context;
   private final LaneClient client;
@@ -16,6 +23,8 @@ final class ReadBudget {
   private final ArrayDeque<WaitingRead> waitingReads = new ArrayDeque<>();
   private final Backoff backoff;
   private long grantedBytes;
+  private long inFlightBytes;
+  private long latencyNanos = INITIAL_LATENCY_NANOS;
   private boolean requesting;
 
   ReadBudget(ReaderContext context, LaneClient client, Runnable onGrant) {
@@ -25,8 +34,13 @@ final class ReadBudget {
     this.backoff = context.createBackoff();
   }
 
-  void enqueueRead(long byteCount, long epoch, Runnable start) {
+  /** Queues a read. {@code start} sends it, and returns a future that completes when it ends. */
+  void enqueueRead(long byteCount, long epoch, Supplier<CompletableFuture<?>> start) {
     waitingReads.add(new WaitingRead(byteCount, epoch, start));
+    scheduleRequest();
+  }
+
+  private void scheduleRequest() {
     if (!requesting) {
       requesting = true;
       // Deferred, so that one request covers all reads that the current task enqueues.
@@ -39,12 +53,16 @@ final class ReadBudget {
   }
 
   private void requestBudget() {
-    if (waitingReads.isEmpty()) {
+    if (waitingReads.isEmpty()
+        || inFlightBytes > client.getMaxReadBytes(waitingReads.element().epoch()) / 2) {
       requesting = false;
       return;
     }
     client
-        .acquireReadBudget(computeRequestBytes(), waitingReads.element().epoch())
+        .acquireReadBudget(
+            computeRequestBytes(),
+            waitingReads.element().epoch(),
+            Duration.ofNanos(latencyNanos + latencyNanos / 4))
         .whenComplete(
             context.guardCallback(
                 (byteCount, failure) -> {
@@ -79,7 +97,23 @@ final class ReadBudget {
     while (!waitingReads.isEmpty() && waitingReads.element().byteCount() <= grantedBytes) {
       WaitingRead read = waitingReads.remove();
       grantedBytes -= read.byteCount();
-      read.start().run();
+      startRead(read);
     }
+  }
+
+  private void startRead(WaitingRead read) {
+    long startNanos = context.getLoop().getNanoTime();
+    inFlightBytes += read.byteCount();
+    read.start()
+        .get()
+        .whenComplete(
+            context.guardCallback(
+                (result, failure) -> {
+                  inFlightBytes -= read.byteCount();
+                  // Follows peaks, because a read that is slower than expected delays a checkpoint.
+                  long sampleNanos = context.getLoop().getNanoTime() - startNanos;
+                  latencyNanos = Math.max(sampleNanos, (3 * latencyNanos + sampleNanos) / 4);
+                  scheduleRequest();
+                }));
   }
 }

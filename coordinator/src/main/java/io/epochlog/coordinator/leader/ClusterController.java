@@ -42,7 +42,7 @@ final class ClusterController {
     backgroundCommands = new CommandQueue(term);
     workers = new WorkerRegistry(term);
     blobs = new BlobService(term, backgroundCommands);
-    readBudget = new ReadBudgetScheduler(term, blobs.getNodes());
+    readBudget = new ReadBudgetScheduler(term, blobs.getNodes(), this::getNanosUntilBarrier);
     assignmentPolls = new LongPolls(term.getLoop(), term.getOptions().heartbeatPollTimeout());
     term.setAssignmentListener(() -> term.getLoop().execute(this::announceAssignments));
   }
@@ -116,6 +116,13 @@ final class ClusterController {
 
   ReadBudgetScheduler getReadBudget() {
     return readBudget;
+  }
+
+  private long getNanosUntilBarrier() {
+    return jobsByLogId.values().stream()
+        .mapToLong(job -> job.getWriters().getNanosUntilBarrier())
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private void announceAssignments() {

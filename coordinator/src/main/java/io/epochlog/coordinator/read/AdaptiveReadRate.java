@@ -12,20 +12,34 @@ import java.util.Queue;
 
 /**
  * The cluster-wide rate of historical reads. It rises while readers wait for budget and nothing is
- * harmed, and falls when a checkpoint or a tail read is slow.
+ * harmed, and falls when a checkpoint or a tail read is slow. Until the first decrease of a
+ * catch-up it doubles, as in TCP's slow start.
  */
 final class AdaptiveReadRate {
   private static final double INITIAL_BYTES_PER_NODE = 64 << 20;
   private static final double MIN_BYTES_PER_SECOND = 4 << 20;
+  private static final double SLOW_START_FACTOR = 2;
   private static final double INCREASE_FACTOR = 1.15;
-  private static final double DECREASE_FACTOR = 0.7;
+  private static final double DECREASE_FACTOR = 0.75;
   private static final Duration ADJUSTMENT_INTERVAL = Duration.ofMillis(200);
 
   /** After a decrease, the next checkpoint is observed before the rate rises again. */
   private static final Duration HOLD_DURATION = Duration.ofMillis(1200);
 
   private static final Duration MAX_TAIL_READ_WAIT = Duration.ofMillis(200);
-  private static final Duration MIN_HARMFUL_DELAY = Duration.ofMillis(20);
+
+  /** Slower reads wait in queues, so a higher rate would add only latency. */
+  private static final double MAX_UNSATURATED_READ_MILLIS = 150;
+
+  private static final int READ_LATENCY_SAMPLE_COUNT = 32;
+  private static final Duration MIN_HARMFUL_DELAY = Duration.ofMillis(50);
+
+  /**
+   * A checkpoint below twice the harmful latency lowers the rate to this part of the initial one at
+   * most. Such a delay may have another cause, and would otherwise prolong a catch-up without end.
+   */
+  private static final double MIN_SCALE_FOR_SMALL_DELAY = 0.5;
+
   private static final Duration ASSUMED_HEALTHY_LATENCY = Duration.ofMillis(50);
   private static final int HEALTHY_SAMPLE_COUNT = 31;
 
@@ -40,7 +54,10 @@ final class AdaptiveReadRate {
   private long lastAdjustmentActiveNanos;
   private long holdEndActiveNanos;
   private long readingEndActiveNanos;
+  private Duration healthyLatency = ASSUMED_HEALTHY_LATENCY;
+  private double meanReadMillis;
   private boolean throttled;
+  private boolean slowStart = true;
 
   AdaptiveReadRate(Term term, BlobNodeRegistry blobNodes) {
     this.term = term;
@@ -51,7 +68,13 @@ final class AdaptiveReadRate {
     return Math.max(floorBytesPerSecond, scale * getInitialRate());
   }
 
-  void recordGrant() {
+  /** Returns the median latency without historical reads, of the log that checkpointed last. */
+  Duration getHealthyLatency() {
+    return healthyLatency;
+  }
+
+  void recordGrant(long expectedLatencyMillis) {
+    meanReadMillis += ((double) expectedLatencyMillis - meanReadMillis) / READ_LATENCY_SAMPLE_COUNT;
     readingEndActiveNanos = term.getActiveNanos() + HOLD_DURATION.toNanos();
   }
 
@@ -66,16 +89,17 @@ final class AdaptiveReadRate {
         healthyLatencies.computeIfAbsent(logId, _ -> EvictingQueue.create(HEALTHY_SAMPLE_COUNT));
     if (!isReading()) {
       healthy.add(latency);
-      return;
+      slowStart = true;
     }
-    Duration median =
+    healthyLatency =
         healthy.stream()
             .sorted()
             .skip(healthy.size() / 2)
             .findFirst()
             .orElse(ASSUMED_HEALTHY_LATENCY);
-    if (latency.compareTo(median.plus(Comparators.max(median, MIN_HARMFUL_DELAY))) > 0) {
-      decreaseRate();
+    Duration limit = healthyLatency.plus(Comparators.max(healthyLatency, MIN_HARMFUL_DELAY));
+    if (isReading() && latency.compareTo(limit) > 0) {
+      decreaseRate(latency.compareTo(limit.multipliedBy(2)) > 0 ? 0 : MIN_SCALE_FOR_SMALL_DELAY);
     }
   }
 
@@ -89,15 +113,21 @@ final class AdaptiveReadRate {
     lastAdjustmentActiveNanos = term.getActiveNanos();
     healthyLatencies.keySet().removeIf(logId -> term.getState().findLog(logId.toString()) == null);
     if (isReading() && blobNodes.getMaxTailReadWait().compareTo(MAX_TAIL_READ_WAIT) > 0) {
-      decreaseRate();
-    } else if (throttled) {
-      scale = getBytesPerSecond() * INCREASE_FACTOR / getInitialRate();
+      decreaseRate(0);
+    } else if (throttled && meanReadMillis < MAX_UNSATURATED_READ_MILLIS) {
+      scale =
+          getBytesPerSecond()
+              * (slowStart ? SLOW_START_FACTOR : INCREASE_FACTOR)
+              / getInitialRate();
     }
     throttled = false;
   }
 
-  private void decreaseRate() {
-    scale = getBytesPerSecond() * DECREASE_FACTOR / getInitialRate();
+  private void decreaseRate(double minScale) {
+    slowStart = false;
+    scale =
+        Math.max(
+            getBytesPerSecond() * DECREASE_FACTOR / getInitialRate(), Math.min(scale, minScale));
     holdEndActiveNanos = term.getActiveNanos() + HOLD_DURATION.toNanos();
   }
 

@@ -15,12 +15,15 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Grants historical read budget: within the adaptive cluster-wide rate and each job's ceiling, and
- * equally among the sinks that ask. A sink that accepts no rows does not ask.
+ * equally among the sinks that ask, with a pause around each barrier. A sink that accepts no rows
+ * does not ask.
  */
 public final class ReadBudgetScheduler {
   /** A lagging sink may read this multiple of its log's ingest, whatever the harm. */
@@ -31,18 +34,32 @@ public final class ReadBudgetScheduler {
   private static final int MIN_READS_PER_SECOND = 8;
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
 
+  /** Unused budget is kept for this long, which covers the time between two ticks. */
+  private static final Duration BURST_DURATION = Duration.ofMillis(100);
+
   private final Term term;
   private final AdaptiveReadRate rate;
+  private final LongSupplier nanosUntilBarrier;
+  private final BarrierPause pause;
   private final TokenBucket clusterBucket;
   private final Map<LogId, TokenBucket> ceilingBuckets = new HashMap<>();
   private final Map<String, SinkBudgetQueue> queuesBySinkId = new LinkedHashMap<>();
   private long lastServedBytes;
 
-  /** Creates a scheduler for one term. */
-  public ReadBudgetScheduler(Term term, BlobNodeRegistry blobNodes) {
+  /**
+   * Creates a scheduler for one term.
+   *
+   * @param nanosUntilBarrier the time until the next barrier of any log; 0 during a checkpoint
+   */
+  public ReadBudgetScheduler(
+      Term term, BlobNodeRegistry blobNodes, LongSupplier nanosUntilBarrier) {
+    this.nanosUntilBarrier = nanosUntilBarrier;
     this.term = term;
     rate = new AdaptiveReadRate(term, blobNodes);
-    clusterBucket = new TokenBucket(term.getLoop().getNanoTime());
+    long nowNanos = term.getLoop().getNanoTime();
+    pause = new BarrierPause(nowNanos);
+    // The budget of a pause is granted after it, so pauses do not lower the rate.
+    clusterBucket = new TokenBucket(nowNanos, BURST_DURATION.plus(BarrierPause.MAX_DURATION));
   }
 
   /** Returns the largest read that keeps the rate of {@code log} even under its ceiling. */
@@ -58,9 +75,10 @@ public final class ReadBudgetScheduler {
     return Math.round(rate.getBytesPerSecond());
   }
 
-  /** Feeds the latency of a checkpoint back into the rate. */
+  /** Feeds the latency of a checkpoint back into the rate, and ends its pause. */
   public void recordCheckpoint(LogState log, Duration latency) {
     rate.recordCheckpoint(log.getId(), latency);
+    grantWaiters();
   }
 
   /** Returns the bytes that a lane may read, once there is budget or its request has timed out. */
@@ -109,17 +127,22 @@ public final class ReadBudgetScheduler {
   }
 
   private void grantWaiters() {
-    clusterBucket.refill(term.getLoop().getNanoTime(), rate.getBytesPerSecond());
+    long nowNanos = term.getLoop().getNanoTime();
+    clusterBucket.refill(nowNanos, rate.getBytesPerSecond());
+    // Writers upload ahead of a barrier for about as long as a healthy checkpoint takes.
+    pause.updateDeadline(
+        nowNanos, nanosUntilBarrier.getAsLong() - rate.getHealthyLatency().toNanos());
     for (SinkBudgetQueue queue = findNextQueue(); queue != null; queue = findNextQueue()) {
       if (!clusterBucket.hasBudget()) {
         rate.recordThrottling();
         return;
       }
       lastServedBytes = queue.getServedBytes();
-      long bytes = queue.grantNext();
+      AcquireReadBudgetRequest granted = queue.grantNext(getAdmission(queue.getLog()));
+      long bytes = granted.getBytes();
       clusterBucket.takeBytes(bytes);
       refillCeiling(queue.getLog()).ifPresent(ceiling -> ceiling.takeBytes(bytes));
-      rate.recordGrant();
+      rate.recordGrant(granted.getExpectedLatencyMs());
     }
   }
 
@@ -127,10 +150,18 @@ public final class ReadBudgetScheduler {
     return queuesBySinkId.values().stream()
         .filter(
             queue ->
-                queue.hasWaiters()
+                queue.hasAdmittedWaiter(getAdmission(queue.getLog()))
                     && refillCeiling(queue.getLog()).map(TokenBucket::hasBudget).orElse(true))
         .min(Comparator.comparingLong(SinkBudgetQueue::getServedBytes))
         .orElse(null);
+  }
+
+  /** A log that its ceiling limits is not paused, because it could never use the skipped budget. */
+  private Predicate<AcquireReadBudgetRequest> getAdmission(LogState log) {
+    return log.getSpec().hasHistoricalReadLimit()
+            && log.getSpec().getHistoricalReadLimit() <= getBytesPerSecond()
+        ? _ -> true
+        : pause::admitRead;
   }
 
   private Optional<TokenBucket> refillCeiling(LogState log) {
@@ -139,7 +170,7 @@ public final class ReadBudgetScheduler {
     }
     long nowNanos = term.getLoop().getNanoTime();
     TokenBucket bucket =
-        ceilingBuckets.computeIfAbsent(log.getId(), _ -> new TokenBucket(nowNanos));
+        ceilingBuckets.computeIfAbsent(log.getId(), _ -> new TokenBucket(nowNanos, BURST_DURATION));
     bucket.refill(nowNanos, (double) log.getSpec().getHistoricalReadLimit());
     return Optional.of(bucket);
   }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** The lanes of one sink that wait for historical read budget. */
 final class SinkBudgetQueue {
@@ -38,6 +39,10 @@ final class SinkBudgetQueue {
     return !waiters.isEmpty();
   }
 
+  boolean hasAdmittedWaiter(Predicate<AcquireReadBudgetRequest> admission) {
+    return waiters.stream().anyMatch(waiter -> admission.test(waiter.request()));
+  }
+
   /** Returns the bytes granted so far, as raised by {@link #addWaiter}. */
   long getServedBytes() {
     return servedBytes;
@@ -56,8 +61,8 @@ final class SinkBudgetQueue {
     waiters.add(waiter);
   }
 
-  /** Grants the request of the lane that is furthest behind, and returns its bytes. */
-  long grantNext() {
+  /** Grants and returns the admitted request of the lane that is furthest behind. */
+  AcquireReadBudgetRequest grantNext(Predicate<AcquireReadBudgetRequest> admission) {
     Comparator<Waiter> leastRecentlyServed =
         Comparator.comparingLong(
             waiter -> lastGrantByLane.getOrDefault(waiter.request().getLane().getLaneIndex(), 0L));
@@ -66,7 +71,7 @@ final class SinkBudgetQueue {
     grantCount++;
     Waiter next =
         Collections.min(
-            waiters,
+            waiters.stream().filter(waiter -> admission.test(waiter.request())).toList(),
             grantCount % GRANTS_PER_FAIR_GRANT == 0
                 ? leastRecentlyServed
                 : furthestBehind.thenComparing(leastRecentlyServed));
@@ -74,7 +79,7 @@ final class SinkBudgetQueue {
     lastGrantByLane.put(next.request().getLane().getLaneIndex(), grantCount);
     servedBytes += next.request().getBytes();
     next.granted().complete(next.request().getBytes());
-    return next.request().getBytes();
+    return next.request();
   }
 
   /** Answers the requests whose deadline is at or before {@code nowNanos} with no bytes. */

@@ -1,14 +1,16 @@
 package io.epochlog.coordinator.read;
 
+import java.time.Duration;
+
 /** A byte rate that lets one grant go into debt, so that a grant is never split. */
 final class TokenBucket {
-  /** Unused budget is kept for this long, which covers the time between two ticks. */
-  private static final double BURST_SECONDS = 0.1;
-
+  private final double burstSeconds;
   private double balanceBytes;
   private long refilledAtNanos;
 
-  TokenBucket(long nowNanos) {
+  /** Creates an empty bucket that keeps unused budget for {@code burstDuration}. */
+  TokenBucket(long nowNanos, Duration burstDuration) {
+    burstSeconds = (double) burstDuration.toNanos() / 1e9;
     refilledAtNanos = nowNanos;
   }
 
@@ -16,7 +18,7 @@ final class TokenBucket {
     balanceBytes =
         Math.min(
             balanceBytes + bytesPerSecond * (nowNanos - refilledAtNanos) / 1e9,
-            bytesPerSecond * BURST_SECONDS);
+            bytesPerSecond * burstSeconds);
     refilledAtNanos = nowNanos;
   }
 

@@ -156,6 +156,14 @@ public final class WriterController {
     return generation != null && generation.hasStarted() && generation.findOpenPhase() != null;
   }
 
+  /** Returns 0 during a checkpoint, and {@link Long#MAX_VALUE} while no writers are running. */
+  public long getNanosUntilBarrier() {
+    if (!isRunning()) {
+      return Long.MAX_VALUE;
+    }
+    return isCheckpointOpen() ? 0 : Math.max(0, schedule.getNanosUntilDue());
+  }
+
   /** Adds the completion time of the last checkpoint, whose replication may still be in flight. */
   public CheckpointRecord addCompletion(CheckpointRecord checkpoint) {
     return checkpoint.getEpoch() == lastCompletion.getEpoch()
