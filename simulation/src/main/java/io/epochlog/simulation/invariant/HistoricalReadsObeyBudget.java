@@ -16,11 +16,16 @@ public final class HistoricalReadsObeyBudget extends Invariant {
   /** Unused budget of this age may still be granted. */
   private static final double BURST_SECONDS = 0.11;
 
-  /** The grants since a job's settings last changed, and the largest at the time of the last one. */
+  /**
+   * The grants since a job's settings last changed, and the largest at the time of the last one.
+   */
   private record Window(long startNanos, long grantedBytes, long lastNanos, long largestBytes) {}
 
   private final Map<String, Window> windowsByLogId = new HashMap<>();
   private long unspentBytes;
+
+  /** A grant that is answered at this instant may have been decided before the update. */
+  private long lastUpdateNanos = Long.MIN_VALUE;
 
   /** Creates the invariant, for a simulation in which no read is repeated or hedged. */
   public HistoricalReadsObeyBudget(World world) {
@@ -31,6 +36,7 @@ public final class HistoricalReadsObeyBudget extends Invariant {
   public void observeAppliedCommand(Command command) {
     if (command.hasUpdateJob()) {
       windowsByLogId.clear();
+      lastUpdateNanos = world.getCluster().getNanoTime();
     }
   }
 
@@ -50,16 +56,20 @@ public final class HistoricalReadsObeyBudget extends Invariant {
     }
   }
 
-  /** A grant is never split, so the limit applies to the bytes before the last one. Grants of one instant are answered in any order, so the largest of them counts as the last. */
+  /**
+   * A grant is never split, so the limit applies to the bytes before the last one. Grants of one
+   * instant are answered in any order, so the largest of them counts as the last.
+   */
   private void checkCeiling(String logId, long grantedBytes) {
     LogState log = world.getMetadata().findLog(logId);
-    if (log == null || !log.getSpec().hasHistoricalReadLimit()) {
+    long nowNanos = world.getCluster().getNanoTime();
+    if (log == null || !log.getSpec().hasHistoricalReadLimit() || nowNanos == lastUpdateNanos) {
       return;
     }
-    long nowNanos = world.getCluster().getNanoTime();
     Window window = windowsByLogId.getOrDefault(logId, new Window(nowNanos, 0, nowNanos, 0));
     long totalBytes = window.grantedBytes + grantedBytes;
-    long largestBytes = Math.max(grantedBytes, window.lastNanos == nowNanos ? window.largestBytes : 0);
+    long largestBytes =
+        Math.max(grantedBytes, window.lastNanos == nowNanos ? window.largestBytes : 0);
     double seconds = (nowNanos - window.startNanos) / 1e9;
     long limit = log.getSpec().getHistoricalReadLimit();
     require(
