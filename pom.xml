@@ -26,7 +26,9 @@
     <module>blob-server</module>
     <module>worker</module>
     <module>connectors/generator</module>
+    <module>connectors/text</module>
     <module>connectors/file</module>
+    <module>connectors/kafka</module>
     <module>connectors/sql</module>
     <module>connectors/postgres</module>
     <module>connectors/sqlite</module>
@@ -97,7 +99,17 @@
       </dependency>
       <dependency>
         <groupId>io.epochlog</groupId>
+        <artifactId>epochlog-text</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochlog</groupId>
         <artifactId>epochlog-file</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochlog</groupId>
+        <artifactId>epochlog-kafka</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -50,6 +50,11 @@
     </dependency>
     <dependency>
       <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-kafka</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.epochlog</groupId>
       <artifactId>epochlog-postgres</artifactId>
       <scope>runtime</scope>
     </dependency>

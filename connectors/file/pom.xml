@@ -20,12 +20,17 @@
       <artifactId>epochlog-client</artifactId>
     </dependency>
     <dependency>
-      <groupId>tools.jackson.core</groupId>
-      <artifactId>jackson-core</artifactId>
+      <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-text</artifactId>
     </dependency>
     <dependency>
       <groupId>de.siegmar</groupId>
       <artifactId>fastcsv</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-test-support</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

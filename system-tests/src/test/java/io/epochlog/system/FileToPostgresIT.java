@@ -2,7 +2,6 @@ package io.epochlog.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.cli.cluster.LocalNode;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.testing.PostgresServer;
 import java.io.BufferedWriter;
@@ -45,10 +44,10 @@ class FileToPostgresIT {
     assertThat(duringOutage.getSinks(0).getState()).isEqualTo("retrying");
     assertThat(duringOutage.getBacklogRows()).isGreaterThan(300_000);
 
-    killAndRestart("worker-1");
-    killAndRestart("blob-0");
+    cluster.killAndRestartNode("worker-1");
+    cluster.killAndRestartNode("blob-0");
     postgres.start();
-    killAndRestart(cluster.getAdmin().getStatus().getLeader());
+    cluster.killAndRestartNode(cluster.getAdmin().getStatus().getLeader());
 
     assertThat(cluster.getJob().getSavedRows()).isLessThan(ROW_COUNT);
     cluster.getCluster().killNodes();
@@ -57,14 +56,6 @@ class FileToPostgresIT {
     cluster.runCommand("job", "wait", TestCluster.JOB_NAME, "--timeout", "10m");
     assertExactTable();
     cluster.waitForEmptyBlobDisks();
-  }
-
-  private void killAndRestart(String nodeId) throws IOException {
-    LocalNode node = cluster.getCluster().getNode(nodeId);
-    node.killProcess();
-    cluster.waitForCheckpoints(3);
-    node.startProcess();
-    cluster.waitForCheckpoints(2);
   }
 
   private void submitJob() throws IOException, SQLException {

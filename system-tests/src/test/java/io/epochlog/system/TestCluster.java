@@ -128,6 +128,15 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
     return job;
   }
 
+  /** Kills a node, and starts it again once the job has made progress without it. */
+  public void killAndRestartNode(String nodeId) throws IOException {
+    LocalNode node = cluster.getNode(nodeId);
+    node.killProcess();
+    waitForCheckpoints(3);
+    node.startProcess();
+    waitForCheckpoints(2);
+  }
+
   /** Returns the latencies of the barriers that were due in a period of wall-clock time. */
   public Latencies.Summary getCheckpointLatencies(long fromMillis, long toMillis) {
     CheckpointHistory history = new CheckpointHistory();

@@ -4,6 +4,9 @@ import de.siegmar.fastcsv.reader.CsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.RecordType;
+import io.epochlog.connector.text.InputException;
+import io.epochlog.connector.text.JsonObjectParser;
+import io.epochlog.connector.text.ValueParser;
 import java.io.Reader;
 import java.util.Arrays;
 import java.util.List;
@@ -33,7 +36,7 @@ final class CsvFields extends CsvCallbackHandler<CsvFields> {
         .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
         .allowUnclosedQuote(false)
         .trimWhitespacesAroundQuotes(trim)
-        .maxBufferSize(2 * LineReader.MAX_RECORD_BYTES)
+        .maxBufferSize(2 * JsonObjectParser.MAX_TEXT_BYTES)
         .build(this, input);
   }
 

@@ -1,6 +1,8 @@
 package io.epochlog.connector.file;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
+import io.epochlog.connector.text.FieldNames;
+import io.epochlog.connector.text.InputException;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.charset.StandardCharsets;

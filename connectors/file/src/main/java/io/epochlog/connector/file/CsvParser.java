@@ -1,6 +1,10 @@
 package io.epochlog.connector.file;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
+import io.epochlog.connector.text.FieldNames;
+import io.epochlog.connector.text.InputException;
+import io.epochlog.connector.text.NumberParser;
+import io.epochlog.connector.text.ValueParser;
 import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.ColumnType.Kind;
 import io.epochlog.core.schema.Schema;
@@ -37,7 +41,7 @@ final class CsvParser implements RecordParser {
     fields = new CsvFields(trim);
     records = fields.createReader(header.delimiter(), new LineFeeder(lines, trim)).iterator();
     NumberParser numbers = new NumberParser(options.decimalSeparator(), header.hasDecimalComma());
-    values = new ValueParser(schema, options, numbers);
+    values = new ValueParser(schema, options.times(), numbers);
   }
 
   @Override

@@ -1,14 +1,11 @@
 package io.epochlog.connector.file;
 
 import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.connector.text.TimeOptions;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.time.DateTimeException;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -25,32 +22,7 @@ record FileOptions(
     @Nullable Boolean trim,
     List<String> nullValues,
     @Nullable Character decimalSeparator,
-    @Nullable DateOrder dateOrder,
-    ZoneId timeZone,
-    @Nullable TimestampUnit timestampUnit) {
-
-  /** The order of the fields in a date such as 01/02/2026. */
-  enum DateOrder {
-    DMY,
-    MDY
-  }
-
-  /** The unit of a timestamp that is given as a number since 1970 UTC. */
-  enum TimestampUnit {
-    SECONDS(6),
-    MILLISECONDS(3),
-    MICROSECONDS(0);
-
-    private final int exponent;
-
-    TimestampUnit(int exponent) {
-      this.exponent = exponent;
-    }
-
-    BigDecimal convertToMicros(BigDecimal count) {
-      return count.scaleByPowerOfTen(exponent);
-    }
-  }
+    TimeOptions times) {
 
   static FileOptions parse(ConnectorOptions options) {
     List<String> patterns = options.getList("path");
@@ -70,9 +42,7 @@ record FileOptions(
         options.findString("trim").isPresent() ? options.getBoolean("trim", false) : null,
         options.getList("null_values"),
         options.findValue("decimal_separator", FileOptions::parseDecimalSeparator).orElse(null),
-        options.findEnum("date_order", DateOrder.class).orElse(null),
-        options.findValue("time_zone", FileOptions::parseTimeZone).orElse(ZoneOffset.UTC),
-        options.findEnum("timestamp_unit", TimestampUnit.class).orElse(null));
+        TimeOptions.parse(options));
   }
 
   FileFormat getFormat(Path file) throws IOException {
@@ -111,14 +81,6 @@ record FileOptions(
       throw createError("\".\" or \",\"", text);
     }
     return text.charAt(0);
-  }
-
-  private static ZoneId parseTimeZone(String text) {
-    try {
-      return ZoneId.of(text.strip());
-    } catch (DateTimeException e) {
-      throw createError("a time zone such as UTC, +02:00 or Europe/Paris", text);
-    }
   }
 
   private static IllegalArgumentException createError(String expected, String text) {

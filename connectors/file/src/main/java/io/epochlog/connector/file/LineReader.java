@@ -2,7 +2,8 @@ package io.epochlog.connector.file;
 
 import com.google.common.base.Utf8;
 import com.google.common.io.CharSource;
-import io.epochlog.core.row.RowBatch;
+import io.epochlog.connector.text.InputException;
+import io.epochlog.connector.text.JsonObjectParser;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -25,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * form the current record, and {@link #getOffset} is the position before them.
  */
 final class LineReader implements Closeable {
-  /** Twice the limit of a row's values, which leaves room for base64, escapes and field names. */
-  static final int MAX_RECORD_BYTES = 2 * RowBatch.MAX_ROW_BYTES;
-
   private static final int READ_BYTES = 128 << 10;
   private static final int FINGERPRINT_BYTES = 1024;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
@@ -92,10 +90,10 @@ final class LineReader implements Closeable {
     while (true) {
       int end = findLineBreak(position + length);
       length = end - position;
-      if (end - mark > MAX_RECORD_BYTES) {
+      if (end - mark > JsonObjectParser.MAX_TEXT_BYTES) {
         throw new InputException(
             "the record exceeds the limit of %d MiB; check for an unclosed quote or missing line breaks"
-                .formatted(MAX_RECORD_BYTES >> 20));
+                .formatted(JsonObjectParser.MAX_TEXT_BYTES >> 20));
       }
       // A CR needs the next byte, which may be its LF.
       if (endOfInput || (end < limit && (buffer[end] == '\n' || end + 1 < limit))) {
@@ -209,7 +207,8 @@ final class LineReader implements Closeable {
       limit -= discardedBytes;
     }
     if (limit == buffer.length) {
-      buffer = Arrays.copyOf(buffer, Math.min(2 * limit, MAX_RECORD_BYTES + READ_BYTES));
+      buffer =
+          Arrays.copyOf(buffer, Math.min(2 * limit, JsonObjectParser.MAX_TEXT_BYTES + READ_BYTES));
     }
     int byteCount;
     try {

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.Split;
 import io.epochlog.client.connector.SplitError;
+import io.epochlog.connector.text.FieldNames;
+import io.epochlog.connector.text.InputException;
 import io.epochlog.core.row.InvalidValueException;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;

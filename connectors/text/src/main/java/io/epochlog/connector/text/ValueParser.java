@@ -1,4 +1,4 @@
-package io.epochlog.connector.file;
+package io.epochlog.connector.text;
 
 import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.Column;
@@ -10,7 +10,7 @@ import java.util.Locale;
 import java.util.UUID;
 
 /** Converts the text of a value to its column's type. It never rounds an exact type. */
-final class ValueParser {
+public final class ValueParser {
   /** The limit for a value that is not a string, bytes or json. */
   private static final int MAX_SCALAR_LENGTH = 1000;
 
@@ -23,19 +23,22 @@ final class ValueParser {
   private final TimeParser times;
   private final byte[] asciiBytes = new byte[1024];
 
-  ValueParser(Schema schema, FileOptions options, NumberParser numbers) {
+  /** Creates a parser of the columns of {@code schema}. */
+  public ValueParser(Schema schema, TimeOptions options, NumberParser numbers) {
     this.types = schema.columns().stream().map(Column::type).toArray(ColumnType[]::new);
     this.numbers = numbers;
     this.times = new TimeParser(options);
   }
 
-  static boolean isSpace(char character) {
+  /** Returns whether {@code character} is a space, a tab or a Unicode space. */
+  public static boolean isSpace(char character) {
     return character == ' '
         || character == '\t'
         || (character > 0x7f && Character.isSpaceChar(character));
   }
 
-  static int skipLeadingSpaces(char[] text, int start, int end) {
+  /** Returns the index of the first character that is not a space, or {@code end}. */
+  public static int skipLeadingSpaces(char[] text, int start, int end) {
     int index = start;
     while (index < end && isSpace(text[index])) {
       index++;
@@ -43,7 +46,8 @@ final class ValueParser {
     return index;
   }
 
-  static int skipTrailingSpaces(char[] text, int start, int end) {
+  /** Returns the index after the last character that is not a space, or {@code start}. */
+  public static int skipTrailingSpaces(char[] text, int start, int end) {
     int index = end;
     while (index > start && isSpace(text[index - 1])) {
       index--;
@@ -64,7 +68,8 @@ final class ValueParser {
     return start < end && end - start <= MAX_FAST_INTEGER_DIGITS ? value : -1;
   }
 
-  void parseValue(RowBuilder row, int column, char[] text, int offset, int length) {
+  /** Sets {@code column} of {@code row}, or throws {@link InputException}. */
+  public void parseValue(RowBuilder row, int column, char[] text, int offset, int length) {
     switch (types[column].kind()) {
       case STRING -> setText(row, column, text, offset, length);
       case BYTES -> row.setBytes(column, parseBytes(new String(text, offset, length).strip()));

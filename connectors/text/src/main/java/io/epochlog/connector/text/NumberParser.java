@@ -1,4 +1,4 @@
-package io.epochlog.connector.file;
+package io.epochlog.connector.text;
 
 import java.math.BigDecimal;
 import java.util.Objects;
@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.NumberInput;
 
 /** Parses numbers, with a decimal comma or grouped digits where they have only one reading. */
-final class NumberParser {
+public final class NumberParser {
   private static final Pattern NON_FINITE_PATTERN = Pattern.compile("(?i)nan|[+-]?inf(inity)?");
   private static final Pattern POINT_PATTERN = compileNumberPattern('.', ',');
   private static final Pattern COMMA_PATTERN = compileNumberPattern(',', '.');
@@ -22,7 +22,7 @@ final class NumberParser {
    * @param decimalSeparator null if unknown
    * @param suspectsDecimalComma whether to treat 1.234 as ambiguous if the separator is unknown
    */
-  NumberParser(@Nullable Character decimalSeparator, boolean suspectsDecimalComma) {
+  public NumberParser(@Nullable Character decimalSeparator, boolean suspectsDecimalComma) {
     this.decimalSeparator = decimalSeparator;
     this.suspectsDecimalComma =
         decimalSeparator == null ? suspectsDecimalComma : decimalSeparator == ',';

@@ -1,4 +1,4 @@
-package io.epochlog.connector.file;
+package io.epochlog.connector.text;
 
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.Schema;
@@ -11,8 +11,9 @@ import java.util.Map;
 import java.util.regex.Pattern;
 
 /** Matches field names to columns: exactly, or else ignoring case, spaces, "_" and "-". */
-final class FieldNames {
-  static final int UNKNOWN = -1;
+public final class FieldNames {
+  /** The index of a name that denotes no column. */
+  public static final int UNKNOWN = -1;
 
   private static final Pattern IGNORED_PATTERN = Pattern.compile("[\\s\\p{Z}_-]");
 
@@ -20,7 +21,8 @@ final class FieldNames {
   private final Map<String, Integer> columnsByExactName = new HashMap<>();
   private final Map<String, Integer> columnsByFoldedName = new HashMap<>();
 
-  FieldNames(Schema schema) {
+  /** Creates a matcher of the columns of {@code schema}. */
+  public FieldNames(Schema schema) {
     this.schema = schema;
     for (int column = 0; column < schema.getColumnCount(); column++) {
       String name = schema.getColumn(column).name();
@@ -30,13 +32,13 @@ final class FieldNames {
   }
 
   /** Returns the index of the column that {@code name} denotes, or {@link #UNKNOWN}. */
-  int findColumn(String name) {
+  public int findColumn(String name) {
     Integer column = columnsByExactName.get(name);
     return column != null ? column : columnsByFoldedName.getOrDefault(foldName(name), UNKNOWN);
   }
 
   /** Returns the index of the column that {@code name} denotes, or throws. */
-  int getColumn(String name) {
+  public int getColumn(String name) {
     int column = findColumn(name);
     if (column == UNKNOWN) {
       String quoted = InputException.quoteText(name);
@@ -47,7 +49,8 @@ final class FieldNames {
     return column;
   }
 
-  List<String> getColumnNames() {
+  /** Returns the columns' names, in order. */
+  public List<String> getColumnNames() {
     return schema.columns().stream().map(Column::name).toList();
   }
 

@@ -1,4 +1,4 @@
-package io.epochlog.connector.file;
+package io.epochlog.connector.text;
 
 import java.io.InputStream;
 import tools.jackson.core.JacksonException;
@@ -16,7 +16,7 @@ final class JsonText {
           .disable(JsonFactory.Feature.CHARSET_DETECTION)
           .streamReadConstraints(
               StreamReadConstraints.builder()
-                  .maxStringLength(LineReader.MAX_RECORD_BYTES)
+                  .maxStringLength(JsonObjectParser.MAX_TEXT_BYTES)
                   .maxNestingDepth(MAX_NESTING_DEPTH)
                   .build())
           .build();

@@ -1,6 +1,6 @@
-package io.epochlog.connector.file;
+package io.epochlog.connector.text;
 
-import io.epochlog.connector.file.FileOptions.DateOrder;
+import io.epochlog.connector.text.TimeOptions.DateOrder;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -42,12 +42,12 @@ final class TimeParser {
             \\s* (?<zone>z|utc|gmt|(?:utc|gmt)?[+-]\\d{1,2}(?::?\\d\\d)?)? (?:\\[[\\w/+-]+\\])? )?
           """);
 
-  private final FileOptions options;
+  private final TimeOptions options;
 
   /** A parsed value. The offset is null if the text has none. */
   private record DateTime(LocalDateTime local, @Nullable ZoneOffset offset) {}
 
-  TimeParser(FileOptions options) {
+  TimeParser(TimeOptions options) {
     this.options = options;
   }
 

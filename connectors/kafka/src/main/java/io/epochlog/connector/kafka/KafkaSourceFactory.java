@@ -1,0 +1,67 @@
+package io.epochlog.connector.kafka;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.client.connector.Source;
+import io.epochlog.client.connector.SourceFactory;
+import io.epochlog.core.schema.Schema;
+import java.io.IOException;
+import java.util.List;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+
+/** Creates sources of type {@code kafka}. */
+public final class KafkaSourceFactory implements SourceFactory {
+  @Override
+  public String getType() {
+    return "kafka";
+  }
+
+  /** Fixes the topic's id and the start and end offsets, so that no restart can change them. */
+  @Override
+  public ConnectorOptions resolveOptions(ConnectorOptions options) throws IOException {
+    KafkaOptions parsed = KafkaOptions.parse(options);
+    return TopicAdmin.runQuery(
+        parsed,
+        admin -> {
+          TopicDescription topic = admin.describeTopic();
+          int partitionCount = topic.partitions().size();
+          checkOffsets(options, "start", parsed.startOffsets(), partitionCount);
+          checkOffsets(options, "end", parsed.endOffsets(), partitionCount);
+          ConnectorOptions resolved =
+              options.withOption(KafkaOptions.TOPIC_ID, topic.topicId().toString());
+          if (parsed.startOffsets().isEmpty()) {
+            List<Long> offsets = admin.fetchOffsets(partitionCount, parsed.start());
+            resolved = resolved.withOption(KafkaOptions.START_OFFSETS, formatOffsets(offsets));
+          }
+          if (parsed.end() == KafkaOptions.End.LATEST) {
+            List<Long> offsets = admin.fetchOffsets(partitionCount, OffsetSpec.latest());
+            resolved = resolved.withOption(KafkaOptions.END_OFFSETS, formatOffsets(offsets));
+          }
+          return resolved;
+        });
+  }
+
+  @Override
+  public Source createSource(ConnectorOptions options, Schema schema, int vnodeCount) {
+    return new KafkaSource(KafkaOptions.parse(options), schema);
+  }
+
+  private static void checkOffsets(
+      ConnectorOptions options, String positionKey, List<Long> offsets, int partitionCount) {
+    String key = positionKey + "_offsets";
+    if (!offsets.isEmpty() && options.findString(positionKey).isPresent()) {
+      throw new InvalidOptionException(key, "set either " + positionKey + " or " + key);
+    }
+    if (!offsets.isEmpty() && offsets.size() != partitionCount) {
+      throw new InvalidOptionException(
+          key,
+          "expected %d offsets, one for each partition, but got %d"
+              .formatted(partitionCount, offsets.size()));
+    }
+  }
+
+  private static String[] formatOffsets(List<Long> offsets) {
+    return offsets.stream().map(String::valueOf).toArray(String[]::new);
+  }
+}

@@ -1,0 +1,62 @@
+package io.epochlog.connector.kafka;
+
+import com.google.common.collect.Maps;
+import com.google.common.math.IntMath;
+import com.google.common.math.LongMath;
+import com.google.protobuf.ByteString;
+import io.epochlog.client.connector.SourceReader;
+import io.epochlog.client.connector.SplitError;
+import io.epochlog.core.row.RowBatch;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Reads an actor's partitions in turn. It only converts records that are already in memory. */
+final class KafkaSourceReader implements SourceReader {
+  private final List<PartitionReader> partitions;
+  private int nextIndex;
+
+  KafkaSourceReader(List<PartitionReader> partitions) {
+    this.partitions = partitions;
+  }
+
+  @Override
+  public void pollRows(RowBatch output, int maxRowCount, long maxBytes) {
+    int rowCountLimit = IntMath.saturatedAdd(output.getRowCount(), maxRowCount);
+    long valueBytesLimit = LongMath.saturatedAdd(output.getValueBytes(), Math.max(1, maxBytes));
+    for (int count = 0;
+        count < partitions.size()
+            && output.getRowCount() < rowCountLimit
+            && output.getValueBytes() < valueBytesLimit;
+        count++) {
+      partitions.get(nextIndex).readRows(output, rowCountLimit, valueBytesLimit);
+      nextIndex = (nextIndex + 1) % partitions.size();
+    }
+  }
+
+  @Override
+  public Map<String, ByteString> getOffsets() {
+    Map<String, ByteString> offsets = Maps.newLinkedHashMapWithExpectedSize(partitions.size());
+    partitions.forEach(partition -> offsets.put(partition.getSplitId(), partition.getOffset()));
+    return offsets;
+  }
+
+  @Override
+  public int getUnfinishedSplitCount() {
+    return (int) partitions.stream().filter(partition -> !partition.isFinished()).count();
+  }
+
+  @Override
+  public List<SplitError> getErrors() {
+    return partitions.stream()
+        .map(PartitionReader::getError)
+        .filter(Objects::nonNull)
+        .distinct()
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    partitions.forEach(PartitionReader::closeQueue);
+  }
+}

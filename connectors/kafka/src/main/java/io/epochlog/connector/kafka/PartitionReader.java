@@ -1,0 +1,136 @@
+package io.epochlog.connector.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.epochlog.client.connector.Split;
+import io.epochlog.client.connector.SplitError;
+import io.epochlog.connector.text.InputException;
+import io.epochlog.core.row.RowBatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Turns one partition's fetched records into rows, and keeps the position that follows them. */
+final class PartitionReader {
+  /** A rejected record can only disappear, by compaction, so it is rarely worth another fetch. */
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Bounds the time of a poll among skipped tombstones. */
+  private static final int MAX_RECORDS_PER_POLL = 1 << 20;
+
+  private final KafkaOptions options;
+  private final Split split;
+  private final int partition;
+  private final Fetcher fetcher;
+  private final RecordConverter converter;
+  private final long endOffset;
+  private PartitionPosition position;
+  private ByteString encodedPosition;
+  private @Nullable ChunkQueue queue;
+  private int recordIndex;
+  private @Nullable SplitError rejection;
+  private long rejectionNanos;
+
+  PartitionReader(
+      KafkaOptions options,
+      Split split,
+      int partition,
+      Fetcher fetcher,
+      RecordConverter converter) {
+    this.options = options;
+    this.split = split;
+    this.partition = partition;
+    this.fetcher = fetcher;
+    this.converter = converter;
+    endOffset = options.getEndOffset(partition);
+    encodedPosition = split.offset();
+    position =
+        split.offset().isEmpty()
+            ? new PartitionPosition(options.getStartOffset(partition), PartitionPosition.NO_EPOCH)
+            : PartitionPosition.decode(split.offset());
+  }
+
+  String getSplitId() {
+    return split.id();
+  }
+
+  ByteString getOffset() {
+    return encodedPosition;
+  }
+
+  boolean isFinished() {
+    return position.offset() >= endOffset;
+  }
+
+  @Nullable SplitError getError() {
+    return rejection != null || queue == null ? rejection : queue.getError();
+  }
+
+  /** Appends rows until {@code output} reaches a limit or no fetched record is left. */
+  void readRows(RowBatch output, int rowCountLimit, long valueBytesLimit) {
+    if (queue == null
+        && !isFinished()
+        && (rejection == null || System.nanoTime() - rejectionNanos > RETRY_DELAY_NANOS)) {
+      queue = fetcher.openQueue(partition, position);
+      recordIndex = 0;
+    }
+    int recordCount = 0;
+    while (queue != null && recordCount < MAX_RECORDS_PER_POLL) {
+      RecordChunk chunk = queue.peekChunk();
+      if (chunk == null || !convertRecords(chunk, output, rowCountLimit, valueBytesLimit)) {
+        return;
+      }
+      recordCount += chunk.getRecordCount() + 1;
+      fetcher.removeChunk(requireNonNull(queue));
+      recordIndex = 0;
+      moveTo(chunk.end());
+    }
+  }
+
+  void closeQueue() {
+    if (queue != null) {
+      fetcher.closeQueue(queue);
+      queue = null;
+    }
+  }
+
+  /** Returns whether the rest of the chunk lies at or beyond the end offset, or there is none. */
+  private boolean convertRecords(
+      RecordChunk chunk, RowBatch output, int rowCountLimit, long valueBytesLimit) {
+    int firstIndex = recordIndex;
+    SplitError error = null;
+    try {
+      while (hasRecord(chunk)
+          && output.getRowCount() < rowCountLimit
+          && output.getValueBytes() < valueBytesLimit) {
+        converter.appendRow(chunk, recordIndex, output, split.vnodes());
+        recordIndex++;
+      }
+    } catch (InputException e) {
+      String location = options.describePosition(partition, chunk.offsets()[recordIndex]);
+      error = new SplitError(location + ": " + e.getMessage(), /* inputRejected= */ true);
+    }
+    if (recordIndex > firstIndex) {
+      moveTo(chunk.getPositionAfter(recordIndex));
+    }
+    if (error != null) {
+      rejection = error;
+      rejectionNanos = System.nanoTime();
+      closeQueue();
+    }
+    return queue != null && !hasRecord(chunk);
+  }
+
+  private boolean hasRecord(RecordChunk chunk) {
+    return recordIndex < chunk.getRecordCount() && chunk.offsets()[recordIndex] < endOffset;
+  }
+
+  private void moveTo(PartitionPosition next) {
+    position = next;
+    encodedPosition = next.encode();
+    rejection = null;
+    if (isFinished()) {
+      closeQueue();
+    }
+  }
+}
