@@ -31,7 +31,8 @@ public final class CoordinatorClient implements AutoCloseable {
    * Timing of retries and probes.
    *
    * @param attemptTimeout the timeout of a call's first attempt; it doubles after each timeout
-   * @param probeDelay how long the leader may be silent before probing starts
+   * @param probeDelay how long the leader may be silent before probing starts. It exceeds the
+   *     longest poll, or every idle client would probe a healthy group.
    */
   public record Options(
       Duration attemptTimeout,
@@ -43,7 +44,7 @@ public final class CoordinatorClient implements AutoCloseable {
     public static final Options DEFAULT =
         new Options(
             Duration.ofSeconds(1),
-            Duration.ofMillis(300),
+            Duration.ofMillis(500),
             Duration.ofMillis(75),
             Duration.ofMillis(4),
             Duration.ofMillis(100));
