@@ -10,6 +10,7 @@ final class LocalReplica {
   private long length;
   private long damageOffset = INTACT;
   private boolean appendable;
+  private boolean deleting;
 
   LocalReplica(BlobId id, long length, boolean appendable) {
     this.id = id;
@@ -37,6 +38,15 @@ final class LocalReplica {
 
   void refuseAppends() {
     appendable = false;
+  }
+
+  /** Returns whether a deletion is running, so that the file may be missing or short. */
+  boolean isDeleting() {
+    return deleting;
+  }
+
+  void setDeleting(boolean deleting) {
+    this.deleting = deleting;
   }
 
   void setLength(long length) {

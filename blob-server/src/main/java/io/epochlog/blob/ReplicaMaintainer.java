@@ -82,16 +82,27 @@ final class ReplicaMaintainer {
     appends
         .sealBlob(id)
         .thenCompose(
-            ignored -> context.submitTask(directoryExecutor, () -> context.disk().deleteBlob(id)))
+            ignored -> {
+              setDeleting(id, true);
+              return context.submitTask(directoryExecutor, () -> context.disk().deleteBlob(id));
+            })
         .whenComplete(
             (ignored, failure) -> {
               deletingIds.remove(id);
               if (failure == null) {
                 context.inventory().removeReplica(id);
               } else {
+                setDeleting(id, false);
                 LOG.error("blob {}: deletion failed: {}", id, failure.toString());
               }
             });
+  }
+
+  private void setDeleting(BlobId id, boolean deleting) {
+    LocalReplica replica = context.inventory().findReplica(id);
+    if (replica != null) {
+      replica.setDeleting(deleting);
+    }
   }
 
   private void startRepairs() {

@@ -128,7 +128,8 @@ final class Verifier {
     }
 
     private boolean isCurrent() {
-      return replica.equals(context.inventory().findReplica(replica.getId()));
+      return !replica.isDeleting()
+          && replica.equals(context.inventory().findReplica(replica.getId()));
     }
   }
 }

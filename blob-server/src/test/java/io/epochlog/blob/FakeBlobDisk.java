@@ -135,6 +135,7 @@ final class FakeBlobDisk implements BlobDisk {
   public void deleteBlob(BlobId id) throws IOException {
     startOperation("delete " + id);
     blobs.remove(id);
+    startOperation("shrink " + id);
   }
 
   @Override

@@ -89,6 +89,25 @@ class MaintenanceTest {
   }
 
   @Test
+  void scrubReportsNoDamageInReplicaThatIsBeingDeleted() {
+    Replica node =
+        cluster.startServer(
+            disk, TestCluster.createOptions(TestCluster.TIMEOUT, Duration.ofMillis(1)));
+    cluster.appendFrames(node, blob, 0, 9).join();
+    cluster.waitForLength(node, 1, blob.getOffset(9));
+    CompletableFuture<Void> gate = disk.blockOperation("shrink 1");
+    cluster.commandDeletion(node, 1);
+    waitUntil(() -> !disk.listOperations("shrink").isEmpty());
+    for (int count = 0; count < 10; count++) {
+      cluster.waitForHeartbeats(node);
+    }
+
+    assertThat(coordinator.getLengths(node)).containsEntry(1L, (long) blob.getOffset(9));
+    gate.complete(null);
+    cluster.waitForLength(node, 1, -1);
+  }
+
+  @Test
   void reportsFileThatWasTruncatedWhileRunning() {
     Replica node = cluster.startServer(disk, blob);
     disk.putBlob(1, Arrays.copyOf(blob.content(), blob.getOffset(5) + 20));
