@@ -1,13 +1,14 @@
 package io.epochlog.simulation;
 
-import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.CommandResult;
 import io.epochlog.coordinator.proto.CommitCheckpoint;
 import io.epochlog.coordinator.proto.StartGeneration;
 import io.epochlog.coordinator.state.LogState;
+import io.epochlog.core.id.Epoch;
 import io.epochlog.fake.FakeNode;
+import io.epochlog.rpc.proto.CommitTask;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ReadPriority;
 import io.epochlog.rpc.proto.ReaderAssignment;
@@ -65,6 +66,9 @@ final class CoverageObserver implements Observer {
         Coverage.READ_BUDGET_DENIED);
     recordIf(
         !response.getReportPhase().getRejectionReason().isEmpty(), Coverage.STALE_REPORT_REJECTED);
+    CommitTask task = response.getPollCommitTask();
+    recordIf(task.getStage().getCountOnly(), Coverage.TABLE_AHEAD_OF_TRUNCATION);
+    recordIf(task.getCommit().getDescriptionsCount() > 1, Coverage.TABLE_COMMITTED_SEVERAL_LANES);
     recordIf(request.getPollWriter().getBackpressured(), Coverage.WRITER_BACKPRESSURED);
     for (ReaderAssignment lane : response.getPollAssignments().getReadersList()) {
       recordIf(
@@ -75,7 +79,7 @@ final class CoverageObserver implements Observer {
 
   @Override
   public void observeSinkCommit(
-      SimulatedSink sink, SinkClaim claim, List<SourceRow> rows, List<ProgressUpdate> updates) {
+      SimulatedSink sink, SinkClaim claim, List<SourceRow> rows, Epoch barrier) {
     SavedRows saved = sink.getJob().getSavedRows();
     recordIf(
         !rows.isEmpty()

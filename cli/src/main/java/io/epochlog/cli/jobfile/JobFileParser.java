@@ -5,6 +5,7 @@ import io.epochlog.cli.common.Limits;
 import io.epochlog.cli.common.YamlValue;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.connector.CoordinatedSink;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceFactory;
@@ -30,6 +31,7 @@ import java.util.UUID;
  * in a file is a {@link CommandException} that names file, line and field.
  */
 public final class JobFileParser {
+  private static final Duration COORDINATED_COMMIT_INTERVAL = Duration.ofSeconds(10);
   private static final int DEFAULT_VNODE_COUNT = 4096;
   private static final Duration DEFAULT_CHECKPOINT_INTERVAL = Duration.ofSeconds(1);
   private static final String EXTERNAL_SOURCE_TYPE = "external";
@@ -205,13 +207,14 @@ public final class JobFileParser {
         entry
             .findField("commit_interval")
             .map(value -> value.parseText(Quantities::parseDuration))
-            .orElse(Duration.ZERO);
+            .orElse(sink instanceof CoordinatedSink ? COORDINATED_COMMIT_INTERVAL : Duration.ZERO);
     SinkSpec.Builder spec =
         SinkSpec.newBuilder()
             .setName(entry.getField("name").getName())
             .setConnector(options.toSpec())
             .setShardCount(sink.getShardCount())
             .setMaxConnections(sink.getMaxConnections())
+            .setCoordinated(sink instanceof CoordinatedSink)
             .setCommitIntervalMs(commitInterval.toMillis())
             .setRowsPerSecond(parseRowRate(entry));
     NewSink message =

@@ -24,9 +24,12 @@ final class EpochPlanner {
   private final VnodeRange vnodes;
   private final List<VnodeProgress> sinkProgress;
   private final long highestSinkEpoch;
+  private final ScanRange range;
 
   /** Throws {@link LaneFailure} if {@code sinkProgress} is behind {@code truncation}. */
-  EpochPlanner(LogId logId, TruncationPoints truncation, List<VnodeProgress> sinkProgress) {
+  EpochPlanner(
+      LogId logId, TruncationPoints truncation, List<VnodeProgress> sinkProgress, ScanRange range) {
+    this.range = range;
     this.logId = logId;
     this.position = new LogPosition(truncation);
     this.vnodes = position.getVnodes();
@@ -44,6 +47,10 @@ final class EpochPlanner {
   /** Returns the position after the last planned epoch. */
   LogPosition getPosition() {
     return position;
+  }
+
+  long getLastEpoch() {
+    return range.lastEpoch();
   }
 
   long getHighestSinkEpoch() {
@@ -87,7 +94,7 @@ final class EpochPlanner {
         if (index.getAbsoluteSequences()) {
           checkNoGap(cut, entry, counts.getFirstSequences(firstEntry + entry));
         }
-        cut.pending[entry] = isPending(cut, entry);
+        cut.pending[entry] = !range.countOnly() && isPending(cut, entry);
       }
     }
     position.addCut(cut);
@@ -96,13 +103,13 @@ final class EpochPlanner {
     for (int block = 0; block < index.getBlockBlobIdsCount(); block++) {
       if (cut.hasPendingRows(
           new VnodeRange(index.getBlockVnodeStarts(block), index.getBlockVnodeEnds(block)))) {
-        FrameRange range =
+        FrameRange frame =
             new FrameRange(
                 index.getBlockOffsets(block),
                 index.getBlockLengths(block),
                 index.getBlockChecksums(block));
         plan.blocks.add(
-            new PlannedBlock(plan, cut, blobs.apply(index.getBlockBlobIds(block)), range));
+            new PlannedBlock(plan, cut, blobs.apply(index.getBlockBlobIds(block)), frame));
       }
     }
     if (plan.blocks.size() == earlierBlockCount && cut.hasPendingRows(vnodes)) {

@@ -35,6 +35,8 @@ final class Lane {
   final SinkTimeouts timeouts;
   final RowRateLimiter rateLimiter;
   final CommitPolicy commitPolicy;
+  final boolean coordinated;
+  final CommitTaskClient commitTasks;
 
   private final ReaderAssignment assignment;
   private final Supplier<Sink> sink;
@@ -60,7 +62,11 @@ final class Lane {
     executor = context.createLaneExecutor(name);
     timeouts = new SinkTimeouts(options);
     rateLimiter = new RowRateLimiter(loop);
-    Duration commitInterval = Duration.ofMillis(assignment.getSink().getCommitIntervalMs());
+    coordinated = assignment.getSink().getCoordinated();
+    commitTasks = new CommitTaskClient(client);
+    // The coordinator applies the interval of a coordinated sink.
+    Duration commitInterval =
+        Duration.ofMillis(coordinated ? 0 : assignment.getSink().getCommitIntervalMs());
     commitPolicy = new CommitPolicy(options, commitInterval, loop.getNanoTime());
   }
 

@@ -1,8 +1,10 @@
 package io.epochlog.client.reader;
 
 import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
+import io.epochlog.rpc.proto.CommitTask;
 import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.PhaseId;
+import io.epochlog.rpc.proto.PollCommitTaskRequest;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.PollLogResponse;
 import io.epochlog.rpc.proto.ReaderAssignment;
@@ -11,6 +13,7 @@ import io.epochlog.rpc.proto.ReportLaneResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.StagedRows;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -44,12 +47,16 @@ final class LaneClient {
 
   CompletableFuture<Response> reportStartPhase() {
     return sendRequest(
-        Request.newBuilder()
-            .setReportPhase(
-                ReportPhaseRequest.newBuilder()
-                    .setPhase(assignment.getStartPhase())
-                    .setWorker(context.getWorker())
-                    .addAllActors(assignment.getActorsList())));
+        Request.newBuilder().setReportPhase(createReport(assignment.getStartPhase())));
+  }
+
+  CompletableFuture<Response> reportStagedRows(PhaseId phase, StagedRows staged) {
+    return sendRequest(Request.newBuilder().setReportPhase(createReport(phase).setStaged(staged)));
+  }
+
+  CompletableFuture<CommitTask> pollCommitTask(PollCommitTaskRequest.Builder poll) {
+    return sendRequest(Request.newBuilder().setPollCommitTask(poll.setLane(laneId)))
+        .thenApply(Response::getPollCommitTask);
   }
 
   CompletableFuture<ReportLaneResponse> reportLane(ReportLaneRequest.Builder report) {
@@ -98,6 +105,13 @@ final class LaneClient {
   /** Returns whether the last poll is recent enough to classify a read as a tail read. */
   boolean isLastPollRecent() {
     return context.getLoop().getNanoTime() - lastPollNanos <= TAIL_VALIDITY_NANOS;
+  }
+
+  private ReportPhaseRequest.Builder createReport(PhaseId phase) {
+    return ReportPhaseRequest.newBuilder()
+        .setPhase(phase)
+        .setWorker(context.getWorker())
+        .addAllActors(assignment.getActorsList());
   }
 
   private CompletableFuture<Response> sendRequest(Request.Builder request) {

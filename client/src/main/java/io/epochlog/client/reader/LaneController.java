@@ -31,7 +31,7 @@ final class LaneController implements LaneReporter.Listener, TransactionWriter.L
   private final Backoff backoff;
   private final CompletableFuture<Void> termination;
   private @Nullable SinkCaller sink;
-  private @Nullable TransactionWriter writer;
+  private @Nullable LaneWriter writer;
   private @Nullable ScheduledTask retryTimer;
 
   /** Shown until the operation that failed succeeds, so that the state does not alternate. */
@@ -177,7 +177,11 @@ final class LaneController implements LaneReporter.Listener, TransactionWriter.L
   }
 
   private void createWriter(SinkCaller caller, List<VnodeProgress> progress) {
-    writer = new TransactionWriter(lane, caller, reporter.getTruncation(), progress, this);
+    writer =
+        lane.coordinated
+            ? new CoordinatedWriter(lane, caller, this, this::clearFailure)
+            : new TransactionWriter(
+                lane, caller, reporter.getTruncation(), progress, ScanRange.UNBOUNDED, this);
     if (lastFailureWasClaim) {
       clearFailure();
     }

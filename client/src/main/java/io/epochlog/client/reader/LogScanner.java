@@ -46,11 +46,15 @@ final class LogScanner {
 
   /** Continues the scan, unless it is in progress or the prefetcher is full. */
   void resumeScan() {
-    if (busy || closed || failure != null || !prefetcher.needsEpochs()) {
+    long plannedEpoch = planner.getPosition().getThroughEpoch();
+    if (busy
+        || closed
+        || failure != null
+        || !prefetcher.needsEpochs()
+        || plannedEpoch >= planner.getLastEpoch()) {
       return;
     }
     busy = true;
-    long plannedEpoch = planner.getPosition().getThroughEpoch();
     CompletableFuture<Void> step =
         finder != null && finder.getThroughEpoch() > plannedEpoch
             ? planNextWindow(finder)
@@ -94,7 +98,11 @@ final class LogScanner {
   private boolean acceptResponse(PollLogResponse response) {
     if (response.getHeadEpoch() >= planner.getHighestSinkEpoch()) {
       backoff.resetDelay();
-      finder = new CutFinder(fetcher, lane.logId.toString(), response, planner.getPosition());
+      PollLogResponse bounded =
+          response.toBuilder()
+              .setThroughEpoch(Math.min(response.getThroughEpoch(), planner.getLastEpoch()))
+              .build();
+      finder = new CutFinder(fetcher, lane.logId.toString(), bounded, planner.getPosition());
       return true;
     }
     long elapsedNanos = context.getLoop().getNanoTime() - startNanos;

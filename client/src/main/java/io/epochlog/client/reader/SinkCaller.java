@@ -1,5 +1,6 @@
 package io.epochlog.client.reader;
 
+import io.epochlog.client.connector.CoordinatedConnection;
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
@@ -20,6 +21,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class SinkCaller {
   private static final int CHECKS_PER_TIMEOUT = 4;
+
+  /** A blocking call to a coordinated sink. */
+  interface CoordinatedCall<T> {
+    T callSink(CoordinatedConnection connection) throws SinkException;
+  }
 
   private final Lane lane;
   private volatile @Nullable SinkConnection connection;
@@ -72,6 +78,11 @@ final class SinkCaller {
               slowestCallNanos = 0;
               return getCallNanos();
             });
+  }
+
+  <T> CompletableFuture<T> callCoordinated(String name, CoordinatedCall<T> call) {
+    return runTransactionTask(
+        name, () -> call.callSink((CoordinatedConnection) Objects.requireNonNull(connection)));
   }
 
   /** Rolls back an open transaction. No other task may be running. */

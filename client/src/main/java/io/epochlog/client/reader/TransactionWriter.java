@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * epoch has not. Only an epoch above half of the lane's memory is written while it is being
  * fetched, so only then does an open transaction wait for reads.
  */
-final class TransactionWriter {
+final class TransactionWriter implements LaneWriter {
   /** The longest wait for the rate limit between the epochs of one transaction. */
   private static final long MAX_BOUNDARY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -77,11 +77,12 @@ final class TransactionWriter {
       SinkCaller sink,
       TruncationPoints truncation,
       List<VnodeProgress> sinkProgress,
+      ScanRange range,
       Listener listener) {
     this.lane = lane;
     this.sink = sink;
     this.listener = listener;
-    EpochPlanner planner = new EpochPlanner(lane.logId, truncation, sinkProgress);
+    EpochPlanner planner = new EpochPlanner(lane.logId, truncation, sinkProgress, range);
     fetcher = new FrameFetcher(lane.context, lane.client);
     prefetcher = new BlockPrefetcher(lane, fetcher, this::advance);
     scanner = new LogScanner(lane, fetcher, planner, prefetcher, this::advance);
@@ -90,25 +91,27 @@ final class TransactionWriter {
     committedSequences = sinkProgress.stream().mapToLong(VnodeProgress::nextSequence).toArray();
   }
 
-  @Nullable LaneFailure getReadFailure() {
+  @Override
+  public @Nullable LaneFailure getReadFailure() {
     return fetcher.getFailure();
   }
 
-  /** Starts no further read or sink call. A commit in flight is still passed to the listener. */
-  void stopWriting() {
+  /** A commit in flight is still passed to the listener. */
+  @Override
+  public void stopWriting() {
     stopped = true;
     scanner.close();
     fetcher.close();
     cancelTimer();
   }
 
-  /** Frees the prefetched frames. Requires {@link #stopWriting} and an idle sink. */
-  void releaseFrames() {
+  @Override
+  public void releaseFrames() {
     prefetcher.close();
   }
 
-  /** Does whatever the current state allows. Any event may call it. */
-  void advance() {
+  @Override
+  public void advance() {
     if (stopped) {
       return;
     }

@@ -74,6 +74,12 @@ final class JobController {
     writers.advance();
     externalWriters.advance();
     locator.advance();
+    sinksById.forEach(
+        (sinkId, entry) -> {
+          if (log.findSink(sinkId) == null) {
+            entry.readers().stop();
+          }
+        });
     if (sinksById.keySet().removeIf(sinkId -> log.findSink(sinkId) == null)) {
       term.invalidateAssignments();
     }
@@ -92,6 +98,7 @@ final class JobController {
     writers.stop();
     externalWriters.stop();
     locator.stop();
+    sinksById.values().forEach(entry -> entry.readers().stop());
   }
 
   /** Counts a report, or counts its rejection. A rejected report never affects a phase. */

@@ -105,6 +105,10 @@ public final class Leader {
               response.setReportLane(
                   getReaders(request.getReportLane().getLane())
                       .reportLane(request.getReportLane())));
+      case POLL_COMMIT_TASK ->
+          getReaders(request.getPollCommitTask().getLane())
+              .pollCommitTask(request.getPollCommitTask())
+              .thenApply(response::setPollCommitTask);
       case SUBMIT_JOB -> runCommand(command.setSubmitJob(request.getSubmitJob()));
       case UPDATE_JOB -> runCommand(command.setUpdateJob(request.getUpdateJob()));
       case UPDATE_SINK -> runCommand(command.setUpdateSink(request.getUpdateSink()));

@@ -7,6 +7,8 @@ public enum RejectionReason {
   WRONG_GENERATION,
   WRONG_KIND,
   WRONG_EPOCH,
+  /** The rows were staged for another attempt to commit the same epoch. */
+  WRONG_TASK,
   NO_ACTORS,
   UNPLANNED_ACTOR,
   WRONG_WORKER,

@@ -1,6 +1,9 @@
 package io.epochlog.coordinator.read;
 
+import static io.epochlog.coordinator.state.Refusals.createError;
+
 import io.epochlog.coordinator.phase.PhaseTracker;
+import io.epochlog.coordinator.phase.RejectionReason;
 import io.epochlog.coordinator.phase.ReportResult;
 import io.epochlog.coordinator.plan.Planner;
 import io.epochlog.coordinator.proto.Command;
@@ -14,10 +17,13 @@ import io.epochlog.coordinator.term.PhaseReports;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.CommitTask;
+import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.LaneState;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PhaseKind;
+import io.epochlog.rpc.proto.PollCommitTaskRequest;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.ReportLaneRequest;
 import io.epochlog.rpc.proto.ReportLaneResponse;
@@ -28,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +58,9 @@ public final class ReaderController {
 
   /** Absent for a generation that an earlier leader started, whose reports went to that leader. */
   private @Nullable PhaseTracker startTracker;
+
+  /** Present while a coordinated sink has lanes. */
+  private @Nullable SinkCommitController commits;
 
   private PhaseKind nextStartKind = PhaseKind.RECOVERY;
   private boolean commandInFlight;
@@ -82,6 +92,9 @@ public final class ReaderController {
    */
   public void advance() {
     followGeneration();
+    if (commits != null) {
+      commits.advance();
+    }
     if (!delivered && log.isDelivered(sink)) {
       delivered = true;
       term.invalidateAssignments();
@@ -104,6 +117,26 @@ public final class ReaderController {
             plan, planner.countReaderWorkers(sink.getParallelism(), sink.getSpec()))) {
       startGeneration(planner, PhaseKind.RESCALE);
     }
+  }
+
+  /** Fails the waiting polls, because the term has ended or the sink was removed. */
+  public void stop() {
+    if (commits != null) {
+      commits.close(
+          term.isStopped()
+              ? Term.createNotLeaderError()
+              : createError(
+                  ErrorCode.FENCED, "generation %d has ended", startPhase.getGeneration()));
+    }
+  }
+
+  /** Answers the long poll of a coordinated sink's lane. */
+  public CompletableFuture<CommitTask> pollCommitTask(PollCommitTaskRequest poll) {
+    getLane(poll.getLane());
+    if (commits == null) {
+      throw createError(ErrorCode.INVALID_ARGUMENT, "%s is not coordinated", describeSink());
+    }
+    return commits.pollTask(poll);
   }
 
   /** Returns the lanes that {@code worker} should run, from the current truncation points. */
@@ -132,6 +165,11 @@ public final class ReaderController {
   /** Counts a report of this sink's readers. */
   public ReportResult recordReport(ReportPhaseRequest report) {
     followGeneration();
+    if (report.getPhase().getKind() == PhaseKind.SINK_COMMIT) {
+      return commits == null
+          ? new ReportResult.Rejected(RejectionReason.NO_OPEN_PHASE)
+          : commits.recordReport(report);
+    }
     if (startTracker == null && report.getPhase().getGeneration() == startPhase.getGeneration()) {
       return new ReportResult.Duplicate();
     }
@@ -172,6 +210,9 @@ public final class ReaderController {
                 status
                     .setState(lane.getState().name().replace("LANE_", "").toLowerCase(Locale.ROOT))
                     .setLastError(lane.getError()));
+    if (commits != null) {
+      commits.describeCommit(status);
+    }
     if (sink.isPaused()) {
       status.setState("paused");
     }
@@ -254,6 +295,7 @@ public final class ReaderController {
   }
 
   private void adoptGeneration() {
+    stop();
     PlanState readers = sink.getReaders();
     startPhase =
         PhaseId.newBuilder()
@@ -267,6 +309,10 @@ public final class ReaderController {
             .map(group -> new LaneSession(group, term.getActiveNanos()))
             .toList();
     startTracker = lanes.isEmpty() ? null : readers.createTracker(startPhase);
+    commits =
+        lanes.isEmpty() || !sink.getSpec().getCoordinated()
+            ? null
+            : new SinkCommitController(term, log, sink, startPhase, backgroundCommands);
   }
 
   private String describeSink() {

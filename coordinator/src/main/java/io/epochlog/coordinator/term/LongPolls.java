@@ -1,6 +1,7 @@
 package io.epochlog.coordinator.term;
 
 import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.rpc.RpcException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -51,8 +52,13 @@ public final class LongPolls {
 
   /** Fails every poll, because the term has ended. */
   public void failAll() {
+    failAll(Term.createNotLeaderError());
+  }
+
+  /** Fails every poll with {@code cause}. */
+  public void failAll(RpcException cause) {
     while (!polls.isEmpty()) {
-      polls.remove().released().completeExceptionally(Term.createNotLeaderError());
+      polls.remove().released().completeExceptionally(cause);
     }
   }
 }

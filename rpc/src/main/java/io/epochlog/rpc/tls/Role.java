@@ -34,7 +34,8 @@ public enum Role {
           this == WRITER;
       case RAFT -> this == COORDINATOR;
       case BLOB_HEARTBEAT -> this == BLOB;
-      case POLL_ASSIGNMENTS, POLL_LOG, ACQUIRE_READ_BUDGET, REPORT_LANE -> this == WORKER;
+      case POLL_ASSIGNMENTS, POLL_LOG, ACQUIRE_READ_BUDGET, REPORT_LANE, POLL_COMMIT_TASK ->
+          this == WORKER;
       case SUBMIT_JOB, UPDATE_JOB, UPDATE_SINK, ADD_SINK, REMOVE_SINK, DROP_JOB ->
           this == ADMINISTRATOR;
       case DRAIN_NODE, REMOVE_NODE, GET_HISTORY -> this == ADMINISTRATOR;

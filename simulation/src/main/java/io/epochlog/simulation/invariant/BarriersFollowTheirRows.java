@@ -1,8 +1,8 @@
 package io.epochlog.simulation.invariant;
 
-import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.coordinator.proto.Command;
+import io.epochlog.core.id.Epoch;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.simulation.model.SimulatedSink;
 import io.epochlog.simulation.model.SourceRow;
@@ -34,15 +34,14 @@ public final class BarriersFollowTheirRows extends Invariant {
 
   @Override
   public void observeSinkCommit(
-      SimulatedSink sink, SinkClaim claim, List<SourceRow> rows, List<ProgressUpdate> updates) {
+      SimulatedSink sink, SinkClaim claim, List<SourceRow> rows, Epoch barrier) {
     long lastEpoch = 0;
     for (SourceRow row : rows) {
       long epoch = sink.getJob().getSavedRows().getPosition(row).epoch();
       require(epoch >= lastEpoch, "%s got epoch %d after %d", sink.getName(), epoch, lastEpoch);
       lastEpoch = epoch;
     }
-    long barrierEpoch =
-        updates.stream().mapToLong(update -> update.progress().epoch().value()).max().orElse(0);
+    long barrierEpoch = barrier.value();
     require(
         barrierEpoch >= lastEpoch
             && barrierEpoch <= lastEpochsByLogId.getOrDefault(sink.getJob().getLogId(), 0L),

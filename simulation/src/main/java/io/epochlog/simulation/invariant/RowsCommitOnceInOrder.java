@@ -1,11 +1,11 @@
 package io.epochlog.simulation.invariant;
 
 import com.google.common.primitives.Longs;
-import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.core.id.Epoch;
 import io.epochlog.simulation.model.SimulatedSink;
 import io.epochlog.simulation.model.SourceRow;
 import io.epochlog.simulation.model.World;
@@ -38,7 +38,7 @@ public final class RowsCommitOnceInOrder extends Invariant {
 
   @Override
   public void observeSinkCommit(
-      SimulatedSink sink, SinkClaim claim, List<SourceRow> rows, List<ProgressUpdate> updates) {
+      SimulatedSink sink, SinkClaim claim, List<SourceRow> rows, Epoch barrier) {
     long[] nextSequences = getNextSequences(sink);
     for (SourceRow row : rows) {
       long sequence = sink.getJob().getSavedRows().getPosition(row).sequence();
@@ -50,6 +50,10 @@ public final class RowsCommitOnceInOrder extends Invariant {
           row.vnode(),
           nextSequences[row.vnode()]);
       nextSequences[row.vnode()]++;
+    }
+    if (sink.isCoordinated()) {
+      // Its progress is a row count, which the table compares with the rows of each commit.
+      return;
     }
     for (int vnode = claim.vnodes().start(); vnode < claim.vnodes().end(); vnode++) {
       require(

@@ -1,9 +1,9 @@
 package io.epochlog.simulation.model;
 
-import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.CommandResult;
+import io.epochlog.core.id.Epoch;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.fake.FakeNode;
 import io.epochlog.rpc.proto.Request;
@@ -29,7 +29,7 @@ public interface Observer {
 
   /** A sink has committed {@code rows}, which are in the order of their writes. */
   default void observeSinkCommit(
-      SimulatedSink sink, SinkClaim claim, List<SourceRow> rows, List<ProgressUpdate> updates) {}
+      SimulatedSink sink, SinkClaim claim, List<SourceRow> rows, Epoch barrier) {}
 
   /** A blob node deletes its replica. */
   default void observeReplicaDeletion(String nodeId, long blobId) {}

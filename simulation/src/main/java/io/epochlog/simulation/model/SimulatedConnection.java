@@ -8,6 +8,7 @@ import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.row.RowBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A connection to a {@link SimulatedSink}, with the faults of a network between them. */
@@ -55,13 +56,24 @@ final class SimulatedConnection implements SinkConnection {
   public void commitRows(List<ProgressUpdate> updates) throws SinkException {
     injectCallFaults();
     SimulatedSink.Transaction transaction =
-        new SimulatedSink.Transaction(claim, writtenRows, List.copyOf(updates));
+        new SimulatedSink.Transaction(claim, takeWrittenRows(), List.copyOf(updates));
+    runCommit(
+        () -> sink.commitTransaction(transaction), () -> sink.scheduleLateCommit(transaction));
+  }
+
+  List<SourceRow> takeWrittenRows() {
+    List<SourceRow> rows = writtenRows;
     writtenRows = new ArrayList<>();
+    return rows;
+  }
+
+  /** Runs {@code commit}, which returns whether it applied, or fails after {@code deferCommit}. */
+  void runCommit(BooleanSupplier commit, Runnable deferCommit) throws SinkException {
     if (draws.drawChance(sink.getFaults().lateCommit())) {
-      sink.scheduleLateCommit(transaction);
+      deferCommit.run();
       throw breakConnection(SinkException.Kind.RETRYABLE);
     }
-    if (!sink.commitTransaction(transaction)) {
+    if (!commit.getAsBoolean()) {
       throw breakConnection(SinkException.Kind.FENCED);
     }
     if (draws.drawChance(sink.getFaults().lostReply())) {
@@ -86,7 +98,7 @@ final class SimulatedConnection implements SinkConnection {
     broken = true;
   }
 
-  private void injectCallFaults() throws SinkException {
+  void injectCallFaults() throws SinkException {
     SimulatedSink.Mode mode = sink.getMode();
     if (mode == SimulatedSink.Mode.HANGING && !broken) {
       unblockCall = world.getCluster().blockCurrentTask();

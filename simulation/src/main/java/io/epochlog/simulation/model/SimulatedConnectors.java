@@ -1,6 +1,8 @@
 package io.epochlog.simulation.model;
 
 import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.CoordinatedConnection;
+import io.epochlog.client.connector.CoordinatedSink;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
@@ -39,6 +41,20 @@ public final class SimulatedConnectors implements SourceFactory, SinkFactory {
   @Override
   public Sink createSink(ConnectorOptions options, Schema schema) {
     SimulatedSink sink = getJob(options).getSink(options.getString(SimulatedJob.SINK_OPTION));
+    if (sink.isCoordinated()) {
+      return new CoordinatedSink() {
+        @Override
+        public int getMaxConnections() {
+          return sink.getMaxConnections();
+        }
+
+        @Override
+        public CoordinatedConnection createConnection(SinkClaim claim) {
+          connections.add(new SimulatedConnection(world, sink, claim));
+          return new SimulatedTableConnection(world, sink, claim, connections.getLast());
+        }
+      };
+    }
     return new Sink() {
       @Override
       public int getShardCount() {

@@ -121,6 +121,7 @@ public final class SimulatedJob {
             .setConnector(createConnector().addOptions(createOption(SINK_OPTION, sink.getId())))
             .setShardCount(sink.getShardCount())
             .setMaxConnections(sink.getMaxConnections())
+            .setCoordinated(sink.isCoordinated())
             .setCommitIntervalMs(draws.drawChance(0.2) ? draws.drawInt(100, 3000) : 0);
     return NewSink.newBuilder().setSinkId(sink.getId()).setSpec(spec).build();
   }

@@ -4,7 +4,9 @@ import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.id.Epoch;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +40,7 @@ public final class SimulatedSink {
   private final SimulatedJob job;
   private final String id;
   private final String name;
+  private final SimulatedTable table;
   private final int shardCount;
   private final int maxConnections;
   private final Map<Integer, StoredProgress> progressByVnode = new HashMap<>();
@@ -50,6 +53,7 @@ public final class SimulatedSink {
     this.job = job;
     this.id = id;
     this.name = name;
+    table = new SimulatedTable(world, this);
     shardCount = world.getDraws().drawChance(0.2) ? Math.min(2, job.getVnodeCount()) : 1;
     maxConnections = world.getDraws().drawInt(1, 4);
   }
@@ -64,6 +68,11 @@ public final class SimulatedSink {
 
   public String getName() {
     return name;
+  }
+
+  /** Returns true for a quarter of the random ids. */
+  public boolean isCoordinated() {
+    return id.hashCode() % 4 == 0;
   }
 
   public Mode getMode() {
@@ -82,6 +91,10 @@ public final class SimulatedSink {
   public OptionalLong findNextSequence(int vnode) {
     StoredProgress stored = progressByVnode.get(vnode);
     return stored == null ? OptionalLong.empty() : OptionalLong.of(stored.progress.nextSequence());
+  }
+
+  SimulatedTable getTable() {
+    return table;
   }
 
   int getShardCount() {
@@ -124,10 +137,13 @@ public final class SimulatedSink {
       return false;
     }
     transaction.updates.forEach(update -> storeProgress(update.progress(), transaction.claim));
+    Epoch epoch =
+        transaction.updates.stream()
+            .map(update -> update.progress().epoch())
+            .max(Comparator.naturalOrder())
+            .orElse(new Epoch(0));
     world.notifyObservers(
-        observer ->
-            observer.observeSinkCommit(
-                this, transaction.claim, transaction.rows, transaction.updates));
+        observer -> observer.observeSinkCommit(this, transaction.claim, transaction.rows, epoch));
     return true;
   }
 

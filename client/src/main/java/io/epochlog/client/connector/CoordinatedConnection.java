@@ -1,0 +1,43 @@
+package io.epochlog.client.connector;
+
+import java.util.List;
+
+/**
+ * One lane's connection to a {@link CoordinatedSink}. Written rows stay invisible until a
+ * connection, possibly of another process, passes their description to {@link #commitStagedRows}.
+ *
+ * <p>Safety rests on that method's compare-and-set alone. A committer of an old generation holds a
+ * complete range of epochs too, so it does not matter which of two committers wins.
+ */
+public interface CoordinatedConnection extends SinkConnection {
+  /** Opens the connection if necessary, and returns the table's latest progress for this sink. */
+  TableProgress readProgress() throws SinkException;
+
+  /**
+   * Makes the rows written since the last call durable. They must outlive this connection.
+   *
+   * @return a description of them, such as a list of files, of a few megabytes at most
+   */
+  byte[] stageRows() throws SinkException;
+
+  /**
+   * Atomically publishes staged rows and stores {@code next}, if the progress is {@code expected}.
+   *
+   * @param descriptions results of {@link #stageRows}, in ascending vnode order
+   * @throws SinkException of kind {@code FENCED} if the progress differs or the rows must be staged
+   *     again; after kind {@code RETRYABLE} the outcome is unknown, and the call is repeated
+   */
+  void commitStagedRows(TableProgress expected, TableProgress next, List<byte[]> descriptions)
+      throws SinkException;
+
+  /** Only opens the connection, because the table stores no progress for single vnodes. */
+  @Override
+  default List<VnodeProgress> claimVnodes(List<VnodeProgress> initial) throws SinkException {
+    readProgress();
+    return initial;
+  }
+
+  /** Marks the end of an epoch. The rows remain uncommitted. */
+  @Override
+  default void commitRows(List<ProgressUpdate> updates) {}
+}

@@ -1,0 +1,11 @@
+package io.epochlog.client.connector;
+
+import io.epochlog.core.id.Epoch;
+
+/**
+ * A table holds {@code rowCount} rows of one sink: all its rows up to and including {@code epoch}.
+ */
+public record TableProgress(Epoch epoch, long rowCount) {
+  /** The progress of a table to which the sink has committed nothing. */
+  public static final TableProgress NONE = new TableProgress(new Epoch(0), 0);
+}

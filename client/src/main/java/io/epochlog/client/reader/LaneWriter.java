@@ -1,0 +1,18 @@
+package io.epochlog.client.reader;
+
+import org.jspecify.annotations.Nullable;
+
+/** What a lane does with one open sink connection. Confined to the reader loop. */
+interface LaneWriter {
+  /** Does whatever the current state allows. Any event may call it. */
+  void advance();
+
+  /** Returns why reads of the log are failing, if they are. */
+  @Nullable LaneFailure getReadFailure();
+
+  /** Starts no further read or sink call. */
+  void stopWriting();
+
+  /** Frees the prefetched frames. Requires {@link #stopWriting} and an idle sink. */
+  void releaseFrames();
+}

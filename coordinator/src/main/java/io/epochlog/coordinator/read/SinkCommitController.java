@@ -1,0 +1,268 @@
+package io.epochlog.coordinator.read;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochlog.coordinator.phase.RejectionReason;
+import io.epochlog.coordinator.phase.ReportResult;
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.Truncate;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.term.CommandQueue;
+import io.epochlog.coordinator.term.LongPolls;
+import io.epochlog.coordinator.term.PhaseReports;
+import io.epochlog.coordinator.term.Term;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.CommitStagedTask;
+import io.epochlog.rpc.proto.CommitTask;
+import io.epochlog.rpc.proto.Empty;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.PhaseId;
+import io.epochlog.rpc.proto.PhaseKind;
+import io.epochlog.rpc.proto.PollCommitTaskRequest;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.RpcError;
+import io.epochlog.rpc.proto.SinkStatus;
+import io.epochlog.rpc.proto.TableProgressMessage;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Drives the commits of a coordinated sink for one reader generation and one term.
+ *
+ * <p>The cycle is idle, staging, committing, truncating. Nothing but the truncation is replicated:
+ * a new controller, and one whose commit was refused, reads the table's progress and continues from
+ * there. If the table is ahead of the truncation point, the lanes only count its rows.
+ */
+final class SinkCommitController {
+  private static final int COMMITTER_LANE_INDEX = 0;
+  private static final Duration STOPPED_RETRY_DELAY = Duration.ofSeconds(2);
+
+  private sealed interface Step {}
+
+  /** The committer reads the table's progress. */
+  private record Reading(CommitTask task) implements Step {}
+
+  /** The table is at {@code progress}, and so is the truncation point. */
+  private record Idle(TableProgressMessage progress) implements Step {}
+
+  private record Staging(TableProgressMessage progress, StagePhase phase) implements Step {}
+
+  private record Committing(CommitTask task, StagePhase phase) implements Step {}
+
+  private record Truncating() implements Step {}
+
+  /** The table contradicts the log, and is read again after a delay. */
+  private record Stopped(long startActiveNanos) implements Step {}
+
+  private final Term term;
+  private final LogState log;
+  private final SinkState sink;
+  private final PhaseId startPhase;
+  private final CommandQueue commands;
+  private final CommitRangePolicy ranges;
+  private final LongPolls polls;
+
+  private Step step;
+  private String error = "";
+  private boolean closed;
+
+  SinkCommitController(
+      Term term, LogState log, SinkState sink, PhaseId startPhase, CommandQueue commands) {
+    this.term = term;
+    this.log = log;
+    this.sink = sink;
+    this.startPhase = startPhase;
+    this.commands = commands;
+    ranges = new CommitRangePolicy(term, log, sink, sink.getReaders().getPlan().getGroupsCount());
+    polls = new LongPolls(term.getLoop(), term.getOptions().readerPollTimeout());
+    step = createReading();
+  }
+
+  /** Starts a range that is due, and answers polls that have timed out. Called on each tick. */
+  void advance() {
+    if (step instanceof Idle(TableProgressMessage progress) && !sink.isPaused()) {
+      ranges.startRange().ifPresent(lastEpoch -> startPhase(progress, lastEpoch, false));
+    } else if (step instanceof Stopped(long startActiveNanos)
+        && term.hasElapsed(startActiveNanos, STOPPED_RETRY_DELAY)) {
+      enterStep(createReading());
+    }
+    polls.releaseExpired();
+  }
+
+  /** Fails the waiting polls, because the generation or the term has ended. */
+  void close(RpcException cause) {
+    closed = true;
+    polls.failAll(cause);
+  }
+
+  /** Takes the committer's result, and answers with the lane's task. */
+  CompletableFuture<CommitTask> pollTask(PollCommitTaskRequest poll) {
+    int laneIndex = poll.getLane().getLaneIndex();
+    if (step instanceof Reading(CommitTask task) && task.getTaskId() == poll.getFinishedTaskId()) {
+      resumeAtProgress(poll.getProgress());
+    } else if (step instanceof Committing(CommitTask task, StagePhase phase)
+        && task.getTaskId() == poll.getFinishedTaskId()) {
+      if (poll.getProgress().equals(task.getCommit().getNext())) {
+        ranges.recordCommit();
+        truncateLog(phase, poll.getProgress());
+      } else {
+        resumeAtProgress(poll.getProgress());
+      }
+    }
+    return polls
+        .answerPoll(findTask(laneIndex).getTaskId() != 0, () -> findTask(laneIndex))
+        .thenCompose(this::confirmTask);
+  }
+
+  ReportResult recordReport(ReportPhaseRequest report) {
+    if (!(step instanceof Staging(TableProgressMessage progress, StagePhase phase))) {
+      return new ReportResult.Rejected(RejectionReason.NO_OPEN_PHASE);
+    }
+    ReportResult result = phase.recordReport(report);
+    if (phase.getTracker().isComplete()) {
+      finishPhase(progress, phase);
+    }
+    return result;
+  }
+
+  /** Adds the missing readers and a contradiction between table and log to {@code status}. */
+  void describeCommit(SinkStatus.Builder status) {
+    if (step instanceof Staging(_, StagePhase phase) && status.getWaitingForCount() == 0) {
+      status.addAllWaitingFor(PhaseReports.describeMissingActors(phase.getTracker(), "reader"));
+    }
+    if (!error.isEmpty()) {
+      status.setState("stopped").setLastError(error);
+    }
+  }
+
+  private CommitTask findTask(int laneIndex) {
+    return switch (step) {
+      case Staging(_, StagePhase phase) ->
+          phase.createTask(sink.getReaders().getPlan().getGroups(laneIndex));
+      case Reading(CommitTask task) when laneIndex == COMMITTER_LANE_INDEX -> task;
+      case Committing(CommitTask task, _) when laneIndex == COMMITTER_LANE_INDEX -> task;
+      default -> CommitTask.getDefaultInstance();
+    };
+  }
+
+  /** A deposed leader could send a lane to epochs that its successor has reclaimed. */
+  private CompletableFuture<CommitTask> confirmTask(CommitTask task) {
+    if (!task.hasStage()) {
+      return completedFuture(task);
+    }
+    return term.getLog()
+        .confirmLeadership()
+        .handle(
+            (_, failure) -> {
+              if (failure != null || term.isStopped()) {
+                throw Term.createNotLeaderError();
+              }
+              return task;
+            });
+  }
+
+  private void resumeAtProgress(TableProgressMessage progress) {
+    long truncatedRowCount = sink.getCommittedRowCount();
+    if (progress.getRowCount() == truncatedRowCount) {
+      error = "";
+      enterStep(new Idle(progress));
+      advance();
+    } else if (progress.getRowCount() < truncatedRowCount) {
+      stopCommits(
+          ("the sink is behind the truncation point: the table holds %d rows of this sink, but %d"
+                  + " were committed and may be reclaimed; restore the table or add the sink again")
+              .formatted(progress.getRowCount(), truncatedRowCount));
+    } else if (progress.getEpoch() > log.getCommittedEpoch().value()) {
+      stopCommits(
+          ("the sink is ahead of the log: the table holds epoch %d, but the last committed epoch is"
+                  + " %s; restore the table or add the sink again")
+              .formatted(progress.getEpoch(), log.getCommittedEpoch()));
+    } else {
+      startPhase(progress, progress.getEpoch(), true);
+    }
+  }
+
+  private void startPhase(TableProgressMessage progress, long lastEpoch, boolean countOnly) {
+    PhaseId phase =
+        startPhase.toBuilder().setKind(PhaseKind.SINK_COMMIT).setEpoch(lastEpoch).build();
+    enterStep(new Staging(progress, new StagePhase(drawTaskId(), sink, phase, countOnly)));
+  }
+
+  private void finishPhase(TableProgressMessage progress, StagePhase phase) {
+    TableProgressMessage next = phase.computeProgress();
+    if (next.getRowCount() == progress.getRowCount()) {
+      // The range is empty, or the table holds it already.
+      truncateLog(phase, progress);
+    } else if (phase.isCountOnly()) {
+      stopCommits(
+          ("the sink's progress does not match the log: the table holds %d rows up to epoch %d, and"
+                  + " the log has %d; restore the table or add the sink again")
+              .formatted(progress.getRowCount(), progress.getEpoch(), next.getRowCount()));
+    } else {
+      CommitStagedTask.Builder commit =
+          CommitStagedTask.newBuilder()
+              .setExpected(progress)
+              .setNext(next)
+              .addAllDescriptions(phase.listDescriptions());
+      enterStep(
+          new Committing(
+              CommitTask.newBuilder().setTaskId(drawTaskId()).setCommit(commit).build(), phase));
+    }
+  }
+
+  private void truncateLog(StagePhase phase, TableProgressMessage progress) {
+    enterStep(new Truncating());
+    Truncate.Builder truncate =
+        Truncate.newBuilder()
+            .setLogId(startPhase.getLogId())
+            .setSinkId(startPhase.getSinkId())
+            .setGeneration(startPhase.getGeneration())
+            .setPoints(phase.getEnd());
+    commands
+        .submitCommand(Command.newBuilder().setTruncate(truncate))
+        .whenComplete(
+            (_, failure) -> {
+              if (closed) {
+                return;
+              }
+              if (failure == null) {
+                resumeAtProgress(progress);
+                return;
+              }
+              RpcError refusal = RpcException.convertFailure(failure).getError();
+              stopCommits(
+                  refusal.getCode() == ErrorCode.INVALID_ARGUMENT ? refusal.getMessage() : "");
+            });
+  }
+
+  private void stopCommits(String message) {
+    if (!message.isEmpty() && !message.equals(error)) {
+      term.recordEvent(
+          "sink %s of job %s: %s"
+              .formatted(sink.getSpec().getName(), log.getSpec().getName(), message));
+    }
+    error = message;
+    enterStep(new Stopped(term.getActiveNanos()));
+  }
+
+  private Step createReading() {
+    return new Reading(
+        CommitTask.newBuilder()
+            .setTaskId(drawTaskId())
+            .setReadProgress(Empty.getDefaultInstance())
+            .build());
+  }
+
+  private void enterStep(Step next) {
+    step = next;
+    if (next instanceof Reading || next instanceof Staging || next instanceof Committing) {
+      polls.releaseAll();
+    }
+  }
+
+  /** Random, so that the tasks of different leaders differ. */
+  private long drawTaskId() {
+    return term.getRandom().nextLong(1, Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,63 @@
+package io.epochlog.simulation.model;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.TableProgress;
+import io.epochlog.core.id.VnodeRange;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** The store of a coordinated sink: staged files, and one progress under a compare-and-set. */
+final class SimulatedTable {
+  private final World world;
+  private final SimulatedSink sink;
+  private final List<List<SourceRow>> files = new ArrayList<>();
+  private TableProgress progress = TableProgress.NONE;
+
+  SimulatedTable(World world, SimulatedSink sink) {
+    this.world = world;
+    this.sink = sink;
+  }
+
+  TableProgress getProgress() {
+    return progress;
+  }
+
+  /** Stores a file, and returns its description. */
+  byte[] stageFile(List<SourceRow> rows) {
+    files.add(rows);
+    return Ints.toByteArray(files.size() - 1);
+  }
+
+  /** Returns false, and changes nothing, if the progress is not {@code expected}. */
+  boolean commitFiles(
+      SinkClaim committer, TableProgress expected, TableProgress next, List<byte[]> descriptions) {
+    if (!progress.equals(expected)) {
+      world.recordCoverage(Coverage.TABLE_COMMIT_FENCED);
+      return false;
+    }
+    List<SourceRow> rows = mergeFiles(descriptions);
+    if (rows.isEmpty() || next.rowCount() != expected.rowCount() + rows.size()) {
+      world.recordViolation(
+          "%s committed %d rows between %s and %s"
+              .formatted(sink.getName(), rows.size(), expected, next));
+    }
+    progress = next;
+    VnodeRange allVnodes = new VnodeRange(0, sink.getJob().getVnodeCount());
+    SinkClaim claim = new SinkClaim(committer.sinkId(), committer.generation(), 0, allVnodes);
+    world.notifyObservers(observer -> observer.observeSinkCommit(sink, claim, rows, next.epoch()));
+    return true;
+  }
+
+  /** Interleaves the files by epoch, and keeps the order within each. */
+  private List<SourceRow> mergeFiles(List<byte[]> descriptions) {
+    SavedRows saved = sink.getJob().getSavedRows();
+    return ImmutableList.copyOf(
+        Iterables.mergeSorted(
+            descriptions.stream().map(bytes -> files.get(Ints.fromByteArray(bytes))).toList(),
+            Comparator.comparingLong(row -> saved.getPosition(row).epoch())));
+  }
+}
