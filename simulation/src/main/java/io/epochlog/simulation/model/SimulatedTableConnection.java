@@ -6,7 +6,6 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TableProgress;
 import io.epochlog.core.row.RowBatch;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
 /** A connection to a {@link SimulatedTable}, with the faults of {@code connection}. */
 record SimulatedTableConnection(
@@ -34,14 +33,15 @@ record SimulatedTableConnection(
   @Override
   public void commitStagedRows(
       TableProgress expected, TableProgress next, List<byte[]> descriptions) throws SinkException {
-    BooleanSupplier commit = () -> sink.getTable().commitFiles(claim, expected, next, descriptions);
     connection.injectCallFaults();
     connection.runCommit(
-        commit,
+        () -> sink.getTable().commitFiles(claim, expected, next, descriptions),
         () ->
             world
                 .getCluster()
-                .schedule(world.getDraws().drawMillis(1, 4000), commit::getAsBoolean));
+                .schedule(
+                    world.getDraws().drawMillis(1, 4000),
+                    () -> sink.getTable().commitFiles(claim, expected, next, descriptions)));
   }
 
   @Override
