@@ -1,0 +1,94 @@
+# Fault testing on real processes
+
+The simulator leaves out Ratis, Netty, TLS, real files, PostgreSQL and threads. This test covers them. It was written by someone who wrote none of the system, from the promises now listed in `docs/guarantees.md`.
+
+## Decisions
+
+**Injection.** The options were network namespaces with nftables, libfaketime and small file systems; or one preloaded library and a proxy. The first needs root, and CI may lack it, so only the second was built. A plain proxy cannot tell which node a connection comes from, and the blob addresses come from the coordinator, so the library rewrites `connect` and encodes node and port in the source address. The cost is realism: a blocked direction delays bytes where a network would drop packets, and a refusal is an accept and a close. The runs on separate machines cover real packet loss.
+
+**Recognising an aborted row.** A log of offered rows would have to survive the kill of its worker. The source instead chains each row's digest to its predecessor and to a random attempt id, and stores the digest in its offset. The sink's rows verify themselves, and a last forced generation ties their end to the checkpointed offsets.
+
+**Staying within the fault model.** Before a round that destroys data, the test waits until status reports full replication, and undoes the bit flips that no read has found. So a status that wrongly says "healthy" shows as data loss.
+
+## Runs on one machine
+
+32 cores shared with other work, at load averages of 30 to 150. TLS, 400 actors, 1,024 vnodes.
+
+| Seed | Rows/s | Interval | Faults | Rows | Result |
+|---|---|---|---|---|---|
+| 1, 2 | 10,000 | 1 s | 55 each | | **Failed**: A |
+| 3 | 10,000 | 1 s | 131 | | **Failed**: B |
+| 1, 2, 3, 4 after both fixes | 10,000 | 1 s | 86, 96, 94, 107 | 1.3M-2.1M | passed |
+| 5, 6 | 10,000 | 100, 50 ms | 141, 132 | 2.4M, 2.3M | passed |
+| 7 | 60,000 | 1 s | 100 | 11.4M | passed |
+| 8, at ad44df4 | 30,000 | 100 ms | 126 | 5.8M | passed |
+| 9, 10, at 0328ba9 | 10,000 | 1 s, 100 ms | 176, 182 | 2.6M, 2.9M | passed |
+| 11, at 0328ba9 | 40,000 | 250 ms | 130 | 9.1M | passed |
+| 1, for 60 s, on two cores and without root | 10,000 | 1 s | 21 | 0.4M | passed in 108 s |
+
+The eleven long runs that passed hold 1,370 injections, at least 36 of each of the 26 kinds. 198 of them are operator actions (rescale, drain, cap). Seeds 1 to 4 were probably too slow to fill the 16 MiB of log that triggers a coordinator snapshot; the shorter intervals were added for that, and seeds 5 and 6 had snapshots on disk.
+
+**A, a fault of the system.** `node drain --cancel` failed with "there is no node named worker-0" after a change of leader. A new leader knows workers only from their polls, while the draining flag is replicated. A drained worker that was down could therefore never be returned to service or removed. The leader now lists such workers, and asks the client to retry until live workers have had time to poll. `DrainNodeTest` covers both.
+
+**B, a fault of the test.** It reported a blob deleted before the sink had its rows. The writer had switched away from blob 465 and resent the block to blob 471, so the copy in 465 lay beyond its committed length. A block now counts as deleted with its last copy in any blob. The early deletion of the committed copy still fails a run, because the sink can then never catch up. Nobody else has reviewed this change yet.
+
+## Runs on 15 machines
+
+At cad1d53, with TLS: 3 coordinators and 6 blob nodes with one core each, 4 workers with two, PostgreSQL, and the observer. A power loss drops unsynced writes. The three runs took 6.6 core-hours.
+
+| Run | Faults | Result |
+|---|---|---|
+| 50,000 rows/s; sink paused half of the time | 31, one at a time: 12 partitions, 9 clock jumps, 2 freezes, 6 wiped blob disks, a power loss of PostgreSQL, and one of all 14 servers | passed; 18.6M rows |
+| 20,000 rows/s; sink paused | 3 power losses of all 14 servers | passed; 1.4M rows |
+| The same, in a build without `channel.force(false)` in `DirectFileAccess` and `BufferedFileAccess` | the same | **failed**, as it must |
+
+Without the fsync, 12 blobs had no complete replica. The readers stopped with "waiting for a replica with epochs 5 to 13: cannot read blob 2", whose copies had 143,360 of at least 2,656,046 bytes. I had expected `O_DIRECT` to hide the missing fsync, but the file's length was lost. Status advised starting blob nodes that were all up; that text is fixed. The removal of the coordinators' fsync was not tried. The first run was planned with 44 faults, and I cut it short because I had started the plan too late for the observer's duration.
+
+## Does the test notice a broken system?
+
+| Planted fault | Result |
+|---|---|
+| `truncate-before-commit.patch`, `assume-commit-succeeded.patch` | A 60 s run fails: the sink is behind its truncation point |
+| `reclaim-behind-fastest-lane.patch` | A 60 s run fails: the coordinator refuses a truncation that skips rows |
+| `JoinRule` joins on any majority | `DiskLossIT` fails: a leader is elected |
+| All copies of a blob deleted by hand | `DELETION_AFTER_COMMIT`, which `DiskLossIT` asserts |
+
+The three patches end in the progress timeout and not in the history check, because the system's own checks stop the readers first.
+
+## Longest checkpoint when a node fails
+
+`fault-test failover --rate 500000` at ad44df4, on the shared machine at load averages of 30 to 100. This is far below peak load, and should be repeated at 80% of it. All 209M rows were verified. Five repeats, in ms:
+
+| Fault | While the node is out | After its return | Target |
+|---|---|---|---|
+| Blob node killed | 294, 42, 45, 71, 113 | 187, 50, 130, 92, 70 | 500 |
+| Blob node frozen | 112, 30, 120, 280, 290 | 234, 76, 210, 259, 59 | 500 |
+| Worker killed | 1498, 982, 1276, 1338, 1020 | 556, 1069, 852, 1280, 651 | 3,000 |
+| Worker frozen | 1515, 515, 1176, 1237, 973 | 63, 53, 488, 274, 475 | 3,000 |
+| Leader killed | 1226, 592, 594, 1085, 1107 | 72, 37, 29, 39, 32 | 3,000 |
+| Leader frozen | 1378, 1331, 218, 733, 2019 | 42, 38, 28, 52, 342 | 3,000 |
+
+## Faults that other systems had
+
+| Kind, and where it was reported | Test |
+|---|---|
+| Reports are counted, not matched (Iceberg 17925) | `PhaseTrackerTest`, `StaleReportsIT` |
+| An old leader keeps acting (Iceberg 16282) | `RatisLogTest`; freezes and partitions here |
+| An older savepoint is restored (Iceberg 10892) | `ExternalCheckpointTest.olderSavepointIsRefused` |
+| A lost commit reply, or a changed job id (Iceberg 16009, Redpanda 3039 and 9571) | `SinkContract`; `SINK_LOST_REPLIES` |
+| An aborted epoch is replayed differently (Iceberg 11008, Redpanda 5026) | The chained source; `SqlSinkContract.matchesModelWithAnyBatchBoundaries` for upserts |
+| A rescale between a checkpoint and its commit (FLINK-37747) | `ExternalCheckpointTest.commitMustMatchThePlanItWasStagedUnder`; `RESCALE` |
+| A crash at the end of input (FLINK-37605) | The simulator, where inputs end during faults; no fixed sequence |
+| A prepared commit expires (Flink's Kafka sink) | `ExternalCheckpointTest.pendingCommitOutlastsEveryTimeoutAndIsRepaired` |
+| Delayed messages enter the next transaction (KIP-890) | `MetadataStateMachineTest`; the simulator; the proxy's late delivery |
+| A failover between report and commit (Redpanda 6018) | The simulator; kills at 50 ms intervals |
+| A corrupt minority is not repaired (NATS 7549) | `ReadTest`, `MaintenanceTest`; `BLOB_CORRUPTION` |
+| Damaged metadata causes deletions (NATS 7556) | `DiskLossIT`, `BlobMaintenanceTest` |
+| A voter loses acknowledged writes (NATS 7567, RATIS-1995) | `DiskLossIT`, `DiskLossTest` |
+| A paused writer inserts late (ClickHouse 83491) | `RescaleIT`, `SinkContract.refusesCommitOfStaleWriter` |
+| A sink outage exhausts the retries (Kafka Connect JDBC 648) | `SinkFailureTest`, `LongOutageIT`; the five sink faults |
+| A bad row repeats good ones (Kafka Connect JDBC 380) | `SqlSinkContract.namesTheRejectedRowAndCommitsNothing` |
+
+## Not covered on real processes under faults
+
+Several sinks, the `upsert` and `increment` modes, sharded sinks, external checkpoints, groups of five coordinators, torn sectors, and a file system that is really full.
