@@ -53,6 +53,7 @@ public final class CoordinatorClient implements AutoCloseable {
   private static final Request PROBE =
       Request.newBuilder().setProbeLeader(Empty.getDefaultInstance()).build();
   private static final int NONE = -1;
+  private static final long CONNECT_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Endpoint endpoint;
   private final EventLoop loop;
@@ -70,6 +71,7 @@ public final class CoordinatorClient implements AutoCloseable {
   private int probeIndex;
   private boolean awaitingLeader;
   private long awaitingSinceNanos;
+  private long nextConnectNanos;
   private boolean probeScheduled;
   private boolean closed;
 
@@ -131,8 +133,10 @@ public final class CoordinatorClient implements AutoCloseable {
     targetIndex = index;
     awaitingLeader = !openCalls.isEmpty();
     awaitingSinceNanos = loop.getNanoTime();
-    if (changed) {
-      // A failover should not also wait for TLS handshakes.
+    if (changed || awaitingSinceNanos - nextConnectNanos >= 0) {
+      // A failover should not also wait for TLS handshakes, even to a member that has restarted.
+      nextConnectNanos =
+          awaitingSinceNanos + random.nextLong(CONNECT_INTERVAL_NANOS, 2 * CONNECT_INTERVAL_NANOS);
       coordinators.forEach(coordinator -> endpoint.connect(coordinator.rpcAddress()));
     }
     for (Call call : openCalls) {

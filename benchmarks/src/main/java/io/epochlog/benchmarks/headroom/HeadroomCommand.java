@@ -77,6 +77,9 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
       description = "Keep the sink down, and add the blob records of an outage this long.")
   Duration backlog = Duration.ZERO;
 
+  @Option(names = "--failovers", paramLabel = "N", description = "How often to kill the leader.")
+  int failoverCount = 3;
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -122,7 +125,7 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
           fillBacklog(admin);
           measureCheckpoints(admin, cluster, "with the backlog");
         }
-        for (int i = 0; i < 3; i++) {
+        for (int i = 0; i < failoverCount; i++) {
           measureFailover(admin, cluster);
         }
       }
