@@ -27,6 +27,10 @@
       <artifactId>epochlog-test-support</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-text</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>
     </dependency>

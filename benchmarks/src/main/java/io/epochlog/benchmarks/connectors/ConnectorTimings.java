@@ -1,0 +1,67 @@
+package io.epochlog.benchmarks.connectors;
+
+import java.util.ArrayList;
+import java.util.concurrent.Callable;
+import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.ColumnType;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import io.epochlog.core.schema.Schema;
+/** {@code benchmarks/run-connectors}. It runs the candidates alternately, after a warm-up round. */
+public final class ConnectorTimings {
+  static final Schema SCHEMA =
+      new Schema(
+          List.of(
+              new Column("card_id", ColumnType.STRING),
+              new Column("payments", ColumnType.INT64),
+              new Column("amount", ColumnType.INT64),
+              new Column("merchant", ColumnType.STRING)),
+          List.of("card_id"));
+
+  private static final int ROUND_COUNT = 5;
+
+  /** One row of {@link #SCHEMA}, whose count of payments is 1. */
+  record Payment(String cardId, long amount, String merchant) {
+    /** Draws a card from a million, of which the low numbers are far busier than the rest. */
+    static Payment draw(RandomGenerator random) {
+      return new Payment(
+          "card-" + (long) (Math.pow(random.nextDouble(), 5) * 1_000_000),
+          random.nextLong(1, 100_000),
+          "merchant-" + random.nextInt(100_000));
+    }
+  }
+
+  private ConnectorTimings() {}
+
+  /** Prints the timings of the connector that the only argument names. */
+  public static void main(String[] arguments) throws Exception {
+    switch (String.join(" ", arguments)) {
+      case "kafka" -> KafkaSourceTiming.printTimings();
+      case "postgres" -> KeyedSinkTiming.printTimings();
+      default -> {
+        System.err.println("Usage: run-connectors kafka|postgres");
+        System.exit(2);
+      }
+    }
+  }
+
+  /** Each candidate checks its result, and returns the time that it took. */
+  static void compareCandidates(String title, Map<String, Callable<Duration>> candidates)
+      throws Exception {
+    Map<String, List<Long>> millis = new LinkedHashMap<>();
+    for (int round = 0; round <= ROUND_COUNT; round++) {
+      for (Map.Entry<String, Callable<Duration>> candidate : candidates.entrySet()) {
+        Duration elapsed = candidate.getValue().call();
+        if (round > 0) {
+          millis.computeIfAbsent(candidate.getKey(), _ -> new ArrayList<>()).add(elapsed.toMillis());
+        }
+      }
+    }
+    millis.forEach(
+        (name, times) ->
+            System.out.printf("%s, %s: %s ms%n", title, name, times.stream().sorted().toList()));
+  }
+}

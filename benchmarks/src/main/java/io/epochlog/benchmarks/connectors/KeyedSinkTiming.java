@@ -1,0 +1,181 @@
+package io.epochlog.benchmarks.connectors;
+
+import java.io.ByteArrayInputStream;
+import java.util.concurrent.Callable;
+import java.sql.Connection;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.ConnectorRegistry;
+import java.time.Duration;
+import io.epochlog.core.id.Generation;
+import java.io.IOException;
+import com.google.common.collect.ImmutableMap;
+import java.util.List;
+import com.google.common.collect.Lists;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import io.epochlog.testing.PostgresServer;
+import java.sql.SQLException;
+import io.epochlog.client.connector.Sink;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.testing.SinkDriver;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.core.id.SinkId;
+import java.util.SplittableRandom;
+import io.epochlog.connector.sql.Statements;
+import java.util.stream.Stream;
+import java.util.UUID;
+import io.epochlog.core.id.VnodeRange;
+import static com.google.common.base.Verify.verify;
+import static io.epochlog.benchmarks.connectors.ConnectorTimings.SCHEMA;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Stopwatch;
+import io.epochlog.benchmarks.connectors.ConnectorTimings.Payment;
+import java.sql.PreparedStatement;
+import org.postgresql.PGConnection;
+
+/**
+ * One connection that applies the same commits to an empty table: the PostgreSQL sink, batched JDBC
+ * statements, and {@code COPY} of encoded rows to a temporary table followed by one merge.
+ */
+final class KeyedSinkTiming {
+  /** One connection's share with the defaults of 4,096 vnodes and 16 connections. */
+  private static final VnodeRange VNODES = new VnodeRange(0, 256);
+
+  private final PostgresServer server;
+  private final boolean increment;
+  private final List<List<Payment>> commits;
+  private final String conflictClause;
+  private @Nullable String expectedChecksum;
+
+  private KeyedSinkTiming(PostgresServer server, boolean increment, List<List<Payment>> commits) {
+    this.server = server;
+    this.increment = increment;
+    this.commits = commits;
+    conflictClause =
+        " ON CONFLICT (card_id) DO UPDATE SET merchant = excluded.merchant, "
+            + (increment
+                ? "payments = totals.payments + excluded.payments, amount = totals.amount + excluded.amount"
+                : "payments = excluded.payments, amount = excluded.amount");
+  }
+
+  static void printTimings() throws Exception {
+    SplittableRandom random = new SplittableRandom();
+    try (PostgresServer server = PostgresServer.startNew("max_wal_size = 4GB")) {
+      for (String mode : List.of("increment", "upsert")) {
+        for (int commitRowCount : new int[] {100_000, 500}) {
+          List<Payment> payments =
+              Stream.generate(() -> Payment.draw(random))
+                  .limit(Math.max(2 * commitRowCount, 20_000))
+                  .toList();
+          KeyedSinkTiming timing =
+              new KeyedSinkTiming(
+                  server, mode.equals("increment"), Lists.partition(payments, commitRowCount));
+          ConnectorTimings.compareCandidates(
+              "%s, %d commits of %d rows".formatted(mode, timing.commits.size(), commitRowCount),
+              ImmutableMap.of(
+                  "sink", () -> timing.runOnNewTable(() -> timing.writeWithSink(mode)),
+                  "JDBC batch", () -> timing.runOnNewTable(timing::writeWithBatches),
+                  "COPY and merge", () -> timing.runOnNewTable(timing::writeWithCopy)));
+        }
+      }
+    }
+  }
+
+  private Duration runOnNewTable(Callable<Duration> candidate) throws Exception {
+    server.executeSql(
+        """
+        DROP TABLE IF EXISTS totals, epochlog_progress;
+        CREATE TABLE totals (card_id text PRIMARY KEY, payments bigint, amount bigint, merchant text)
+        """);
+    Duration elapsed = candidate.call();
+    try (Connection connection = server.openConnection()) {
+      String query = "SELECT sum(hashtext(totals::text)) FROM totals";
+      String checksum = Statements.queryRows(connection, query, row -> row.getString(1)).getFirst();
+      verify(expectedChecksum == null || expectedChecksum.equals(checksum), "the tables differ");
+      expectedChecksum = checksum;
+    }
+    return elapsed;
+  }
+
+  private Duration writeWithSink(String mode) throws SinkException {
+    ConnectorOptions options =
+        ConnectorOptions.create("postgres", Path.of("."))
+            .withOption("url", server.getUrl())
+            .withOption("user", PostgresServer.USER)
+            .withOption("table", "totals")
+            .withOption("mode", mode);
+    Sink sink = ConnectorRegistry.load().getSinkFactory("postgres").createSink(options, SCHEMA);
+    SinkClaim claim = new SinkClaim(new SinkId(UUID.randomUUID()), new Generation(1), 0, VNODES);
+    Stopwatch stopwatch = Stopwatch.createUnstarted();
+    try (SinkDriver driver = new SinkDriver(sink, SCHEMA, claim)) {
+      driver.claimVnodes();
+      for (List<Payment> payments : commits) {
+        for (Payment payment : payments) {
+          int vnode = Math.floorMod(payment.cardId().hashCode(), VNODES.end());
+          driver.addRow(vnode, payment.cardId(), 1, payment.amount(), payment.merchant());
+        }
+        stopwatch.start();
+        driver.commitRows();
+        stopwatch.stop();
+      }
+    }
+    return stopwatch.elapsed();
+  }
+
+  private Duration writeWithBatches() throws SQLException {
+    try (Connection connection = server.openConnection();
+        PreparedStatement insert =
+            connection.prepareStatement("INSERT INTO totals VALUES (?, 1, ?, ?)" + conflictClause)) {
+      connection.setAutoCommit(false);
+      Stopwatch stopwatch = Stopwatch.createStarted();
+      for (List<Payment> payments : commits) {
+        for (Payment payment : payments) {
+          insert.setString(1, payment.cardId());
+          insert.setLong(2, payment.amount());
+          insert.setString(3, payment.merchant());
+          insert.addBatch();
+        }
+        insert.executeBatch();
+        connection.commit();
+      }
+      return stopwatch.elapsed();
+    }
+  }
+
+  private Duration writeWithCopy() throws SQLException, IOException {
+    String changes =
+        increment
+            ? "SELECT card_id, sum(payments), sum(amount), (array_agg(merchant ORDER BY n DESC))[1] FROM staging GROUP BY card_id"
+            : "SELECT DISTINCT ON (card_id) card_id, payments, amount, merchant FROM staging ORDER BY card_id, n DESC";
+    List<byte[]> encodedCommits = commits.stream().map(KeyedSinkTiming::encodeRows).toList();
+    try (Connection connection = server.openConnection()) {
+      Statements.executeSql(
+          connection,
+          "SET work_mem = '32MB'; SET jit = off; CREATE TEMP TABLE staging (LIKE totals, n int)");
+      connection.setAutoCommit(false);
+      Stopwatch stopwatch = Stopwatch.createStarted();
+      for (byte[] encoded : encodedCommits) {
+        connection
+            .unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyIn("COPY staging FROM STDIN", new ByteArrayInputStream(encoded));
+        Statements.executeSql(
+            connection, "INSERT INTO totals " + changes + conflictClause + "; TRUNCATE staging");
+        connection.commit();
+      }
+      return stopwatch.elapsed();
+    }
+  }
+
+  private static byte[] encodeRows(List<Payment> payments) {
+    StringBuilder text = new StringBuilder();
+    for (int index = 0; index < payments.size(); index++) {
+      Payment payment = payments.get(index);
+      text.append(
+          "%s\t1\t%d\t%s\t%d\n"
+              .formatted(payment.cardId(), payment.amount(), payment.merchant(), index));
+    }
+    return text.toString().getBytes(UTF_8);
+  }
+}
