@@ -59,7 +59,6 @@ final class FetchSession implements AutoCloseable {
     this.options = options;
     this.fetcher = fetcher;
     this.admin = admin;
-    admin.describeTopic();
     consumer =
         new KafkaConsumer<>(
             options.client().loadProperties(), metadata, new ByteBufferDeserializer());

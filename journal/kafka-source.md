@@ -1,0 +1,52 @@
+# The Kafka source
+
+## Problem
+
+An actor may not block, a job may have 400 actors and hundreds of partitions, and Kafka's consumer hides two faults: it reads on in a recreated topic, and it takes a dead broker for an idle one.
+
+## Who owns a consumer
+
+| Option | Verdict |
+|---|---|
+| A consumer for each actor, polled with no timeout | Not built. Connections grow with actors times brokers, and creating a consumer blocks. |
+| Shared consumers that pause full partitions | Not built. The consumer keeps the fetched data of a paused partition, so memory grows with partitions. |
+| Shared consumers with one byte budget, which stop polling when it is used | Chosen |
+
+The budget causes no lasting head-of-line blocking, because one scheduler drains all actors of a worker, and a stopped partition drops its queue. Fetch threads only decompress and copy; JSON is parsed on the actors' threads.
+
+## A recreated topic
+
+The consumer does not say which topic id a record came from. A request for the id after every poll would cost a round trip for each 2,000 records. But the consumer can change ids only in a metadata update, and it tells a deserializer of those. So the id is checked after a poll that saw an update, before its records are released. A broker whose metadata is older than the whole deletion and creation could still answer with the old id.
+
+The leader epoch is stored with each offset, so that the consumer detects a log that an unclean election truncated. No test provokes that; it needs several brokers.
+
+## Secrets
+
+Kafka's JAAS parser puts the token that it rejects in its exception, and for an unquoted password that is a part of the password. Such a failure gets a fixed message, and no Kafka exception is logged or chained.
+
+## Timings
+
+`benchmarks/run-connectors`, five alternating runs on a shared machine at a load average of about 60. Medians in ms, with the range.
+
+| Records | Source | Bare consumer with the same parser |
+|---|---|---|
+| 4,000,000 | 1,945 (1,849-2,395) | 2,610 (2,200-2,786) |
+| 1,000 | 33 (22-38) | 16 (13-20) |
+| 1,000, with the id also checked before the consumer is created | 97 (71-109) | 28 (23-47) |
+
+The source wins on the large input only because it fetches on other threads while it parses; CPU time was not compared. On the small input it pays for a second client, which checks the topic id. The earlier check was redundant and is gone.
+
+## The keyed PostgreSQL sinks
+
+One connection with 256 vnodes, 4 columns, an empty table at the start.
+
+| Mode | Commits x rows | Sink | `COPY` and one merge | JDBC batch | Sink's speed against the best |
+|---|---|---|---|---|---|
+| `upsert` | 2 x 100,000 | 1,495 | 1,253 | 9,778 | 84% |
+| `upsert` | 40 x 500 | 476 | 323 | 386 | 68% |
+| `increment` | 2 x 100,000 | 2,050 | 1,487 | 9,394 | 73% |
+| `increment` | 40 x 500 | 711 | 378 | 366 | 51% |
+| `increment` as one `INSERT ... ON CONFLICT` | 2 x 100,000 | 1,838 | 1,537 | | 84% |
+| the same | 40 x 500 | 541 | 375 | | 69% |
+
+The bare clients record no progress and handle no retraction. The last two rows are an experiment that was not kept: a plain insert checks the table's constraints against the delta, so `CHECK (balance >= 0)` would reject a debit. It would be safe for a table without constraints, triggers or defaults, if that were checked in each transaction.
