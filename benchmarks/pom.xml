@@ -31,6 +31,10 @@
       <artifactId>epochlog-text</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-postgres</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>
     </dependency>

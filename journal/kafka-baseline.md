@@ -47,8 +47,10 @@ In a profile of the client process, our record codec was 1.7% to encode and at m
 | One client process, default backoff, and the broker waits out `CONCURRENT_TRANSACTIONS` | 500k | Passed: p50 227 ms, no warning |
 | The same, with 8 MiB segments | 1M | 45 s behind |
 | At most 12 producers send at once; 64 MiB segments; load average 43, not 99 | 1M | Caught up after 25 s: p50 115 ms, maximum 277 ms |
+| The same, with 12 MiB segments; load average 59 to 94 | 2M | 1.75M rows/s on 10 cores, still 14 s behind: p50 269 ms, maximum 613 ms |
+| The same, with an unfair semaphore (not kept); load average 109 | 2M | About 0.7M rows/s |
 
-The short client backoff was a wrong guess. A producer's first send after a commit is refused until the commit's markers are written, and fast retries added load to the brokers that were late with the markers. `add.partitions.to.txn.retry.backoff.max.ms` keeps that wait inside the broker. The rows change several things at once, so the gain of each is not known.
+The short client backoff was a wrong guess. A producer's first send after a commit is refused until the commit's markers are written, and fast retries added load to the brokers that were late with the markers. `add.partitions.to.txn.retry.backoff.max.ms` keeps that wait inside the broker. The rows change several things at once, so the gain of each is not known. No run on this machine held 2M rows/s with 400 producers. If a quiet machine does not either, suspect the limit on senders (`SEND_PERMITS`) and the segment size before Kafka.
 
 ## Catch-up and fsync
 

@@ -1,15 +1,16 @@
 package io.epochlog.benchmarks.connectors;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
+import io.epochlog.core.schema.Schema;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.random.RandomGenerator;
-import io.epochlog.core.schema.Schema;
+
 /** {@code benchmarks/run-connectors}. It runs the candidates alternately, after a warm-up round. */
 public final class ConnectorTimings {
   static final Schema SCHEMA =
@@ -56,7 +57,9 @@ public final class ConnectorTimings {
       for (Map.Entry<String, Callable<Duration>> candidate : candidates.entrySet()) {
         Duration elapsed = candidate.getValue().call();
         if (round > 0) {
-          millis.computeIfAbsent(candidate.getKey(), _ -> new ArrayList<>()).add(elapsed.toMillis());
+          millis
+              .computeIfAbsent(candidate.getKey(), _ -> new ArrayList<>())
+              .add(elapsed.toMillis());
         }
       }
     }

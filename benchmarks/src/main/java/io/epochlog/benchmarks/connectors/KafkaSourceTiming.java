@@ -1,34 +1,34 @@
 package io.epochlog.benchmarks.connectors;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import com.google.protobuf.ByteString;
-import io.epochlog.client.connector.ConnectorOptions;
-import io.epochlog.client.connector.ConnectorRegistry;
-import java.time.Duration;
-import java.io.IOException;
-import com.google.common.collect.ImmutableMap;
-import java.util.stream.IntStream;
-import io.epochlog.connector.text.JsonObjectParser;
-import io.epochlog.testing.KafkaCluster;
-import io.epochlog.testing.KafkaTopic;
-import java.util.List;
-import java.util.Map;
-import io.epochlog.core.row.Operation;
-import java.nio.file.Path;
-import io.epochlog.core.row.RowBatch;
-import io.epochlog.core.row.RowBuilder;
-import io.epochlog.client.connector.Source;
-import io.epochlog.client.connector.SourceFactory;
-import io.epochlog.client.connector.SourceReader;
-import io.epochlog.client.connector.Split;
-import java.util.SplittableRandom;
-import io.epochlog.connector.text.TimeOptions;
-import io.epochlog.core.id.VnodeRange;
 import static com.google.common.base.Verify.verify;
 import static io.epochlog.benchmarks.connectors.ConnectorTimings.SCHEMA;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.ImmutableMap;
+import com.google.protobuf.ByteString;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.connector.Source;
+import io.epochlog.client.connector.SourceFactory;
+import io.epochlog.client.connector.SourceReader;
+import io.epochlog.client.connector.Split;
+import io.epochlog.connector.text.JsonObjectParser;
+import io.epochlog.connector.text.TimeOptions;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.Operation;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.row.RowBuilder;
+import io.epochlog.testing.KafkaCluster;
+import io.epochlog.testing.KafkaTopic;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -121,12 +121,18 @@ final class KafkaSourceTiming {
     KafkaConsumer<byte[], byte[]> consumer =
         new KafkaConsumer<>(
             Map.<String, Object>of(
-                "bootstrap.servers", topic.getServers(),
-                "isolation.level", "read_committed",
-                "max.poll.records", 2000,
-                "receive.buffer.bytes", -1,
-                "enable.metrics.push", false,
-                "metric.reporters", ""),
+                "bootstrap.servers",
+                topic.getServers(),
+                "isolation.level",
+                "read_committed",
+                "max.poll.records",
+                2000,
+                "receive.buffer.bytes",
+                -1,
+                "enable.metrics.push",
+                false,
+                "metric.reporters",
+                ""),
             new ByteArrayDeserializer(),
             new ByteArrayDeserializer());
     consumer.assign(

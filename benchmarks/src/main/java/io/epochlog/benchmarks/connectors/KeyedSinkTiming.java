@@ -1,37 +1,37 @@
 package io.epochlog.benchmarks.connectors;
 
-import java.io.ByteArrayInputStream;
-import java.util.concurrent.Callable;
-import java.sql.Connection;
-import io.epochlog.client.connector.ConnectorOptions;
-import io.epochlog.client.connector.ConnectorRegistry;
-import java.time.Duration;
-import io.epochlog.core.id.Generation;
-import java.io.IOException;
-import com.google.common.collect.ImmutableMap;
-import java.util.List;
-import com.google.common.collect.Lists;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import io.epochlog.testing.PostgresServer;
-import java.sql.SQLException;
-import io.epochlog.client.connector.Sink;
-import io.epochlog.client.connector.SinkClaim;
-import io.epochlog.testing.SinkDriver;
-import io.epochlog.client.connector.SinkException;
-import io.epochlog.core.id.SinkId;
-import java.util.SplittableRandom;
-import io.epochlog.connector.sql.Statements;
-import java.util.stream.Stream;
-import java.util.UUID;
-import io.epochlog.core.id.VnodeRange;
 import static com.google.common.base.Verify.verify;
 import static io.epochlog.benchmarks.connectors.ConnectorTimings.SCHEMA;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
 import io.epochlog.benchmarks.connectors.ConnectorTimings.Payment;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.connector.Sink;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.connector.sql.Statements;
+import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.SinkId;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.testing.PostgresServer;
+import io.epochlog.testing.SinkDriver;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
 /**
@@ -126,7 +126,8 @@ final class KeyedSinkTiming {
   private Duration writeWithBatches() throws SQLException {
     try (Connection connection = server.openConnection();
         PreparedStatement insert =
-            connection.prepareStatement("INSERT INTO totals VALUES (?, 1, ?, ?)" + conflictClause)) {
+            connection.prepareStatement(
+                "INSERT INTO totals VALUES (?, 1, ?, ?)" + conflictClause)) {
       connection.setAutoCommit(false);
       Stopwatch stopwatch = Stopwatch.createStarted();
       for (List<Payment> payments : commits) {
