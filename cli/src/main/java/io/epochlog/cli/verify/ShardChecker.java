@@ -9,30 +9,26 @@ import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.Column;
-import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.time.LocalDate;
-import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.Collectors;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
 
 /**
  * Compares one PostgreSQL shard with regenerated rows, in one scan without a sort, for tables that
  * are too large for {@link TableChecker}. The identity column {@code _position} gives the order of
- * insertion. Values must be stored exactly, which excludes {@code jsonb}.
+ * insertion. It reads with binary COPY, and supports neither decimal nor JSON columns.
  *
  * <p>To free disk space it renames the table to {@code TABLE_rotated}, checks that, and drops it in
  * the transaction that records each vnode's next sequence in {@code TABLE_verified}.
  */
 final class ShardChecker {
-  private static final int METADATA_COLUMN_COUNT = 4;
-
   private final Connection connection;
   private final TableName table;
   private final TableName rotatedTable;
@@ -106,7 +102,6 @@ final class ShardChecker {
   }
 
   private void loadProgress() throws SQLException {
-    // The driver streams results only within a transaction.
     connection.setAutoCommit(false);
     Statements.executeSql(
         connection,
@@ -152,68 +147,46 @@ final class ShardChecker {
             .collect(Collectors.joining(", "));
     int batchRowCount = DigestChecker.chooseBatchRowCount(generator);
     Statements.executeSql(connection, "SET synchronize_seqscans = off");
-    try (PreparedStatement query =
-        connection.prepareStatement(
-            "SELECT _vnode, _seq, _epoch, _position, %s FROM %s"
-                .formatted(columns, scannedTable))) {
-      query.setFetchSize(batchRowCount);
-      try (ResultSet row = query.executeQuery()) {
-        while (row.next()) {
-          readRow(row);
-          if (actualRows.getRowCount() == batchRowCount) {
-            compareRows();
-          }
-        }
+    CopyOut copy =
+        connection
+            .unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyOut(
+                "COPY %s (_vnode, _seq, _epoch, _position, %s) TO STDOUT (FORMAT binary)"
+                    .formatted(scannedTable, columns));
+    int headerBytes = CopyFields.HEADER_BYTES;
+    for (byte[] message = copy.readFromCopy(); message != null; message = copy.readFromCopy()) {
+      ByteBuffer row = ByteBuffer.wrap(message).position(headerBytes);
+      headerBytes = 0;
+      // The field count is -1 after the last row.
+      if (row.getShort() > 0) {
+        readRow(row);
+      }
+      if (actualRows.getRowCount() == batchRowCount) {
+        compareRows();
       }
     }
     compareRows();
     Arrays.stream(orders).forEach(VnodeOrder::finishScan);
   }
 
-  private void readRow(ResultSet row) throws SQLException {
-    int vnode = row.getInt(1);
-    long sequence = row.getLong(2);
+  private void readRow(ByteBuffer row) {
+    int vnode = Math.toIntExact(CopyFields.readInteger(row));
+    long sequence = CopyFields.readInteger(row);
+    long epoch = CopyFields.readInteger(row);
+    long position = CopyFields.readInteger(row);
     if (!vnodes.contains(vnode) || sequence < 0) {
       addProblem(vnode, "sequence " + sequence + " does not belong in this shard");
       return;
     }
-    getOrder(vnode).addRow(sequence, row.getLong(3), row.getLong(4));
+    getOrder(vnode).addRow(sequence, epoch, position);
     RowBuilder builder = actualRows.beginRow();
     List<Column> columns = generator.getSchema().columns();
     for (int index = 0; index < columns.size(); index++) {
-      int field = METADATA_COLUMN_COUNT + index + 1;
-      switch (columns.get(index).type().kind()) {
-        case BOOLEAN -> builder.setBoolean(index, row.getBoolean(field));
-        case INT8, INT16, INT32, INT64 -> builder.setLong(index, row.getLong(field));
-        case FLOAT32 -> builder.setFloat(index, row.getFloat(field));
-        case FLOAT64 -> builder.setDouble(index, row.getDouble(field));
-        default -> readObject(row, field, builder, index, columns.get(index));
-      }
-      if (row.wasNull()) {
-        builder.setNull(index);
-      }
+      CopyFields.readValue(row, columns.get(index), builder, index);
     }
     builder.endRow(Operation.INSERT, vnode);
     actualRows.getSequences()[actualRows.getRowCount() - 1] = sequence;
-  }
-
-  private static void readObject(
-      ResultSet row, int field, RowBuilder builder, int index, Column column) throws SQLException {
-    Object value =
-        switch (column.type().kind()) {
-          case TIMESTAMP -> row.getObject(field, OffsetDateTime.class);
-          case DATE -> row.getObject(field, LocalDate.class);
-          default -> row.getObject(field);
-        };
-    switch (value) {
-      case null -> {}
-      case OffsetDateTime time -> builder.setTimestamp(index, time.toInstant());
-      case LocalDate date -> builder.setDate(index, date);
-      case UUID uuid -> builder.setUuid(index, uuid);
-      case BigDecimal decimal -> builder.setDecimal(index, decimal);
-      case byte[] bytes -> builder.setBytes(index, bytes);
-      default -> builder.setString(index, value.toString());
-    }
   }
 
   private void compareRows() {

@@ -134,10 +134,7 @@ public final class VerifyCommand {
       if (database.urls().size() != 1) {
         throw new CommandException("--url: expected one shard, but got " + database.urls().size());
       }
-      // A negative prepareThreshold selects the binary result format, which is faster.
-      String url = database.urls().getFirst();
-      try (Connection connection =
-          database.openConnection(url + (url.contains("?") ? "&" : "?") + "prepareThreshold=-1")) {
+      try (Connection connection = database.openConnection(database.urls().getFirst())) {
         ShardChecker checker = new ShardChecker(connection, table, generator, vnodes);
         return dropVerified ? checker.checkAndDropRows() : checker.checkAllRows(savedRowCounts);
       }
