@@ -20,21 +20,6 @@ final class ReportPage {
   /** Sinks commit in bursts, so a rate is the mean over this many samples. */
   private static final int RATE_SAMPLE_COUNT = 5;
 
-  private static final String TEMPLATE =
-      """
-      <!DOCTYPE html>
-      <html lang="en"><head><meta charset="utf-8"><title>%1$s</title>
-      <meta name="viewport" content="width=device-width">
-      <style>
-      body { font: 15px/1.4 sans-serif; max-width: 1100px; margin: 2em auto; padding: 0 1em; color: #222 }
-      table { border-collapse: collapse; margin-bottom: 1.5em }
-      th, td { padding: 3px 12px; border-bottom: 1px solid #ddd; text-align: right }
-      th:first-child, td:first-child { text-align: left; padding-left: 0 }
-      </style></head><body><h1>%1$s</h1>
-      %2$s
-      </body></html>
-      """;
-
   private final Recording recording;
   private final RunSummary summary;
   private final List<Sample> samples;
@@ -48,9 +33,22 @@ final class ReportPage {
   }
 
   String renderPage(String title) {
-    return TEMPLATE.formatted(
-        HtmlEscapers.htmlEscaper().escape(title),
-        renderTotals() + renderPlot() + renderMarks() + renderPhases() + renderCatchUps());
+    return """
+        <!DOCTYPE html>
+        <html lang="en"><head><meta charset="utf-8"><title>%1$s</title>
+        <meta name="viewport" content="width=device-width">
+        <style>
+        body { font: 15px/1.4 sans-serif; max-width: 1100px; margin: 2em auto; padding: 0 1em; color: #222 }
+        table { border-collapse: collapse; margin-bottom: 1.5em }
+        th, td { padding: 3px 12px; border-bottom: 1px solid #ddd; text-align: right }
+        th:first-child, td:first-child { text-align: left; padding-left: 0 }
+        </style></head><body><h1>%1$s</h1>
+        %2$s
+        </body></html>
+        """
+        .formatted(
+            HtmlEscapers.htmlEscaper().escape(title),
+            renderTotals() + renderPlot() + renderMarks() + renderPhases() + renderCatchUps());
   }
 
   String renderPlot() {

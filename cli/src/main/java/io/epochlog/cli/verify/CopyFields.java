@@ -40,7 +40,8 @@ final class CopyFields {
       case DATE -> output.setDate(index, FIRST_DATE.plusDays(row.getInt()));
       case TIMESTAMP ->
           output.setTimestamp(index, FIRST_INSTANT.plus(row.getLong(), ChronoUnit.MICROS));
-      case STRING, BYTES -> output.setBytes(index, row.array(), row.position(), length);
+      case STRING, BYTES ->
+          output.setBytes(index, row.array(), row.arrayOffset() + row.position(), length);
       case DECIMAL, JSON ->
           throw new CommandException(
               "column %s: a shard check cannot compare type %s"

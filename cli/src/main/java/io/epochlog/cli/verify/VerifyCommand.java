@@ -27,7 +27,7 @@ public final class VerifyCommand {
   private VerifyCommand() {}
 
   @SuppressWarnings("NullAway.Init") // Injected by picocli.
-  private abstract static class Check extends ClientCommand implements Callable<Integer> {
+  abstract static class Check extends ClientCommand implements Callable<Integer> {
     @Parameters(paramLabel = "JOB", description = "A job whose source is the generator.")
     private String jobName;
 
