@@ -17,7 +17,7 @@ card events, and a sink that discards rows. They compare variants. They are not 
 | `ActorWriter` | buffers, validates and encodes one actor's rows | the actor's |
 | `CutWriter` | collects blocks into cuts, any number in flight, and yields `CutReport`s | the writers' loop |
 | `BlobUploader`, `StandbyBlobs` | appends, rotation, switches and standbys | the writers' loop |
-| `LogWriter` | the coordinator's barriers, credit and reports | the writers' loop |
+| `BarrierWriter` | the coordinator's barriers, credit and reports | the writers' loop |
 | `ActorScheduler`, `SourceActor` | polls sources in finite turns | one pool for each generation |
 
 `CutWriter` knows nothing of barriers, so external checkpoints can drive it. A pool for each

@@ -1,7 +1,7 @@
 package io.epochlog.worker;
 
 import io.epochlog.client.connector.Source;
-import io.epochlog.client.writer.LogWriter;
+import io.epochlog.client.writer.BarrierWriter;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.core.runtime.TaskExecutor;
@@ -31,7 +31,7 @@ final class ActorScheduler {
   private final GuardedLoop loop;
   private final TaskExecutor executor;
   private final int threadCount;
-  private final LogWriter writer;
+  private final BarrierWriter writer;
   private final SourceOptions options;
   private final List<ScheduledActor> actors;
   private final RowAllowance allowance;
@@ -59,7 +59,7 @@ final class ActorScheduler {
       GuardedLoop loop,
       TaskExecutor executor,
       int threadCount,
-      LogWriter writer,
+      BarrierWriter writer,
       List<SourceActor> actors,
       SourceOptions options) {
     this.loop = loop;

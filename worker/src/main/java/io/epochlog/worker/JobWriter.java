@@ -3,8 +3,8 @@ package io.epochlog.worker;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SplitError;
 import io.epochlog.client.writer.ActorWriter;
+import io.epochlog.client.writer.BarrierWriter;
 import io.epochlog.client.writer.InputStatus;
-import io.epochlog.client.writer.LogWriter;
 import io.epochlog.client.writer.WriterContext;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.runtime.GuardedLoop;
@@ -26,11 +26,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One generation of one job's writer on this worker: its source, actors and {@link LogWriter}. It
- * has its own threads, so a source that is stuck delays no other generation or job. Confined to the
- * writers' loop.
+ * One generation of one job's writer on this worker: its source, actors and {@link BarrierWriter}.
+ * It has its own threads, so a source that is stuck delays no other generation or job. Confined to
+ * the writers' loop.
  */
-final class JobWriter implements LogWriter.Listener, AutoCloseable {
+final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(JobWriter.class);
 
   private final NodeRuntime runtime;
@@ -38,7 +38,7 @@ final class JobWriter implements LogWriter.Listener, AutoCloseable {
   private final SourceOptions options;
   private final GuardedLoop loop;
   private final TaskExecutor executor;
-  private final LogWriter writer;
+  private final BarrierWriter writer;
   private final List<SourceActor> actors;
   private final ActorScheduler scheduler;
   private @Nullable Source source;
@@ -56,7 +56,7 @@ final class JobWriter implements LogWriter.Listener, AutoCloseable {
     this.assignment = assignment;
     this.options = options;
     loop = context.createGuardedLoop();
-    writer = new LogWriter(context, assignment, this);
+    writer = new BarrierWriter(context, assignment, this);
     actors = createActors(writer.getActors(), assignment.getSplitsList());
     int threadCount = Math.clamp(actors.size(), 1, runtime.getProcessorCount());
     executor = runtime.createExecutor("write-" + assignment.getJob().getName(), threadCount);

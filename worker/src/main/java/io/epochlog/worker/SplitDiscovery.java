@@ -1,7 +1,7 @@
 package io.epochlog.worker;
 
 import io.epochlog.client.connector.Source;
-import io.epochlog.client.writer.LogWriter;
+import io.epochlog.client.writer.BarrierWriter;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.core.runtime.TaskExecutor;
 import java.time.Duration;
@@ -12,14 +12,18 @@ final class SplitDiscovery implements AutoCloseable {
   private final GuardedLoop loop;
   private final TaskExecutor executor;
   private final Source source;
-  private final LogWriter writer;
+  private final BarrierWriter writer;
   private final Duration interval;
   private List<String> acceptedSplitIds = List.of();
   private String error = "";
 
   /** Creates a search that owns {@code executor}. */
   SplitDiscovery(
-      GuardedLoop loop, TaskExecutor executor, Source source, LogWriter writer, Duration interval) {
+      GuardedLoop loop,
+      TaskExecutor executor,
+      Source source,
+      BarrierWriter writer,
+      Duration interval) {
     this.loop = loop;
     this.executor = executor;
     this.source = source;

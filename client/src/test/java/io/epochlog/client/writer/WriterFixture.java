@@ -27,7 +27,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** A writer with two actors, which the test thread runs, and scripted peers. */
-final class WriterFixture implements LogWriter.Listener, AutoCloseable {
+final class WriterFixture implements BarrierWriter.Listener, AutoCloseable {
   static final BufferOptions BUFFERS =
       new BufferOptions(4096, 1, 1 << 20, 1 << 20, 1 << 20, 64 << 20, 1000);
   static final UploadOptions UPLOADS = createUploadOptions(512 << 20, 256);
@@ -38,7 +38,7 @@ final class WriterFixture implements LogWriter.Listener, AutoCloseable {
   final MemoryBlobNodes blobNodes;
   final ScriptedCoordinator coordinator;
   final FakeNode node;
-  final LogWriter writer;
+  final BarrierWriter writer;
   boolean fenced;
   boolean cutsAtBarrier = true;
   private final List<Throwable> failures = new ArrayList<>();
@@ -67,7 +67,7 @@ final class WriterFixture implements LogWriter.Listener, AutoCloseable {
             uploads,
             failures::add);
     WriterAssignment.Builder assignment = WriterAssignments.createAssignment(3, FIRST_EPOCH, 2);
-    writer = new LogWriter(context, assignment.setNextSequences(0, 700).build(), this);
+    writer = new BarrierWriter(context, assignment.setNextSequences(0, 700).build(), this);
     runForMillis(100);
   }
 

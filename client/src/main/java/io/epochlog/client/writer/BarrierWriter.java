@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * barriers and credit, and reports each durable cut as a checkpoint. The application runs the
  * actors. Confined to its context's loop, except where a method says otherwise.
  */
-public final class LogWriter implements AutoCloseable {
+public final class BarrierWriter implements AutoCloseable {
   /** The application's side of a writer. Called on the loop, so no method may block. */
   public interface Listener {
     /** Every actor must call {@link ActorWriter#endCut} until it has ended cut {@code epoch}. */
@@ -52,7 +52,7 @@ public final class LogWriter implements AutoCloseable {
     void handleFenced();
   }
 
-  private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
+  private static final Logger LOG = LoggerFactory.getLogger(BarrierWriter.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
@@ -67,7 +67,7 @@ public final class LogWriter implements AutoCloseable {
   private long pollNumber;
 
   /** Creates a writer that calls {@code listener} only from later tasks of the loop. */
-  public LogWriter(WriterContext context, WriterAssignment assignment, Listener listener) {
+  public BarrierWriter(WriterContext context, WriterAssignment assignment, Listener listener) {
     this.context = context;
     this.assignment = assignment;
     this.listener = listener;
