@@ -264,6 +264,18 @@ class ExternalCheckpointTest {
 
     assertThat(successor.pollCredit(false)).isZero();
     assertThat(successor.pollCredit(true)).isPositive();
+    assertThat(successor.pollCredit(false)).isPositive();
+  }
+
+  @Test
+  void killedWritersLeaveTheirCreditToTheSuccessor() {
+    commit(createNext(INITIAL, low.stageCut(10), high.stageCut(10)));
+    assertThat(low.pollCredit(false) + high.pollCredit(false)).isEqualTo(8000);
+
+    coordinator.runFor(Duration.ofSeconds(2));
+
+    assertThat(openWriter("successor", 0, 8).pollCredit(false)).isEqualTo(8000);
+    assertThat(low.pollCredit(false)).isZero();
   }
 
   @Test

@@ -40,13 +40,20 @@ public final class ExternalController {
   /** A writer is closed after this many phase timeouts without a poll, which is 30 s by default. */
   private static final int SILENCE_TIMEOUT_FACTOR = 3;
 
+  private static final int NO_CREDIT_INDEX = -1;
+
   /** What the leader knows of an open attempt. */
   private static final class Session {
     final Attempt attempt;
     PollWriterRequest lastPoll = PollWriterRequest.getDefaultInstance();
     long lastPollActiveNanos;
+    boolean closing;
     long countedBytes;
-    int creditIndex;
+    long grantedLimitBytes;
+    int creditIndex = NO_CREDIT_INDEX;
+
+    /** Credit beyond the cap, which lasts until the log has a backlog again. */
+    long extendedLimitBytes;
 
     Session(Attempt attempt, long activeNanos) {
       this.attempt = attempt;
@@ -61,6 +68,7 @@ public final class ExternalController {
   private final CommandQueue commands;
   private final LongPolls polls;
   private final SortedMap<Long, Session> sessions = new TreeMap<>();
+  private List<Session> creditHolders = List.of();
   private CreditAllocator credit = new CreditAllocator(0);
   private long stagedBytes;
 
@@ -83,13 +91,13 @@ public final class ExternalController {
     polls.releaseExpired();
     Duration timeout = term.getOptions().phaseTimeout().multipliedBy(SILENCE_TIMEOUT_FACTOR);
     for (Session session : List.copyOf(sessions.values())) {
-      if (term.hasElapsed(session.lastPollActiveNanos, timeout)) {
-        session.lastPollActiveNanos = term.getActiveNanos();
+      if (!session.closing && term.hasElapsed(session.lastPollActiveNanos, timeout)) {
+        session.closing = true;
         term.recordEvent(
             "job %s: closing writer attempt %d after %d s without a poll; its staged cuts remain"
                 .formatted(
                     log.getSpec().getName(), session.attempt.getNumber(), timeout.toSeconds()));
-        closeWriter(session.attempt.getWriter());
+        closeWriter(session.attempt.getWriter()).whenComplete((_, _) -> session.closing = false);
       }
     }
   }
@@ -136,14 +144,14 @@ public final class ExternalController {
   /** Answers a writer's poll with its credit. */
   public CompletableFuture<PollWriterResponse> pollWriter(PollWriterRequest poll) {
     Session session = getSession(poll.getWriter());
+    boolean isFirstPoll = poll.getPollNumber() <= 1;
+    session.lastPollActiveNanos = term.getActiveNanos();
+    if (isFirstPoll || session.creditIndex == NO_CREDIT_INDEX) {
+      updateSessions();
+    }
     if (poll.getPollNumber() > session.lastPoll.getPollNumber()) {
       session.lastPoll = poll;
-      session.lastPollActiveNanos = term.getActiveNanos();
       credit.confirmLimit(session.creditIndex, poll.getHeldCreditBytes());
-    }
-    boolean isFirstPoll = poll.getPollNumber() <= 1;
-    if (isFirstPoll) {
-      updateSessions();
     }
     return polls.answerPoll(isFirstPoll, () -> createPollResponse(poll.getWriter()));
   }
@@ -155,7 +163,7 @@ public final class ExternalController {
     if (!log.isPaused()) {
       status.setState(sessions.isEmpty() ? "idle" : "running");
     }
-    for (Session session : sessions.values()) {
+    for (Session session : creditHolders) {
       status.setBackpressured(status.getBackpressured() || session.lastPoll.getBackpressured());
       if (!session.lastPoll.getError().isEmpty()) {
         status.setLastError(session.lastPoll.getError());
@@ -192,26 +200,27 @@ public final class ExternalController {
 
   /** Moves newly staged bytes from the writers' credit to {@link #stagedBytes}, in one step. */
   private void updateSessions() {
-    boolean changed = false;
     Set<Long> openNumbers = new HashSet<>();
     for (Attempt attempt : log.getAttempts().listAttempts()) {
       if (!attempt.isClosed()) {
         openNumbers.add(attempt.getNumber());
-        changed |=
-            sessions.putIfAbsent(attempt.getNumber(), new Session(attempt, term.getActiveNanos()))
-                == null;
+        sessions.computeIfAbsent(
+            attempt.getNumber(), _ -> new Session(attempt, term.getActiveNanos()));
       }
     }
-    if (sessions.keySet().retainAll(openNumbers) || changed) {
-      credit = new CreditAllocator(sessions.size());
-      int index = 0;
-      for (Session session : sessions.values()) {
-        session.creditIndex = index++;
-        session.countedBytes = 0;
-        credit.confirmLimit(session.creditIndex, session.lastPoll.getHeldCreditBytes());
-      }
+    sessions.keySet().retainAll(openNumbers);
+    // A killed writer stays open for a long time, and its successor needs the credit now.
+    List<Session> polling =
+        sessions.values().stream()
+            .filter(
+                session ->
+                    !term.hasElapsed(
+                        session.lastPollActiveNanos, term.getOptions().workerTimeout()))
+            .toList();
+    if (!polling.equals(creditHolders)) {
+      divideCredit(polling);
     }
-    for (Session session : sessions.values()) {
+    for (Session session : creditHolders) {
       credit.recordCommit(
           session.creditIndex, session.attempt.getWrittenBytes() - session.countedBytes);
       session.countedBytes = session.attempt.getWrittenBytes();
@@ -219,21 +228,39 @@ public final class ExternalController {
     stagedBytes = log.getAttempts().getStagedBytes();
   }
 
+  private void divideCredit(List<Session> holders) {
+    creditHolders.forEach(session -> session.creditIndex = NO_CREDIT_INDEX);
+    creditHolders = holders;
+    credit = new CreditAllocator(holders.size());
+    for (int index = 0; index < holders.size(); index++) {
+      Session session = holders.get(index);
+      session.creditIndex = index;
+      session.countedBytes = 0;
+      credit.confirmLimit(
+          index, Math.max(session.grantedLimitBytes, session.lastPoll.getHeldCreditBytes()));
+    }
+  }
+
   private PollWriterResponse createPollResponse(WriterId writer) {
     Session session = getSession(writer);
     long capBytes = log.getSpec().getBacklogCapBytes();
     long diskBytes = log.isPaused() ? 0 : blobNodes.getAvailableBytesPerLog();
-    long limitBytes =
-        credit.grantCredit(
-            session.creditIndex,
-            Math.min(diskBytes, capBytes - log.getBacklogBytes() - stagedBytes));
-    if (log.getBacklogRows() == 0 && session.lastPoll.getBackpressured()) {
+    session.grantedLimitBytes =
+        session.creditIndex == NO_CREDIT_INDEX
+            ? 0
+            : credit.grantCredit(
+                session.creditIndex,
+                Math.min(diskBytes, capBytes - log.getBacklogBytes() - stagedBytes));
+    if (log.getBacklogRows() > 0 || diskBytes == 0) {
+      session.extendedLimitBytes = 0;
+    } else if (session.lastPoll.getBackpressured()) {
       // Only a commit can make room now, and the engine's barrier may wait behind a blocked row.
-      long extraBytes = Math.ceilDiv(Math.min(diskBytes, capBytes), sessions.size());
-      limitBytes = Math.max(limitBytes, session.lastPoll.getHeldCreditBytes() + extraBytes);
+      session.extendedLimitBytes =
+          session.lastPoll.getHeldCreditBytes()
+              + Math.ceilDiv(Math.min(diskBytes, capBytes), Math.max(1, creditHolders.size()));
     }
     return PollWriterResponse.newBuilder()
-        .setCreditLimitBytes(limitBytes)
+        .setCreditLimitBytes(Math.max(session.grantedLimitBytes, session.extendedLimitBytes))
         .addAllUnusableNodeIds(blobNodes.getUnusableNodeIds())
         .build();
   }
