@@ -1,6 +1,7 @@
 package io.epochlog.simulation;
 
 import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.CommandResult;
 import io.epochlog.coordinator.proto.CommitCheckpoint;
@@ -10,6 +11,7 @@ import io.epochlog.core.id.Epoch;
 import io.epochlog.fake.FakeNode;
 import io.epochlog.rpc.proto.CommitTask;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.ExternalCheckpoint;
 import io.epochlog.rpc.proto.ReadPriority;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.Request;
@@ -35,6 +37,24 @@ final class CoverageObserver implements Observer {
   @Override
   public void observeRefusedCommand(Command command, CommandResult result) {
     world.recordCoverage(Coverage.COMMAND_REFUSED);
+  }
+
+  @Override
+  public void observeBeforeCommand(Command command) {
+    BlobRecord moved =
+        world.getMetadata().getBlobs().findBlob(command.getReplaceReplica().getBlobId());
+    recordIf(moved != null && moved.getStagedCutCount() > 0, Coverage.STAGED_BLOB_MOVED);
+    ExternalCheckpoint checkpoint = command.getCommitCuts().getCheckpoint();
+    LogState log = world.getMetadata().findLog(checkpoint.getLogId());
+    recordIf(
+        log != null
+            && checkpoint.getId().getEpoch() > log.getCommittedEpoch().value()
+            && log.getAttempts().listAttempts().stream()
+                .anyMatch(
+                    attempt ->
+                        attempt.isClosed()
+                            && attempt.getWriter().equals(checkpoint.getCuts(0).getWriter())),
+        Coverage.COMMIT_AFTER_WRITER_CLOSED);
   }
 
   @Override

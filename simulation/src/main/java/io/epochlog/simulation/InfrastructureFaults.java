@@ -48,6 +48,10 @@ final class InfrastructureFaults {
     addProcessFaults(faults, "worker", () -> draws.drawElement(cluster.workers));
     addProcessFaults(faults, "blob node", () -> draws.drawElement(cluster.blobNodes));
     addProcessFaults(faults, "coordinator", this::drawCoordinator);
+    for (EngineHost engine : cluster.engines) {
+      addProcessFaults(faults, "host of an engine", () -> engine);
+      faults.add(Fault.createInstant("restart an engine", engine::restartRun));
+    }
     Collections.addAll(
         faults,
         new Fault("stop a worker", this::stopWorker),

@@ -8,6 +8,7 @@ import io.epochlog.rpc.config.CoordinatorAddress;
 import io.epochlog.rpc.config.NodeConfig;
 import io.epochlog.simulation.model.ConsensusGroup;
 import io.epochlog.simulation.model.Draws;
+import io.epochlog.simulation.model.SimulatedJob;
 import io.epochlog.simulation.model.World;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,11 +21,13 @@ final class SimulatedCluster {
   final List<CoordinatorHost> coordinators = new ArrayList<>();
   final List<BlobHost> blobNodes = new ArrayList<>();
   final List<WorkerHost> workers = new ArrayList<>();
+  final List<EngineHost> engines = new ArrayList<>();
   final ClusterConfig config;
+  private final NodeSettings settings;
 
   SimulatedCluster(World world) {
     Draws draws = world.getDraws();
-    NodeSettings settings = NodeSettings.drawSettings(draws);
+    settings = NodeSettings.drawSettings(draws);
     int coordinatorCount = draws.drawElement(List.of(1, 3, 3, 3));
     List<String> coordinatorNames =
         IntStream.rangeClosed(1, coordinatorCount)
@@ -56,7 +59,15 @@ final class SimulatedCluster {
   }
 
   List<SimulatedHost> getHosts() {
-    return ImmutableList.copyOf(Iterables.concat(coordinators, blobNodes, workers));
+    return ImmutableList.copyOf(Iterables.concat(coordinators, blobNodes, workers, engines));
+  }
+
+  /** Starts the outside engine that writes {@code job}. */
+  void startEngine(World world, SimulatedJob job) {
+    engines.add(
+        new EngineHost(
+            world, createConfig("engine-" + job.getName(), "engines"), settings.worker(), job));
+    engines.getLast().startIfStopped();
   }
 
   private NodeConfig createConfig(String name, String failureDomain) {

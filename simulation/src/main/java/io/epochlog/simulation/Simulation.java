@@ -7,10 +7,12 @@ import io.epochlog.fake.FakeNode;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.simulation.invariant.BacklogStaysWithinCap;
 import io.epochlog.simulation.invariant.BarriersFollowTheirRows;
 import io.epochlog.simulation.invariant.CheckpointsIgnoreSinks;
 import io.epochlog.simulation.invariant.CheckpointsMatchSource;
+import io.epochlog.simulation.invariant.CommitsMatchEngineCheckpoints;
 import io.epochlog.simulation.invariant.HistoricalReadsObeyBudget;
 import io.epochlog.simulation.invariant.NoInternalErrors;
 import io.epochlog.simulation.invariant.PhasesNeedPlannedActors;
@@ -47,9 +49,11 @@ final class Simulation {
   private final Administrator admin;
   private final RecoveryCheck recovery;
   private final boolean hasInfrastructureFaults;
+  private final boolean hasExternalCheckpoints;
   private boolean offering = true;
 
-  private Simulation(World world) {
+  private Simulation(World world, boolean hasExternalCheckpoints) {
+    this.hasExternalCheckpoints = hasExternalCheckpoints;
     this.world = world;
     draws = world.getDraws();
     hasInfrastructureFaults = draws.drawChance(0.85);
@@ -59,6 +63,7 @@ final class Simulation {
     List.of(
             new PhasesNeedPlannedActors(world),
             new CheckpointsMatchSource(world),
+            new CommitsMatchEngineCheckpoints(world),
             new SavedRowsAreDurable(world),
             new SinksSeeOnlySavedRows(world),
             output,
@@ -76,12 +81,15 @@ final class Simulation {
     recovery = new RecoveryCheck(world, cluster, admin, output);
   }
 
+  /**
+   * Runs a seed. A negative one has jobs with external checkpoints, and the others have sources.
+   */
   static SeedResult runSeed(long seed) {
     World world = new World(seed);
     FakeCluster clock = world.getCluster();
     CURRENT_CLOCK.set(clock);
     try {
-      new Simulation(world).runPhases();
+      new Simulation(world, seed < 0).runPhases();
     } catch (RuntimeException | Error failure) {
       world.recordViolation("a task threw " + Throwables.getStackTraceAsString(failure));
     } finally {
@@ -116,12 +124,18 @@ final class Simulation {
 
   private void submitJob(SimulatedJob job) {
     world.addJob(job);
-    admin.sendRequest(Request.newBuilder().setSubmitJob(job.drawSubmission()));
+    SubmitJobRequest.Builder submission = job.drawSubmission().toBuilder();
+    if (hasExternalCheckpoints) {
+      submission.clearSplitIds().getJobBuilder().clearSource();
+    }
+    admin.sendRequest(Request.newBuilder().setSubmitJob(submission));
     recovery.waitUntil(
         "JobsAreAccepted",
         () -> world.getMetadata().findLog(job.getLogId()) == null ? job.getName() : "");
     offerRows(job.getSource(), draws.drawMagnitude(2, 100) / 100.0, draws.drawInt(1, 10));
-    if (draws.drawChance(0.3)) {
+    if (hasExternalCheckpoints) {
+      cluster.startEngine(world, job);
+    } else if (draws.drawChance(0.3)) {
       world
           .getCluster()
           .schedule(

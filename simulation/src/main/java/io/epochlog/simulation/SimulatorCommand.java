@@ -23,7 +23,10 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     showDefaultValues = true)
 public final class SimulatorCommand implements Callable<Integer> {
-  @Option(names = "--first-seed", paramLabel = "N", description = "The first seed.")
+  @Option(
+      names = "--first-seed",
+      paramLabel = "N",
+      description = "The first seed. Negative seeds have external checkpoints.")
   private long firstSeed = 1;
 
   @Option(names = "--seeds", paramLabel = "N", description = "How many consecutive seeds to run.")

@@ -2,6 +2,7 @@ package io.epochlog.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.epochlog.simulation.model.Coverage;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class SimulationTest {
   private static final int SEED_COUNT = 600;
+  private static final int EXTERNAL_SEED_COUNT = 200;
   private static final int REPLAYED_SEED_COUNT = 30;
 
   private static List<SeedResult> results;
@@ -17,7 +19,12 @@ class SimulationTest {
   @BeforeAll
   static void runFixedSeeds() {
     results =
-        LongStream.rangeClosed(1, SEED_COUNT).parallel().mapToObj(Simulation::runSeed).toList();
+        LongStream.concat(
+                LongStream.rangeClosed(1, SEED_COUNT),
+                LongStream.rangeClosed(-EXTERNAL_SEED_COUNT, -1))
+            .parallel()
+            .mapToObj(Simulation::runSeed)
+            .toList();
   }
 
   @Test
@@ -38,7 +45,10 @@ class SimulationTest {
 
   @Test
   void replaysSeedsExactly() {
-    for (SeedResult result : results.subList(0, REPLAYED_SEED_COUNT)) {
+    for (SeedResult result :
+        Iterables.concat(
+            results.subList(0, REPLAYED_SEED_COUNT),
+            results.subList(SEED_COUNT, SEED_COUNT + REPLAYED_SEED_COUNT))) {
       assertThat(Simulation.runSeed(result.seed())).isEqualTo(result);
     }
   }

@@ -3,6 +3,7 @@ package io.epochlog.simulation.invariant;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.core.id.Epoch;
+import io.epochlog.rpc.proto.ExternalCheckpoint;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.simulation.model.SimulatedSink;
 import io.epochlog.simulation.model.SourceRow;
@@ -24,6 +25,10 @@ public final class BarriersFollowTheirRows extends Invariant {
 
   @Override
   public void observeAppliedCommand(Command command) {
+    if (command.hasCommitCuts()) {
+      ExternalCheckpoint checkpoint = command.getCommitCuts().getCheckpoint();
+      lastEpochsByLogId.merge(checkpoint.getLogId(), checkpoint.getId().getEpoch(), Math::max);
+    }
     if (command.hasCommitCheckpoint()) {
       PhaseId phase = command.getCommitCheckpoint().getPhase();
       long lastEpoch = lastEpochsByLogId.getOrDefault(phase.getLogId(), 0L);

@@ -4,6 +4,7 @@ import io.epochlog.coordinator.proto.BlobNodeRecord;
 import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.state.BlobTable;
+import io.epochlog.rpc.proto.BlobExtent;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.simulation.model.World;
 import java.util.Objects;
@@ -20,6 +21,11 @@ public final class SavedRowsAreDurable extends Invariant {
     for (ReportPhaseRequest report : command.getCommitCheckpoint().getReportsList()) {
       report.getCut().getExtentsList().forEach(extent -> checkReplicas(extent.getBlobId()));
     }
+    // A repeated request may name a blob that is deleted by now.
+    command.getStageCut().getCut().getExtentsList().stream()
+        .map(BlobExtent::getBlobId)
+        .filter(blobId -> !world.getMetadata().getBlobs().isDeleted(blobId))
+        .forEach(this::checkReplicas);
     if (command.hasReplaceReplica()) {
       checkReplicas(command.getReplaceReplica().getBlobId());
     }
