@@ -35,6 +35,8 @@
     <module>connectors/digest</module>
     <module>test-support</module>
     <module>cli</module>
+    <module>connectors/flink</module>
+    <module>examples</module>
     <module>simulation</module>
     <module>system-tests</module>
     <module>benchmarks</module>
@@ -45,6 +47,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <protobuf.version>4.36.2</protobuf.version>
     <kafka.version>4.4.0</kafka.version>
+    <flink.version>2.3.0</flink.version>
     <ratis.version>3.3.0</ratis.version>
     <test.jvm.options>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</test.jvm.options>
     <!--

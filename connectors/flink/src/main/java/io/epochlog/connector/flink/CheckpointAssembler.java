@@ -1,0 +1,144 @@
+package io.epochlog.connector.flink;
+
+import com.google.common.collect.Iterables;
+import io.epochlog.client.embedded.Checkpoint;
+import io.epochlog.client.embedded.LogClient;
+import io.epochlog.client.embedded.StagedCut;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.ErrorCode;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.flink.api.common.state.ListState;
+import org.apache.flink.api.common.state.ListStateDescriptor;
+import org.apache.flink.api.common.state.OperatorStateStore;
+import org.apache.flink.api.common.typeutils.base.IntSerializer;
+import org.apache.flink.api.common.typeutils.base.array.BytePrimitiveArraySerializer;
+import org.apache.flink.runtime.execution.SuppressRestartsException;
+import org.apache.flink.runtime.state.StateInitializationContext;
+import org.apache.flink.runtime.state.StateSnapshotContext;
+import org.apache.flink.streaming.api.connector.sink2.CommittableMessage;
+import org.apache.flink.streaming.api.connector.sink2.CommittableSummary;
+import org.apache.flink.streaming.api.connector.sink2.CommittableWithLineage;
+import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
+import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
+import org.apache.flink.streaming.api.operators.util.SimpleVersionedListState;
+import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins the writers' cuts into one {@link Checkpoint} for each barrier. Its state is the last one,
+ * which the next names as its predecessor, so the chain does not depend on Flink's checkpoint ids.
+ *
+ * <p>A cut covers its writer's earlier cuts, so only the latest counts. That makes the rows of an
+ * aborted checkpoint part of the next, and lets a writer whose input has ended stay silent.
+ */
+@SuppressWarnings("NullAway.Init") // Flink calls initializeState before any other method.
+final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessage<Checkpoint>>
+    implements OneInputStreamOperator<
+        CommittableMessage<WriterCut>, CommittableMessage<Checkpoint>> {
+  private static final long serialVersionUID = 1L;
+
+  private final LogAddress address;
+  private final boolean startWithoutState;
+  private transient ListState<Checkpoint> checkpointState;
+  private transient ListState<Integer> keyGroupCountState;
+  private transient Map<Integer, StagedCut> cutsByFirstVnode;
+  private transient Checkpoint lastCheckpoint;
+  private transient int vnodeCount;
+  private transient int keyGroupCount;
+  private transient long lastBarrierId;
+  private transient boolean hasNewCuts;
+
+  CheckpointAssembler(LogAddress address, boolean startWithoutState) {
+    this.address = address;
+    this.startWithoutState = startWithoutState;
+  }
+
+  @Override
+  public void initializeState(StateInitializationContext context) throws Exception {
+    super.initializeState(context);
+    OperatorStateStore store = context.getOperatorStateStore();
+    checkpointState =
+        new SimpleVersionedListState<>(
+            store.getListState(
+                new ListStateDescriptor<>("checkpoint", BytePrimitiveArraySerializer.INSTANCE)),
+            Serializers.CHECKPOINT);
+    keyGroupCountState =
+        store.getListState(new ListStateDescriptor<>("key-group-count", IntSerializer.INSTANCE));
+    keyGroupCountState.get().forEach(stored -> keyGroupCount = stored);
+    cutsByFirstVnode = new TreeMap<>();
+    lastBarrierId = context.getRestoredCheckpointId().orElse(0);
+    try (LogClient log = address.connect()) {
+      vnodeCount = log.getVnodes().getSize();
+      lastCheckpoint = verifyStart(log, Iterables.getFirst(checkpointState.get(), null));
+    }
+  }
+
+  @Override
+  public void processElement(StreamRecord<CommittableMessage<WriterCut>> element) {
+    if (element.getValue() instanceof CommittableWithLineage<WriterCut> message) {
+      WriterCut next = message.getCommittable();
+      if (keyGroupCount != 0 && keyGroupCount != next.keyGroupCount()) {
+        throw new SuppressRestartsException(
+            new IllegalStateException(
+                "the sink's maximum parallelism changed from %d to %d, which would move keys to other vnodes; set it to %d"
+                    .formatted(keyGroupCount, next.keyGroupCount(), keyGroupCount)));
+      }
+      keyGroupCount = next.keyGroupCount();
+      cutsByFirstVnode.put(next.cut().getVnodes().start(), next.cut());
+      hasNewCuts = true;
+    }
+  }
+
+  @Override
+  public void prepareSnapshotPreBarrier(long checkpointId) {
+    lastBarrierId = checkpointId;
+    emitCheckpoint(checkpointId);
+  }
+
+  /** The final checkpoint's id is unknown here, but it is above that of the last barrier. */
+  @Override
+  public void finish() {
+    emitCheckpoint(lastBarrierId + 1);
+  }
+
+  @Override
+  public void snapshotState(StateSnapshotContext context) throws Exception {
+    super.snapshotState(context);
+    checkpointState.update(List.of(lastCheckpoint));
+    keyGroupCountState.update(List.of(keyGroupCount));
+  }
+
+  /** A restart would meet the same refusal, so it ends the job before any row is committed. */
+  private Checkpoint verifyStart(LogClient log, @Nullable Checkpoint restored) {
+    if (restored == null) {
+      Checkpoint head = log.fetchLastCheckpoint();
+      if (head.getEpoch() > 0 && !startWithoutState) {
+        throw new SuppressRestartsException(
+            new IllegalStateException(
+                "the sink has no state, but job %s has already committed epoch %d; restore the newest checkpoint or savepoint, or use withStartWithoutState() if the input is new"
+                    .formatted(address.jobName(), head.getEpoch())));
+      }
+      return head;
+    }
+    try {
+      log.verifyCheckpoint(restored);
+      return restored;
+    } catch (RpcException failure) {
+      throw failure.getCode() == ErrorCode.FAILED_PRECONDITION
+          ? new SuppressRestartsException(failure)
+          : failure;
+    }
+  }
+
+  private void emitCheckpoint(long checkpointId) {
+    if (hasNewCuts) {
+      hasNewCuts = false;
+      lastCheckpoint = lastCheckpoint.createNext(cutsByFirstVnode.values(), vnodeCount);
+      output.collect(new StreamRecord<>(new CommittableSummary<>(0, 1, checkpointId, 1, 0)));
+      output.collect(
+          new StreamRecord<>(new CommittableWithLineage<>(lastCheckpoint, checkpointId, 0)));
+    }
+  }
+}

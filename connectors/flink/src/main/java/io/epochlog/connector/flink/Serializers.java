@@ -1,0 +1,53 @@
+package io.epochlog.connector.flink;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import io.epochlog.client.embedded.Checkpoint;
+import io.epochlog.client.embedded.StagedCut;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.function.Function;
+import org.apache.flink.core.io.SimpleVersionedSerializer;
+import org.apache.flink.util.function.FunctionWithException;
+
+/** The formats in which Flink sends and stores cuts and checkpoints. */
+final class Serializers {
+  static final SimpleVersionedSerializer<Checkpoint> CHECKPOINT =
+      new Versioned<>(Checkpoint::toBytes, Checkpoint::fromBytes);
+
+  static final SimpleVersionedSerializer<WriterCut> WRITER_CUT =
+      new Versioned<>(
+          cut -> Bytes.concat(Ints.toByteArray(cut.keyGroupCount()), cut.cut().toBytes()),
+          bytes ->
+              new WriterCut(
+                  StagedCut.fromBytes(Arrays.copyOfRange(bytes, Integer.BYTES, bytes.length)),
+                  Ints.fromByteArray(bytes)));
+
+  private static final int FORMAT_VERSION = 1;
+
+  private Serializers() {}
+
+  private record Versioned<T>(
+      Function<T, byte[]> writer, FunctionWithException<byte[], T, IOException> parser)
+      implements SimpleVersionedSerializer<T> {
+    @Override
+    public int getVersion() {
+      return FORMAT_VERSION;
+    }
+
+    @Override
+    public byte[] serialize(T value) {
+      return writer.apply(value);
+    }
+
+    @Override
+    public T deserialize(int version, byte[] bytes) throws IOException {
+      if (version != FORMAT_VERSION) {
+        throw new IOException(
+            "the sink's state has format version %d; this release reads version %d"
+                .formatted(version, FORMAT_VERSION));
+      }
+      return parser.apply(bytes);
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package io.epochlog.connector.flink;
+
+import io.epochlog.client.embedded.LogClient;
+import io.epochlog.client.embedded.LogWriter;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import org.apache.flink.api.common.TaskInfo;
+import org.apache.flink.api.connector.sink2.CommittingSinkWriter;
+import org.apache.flink.api.connector.sink2.WriterInitContext;
+import org.apache.flink.api.java.functions.KeySelector;
+import org.apache.flink.metrics.Counter;
+
+/** Writes one subtask's vnodes and stages a cut at each barrier. It has no Flink state. */
+final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
+  private final LogClient log;
+  private final KeySelector<T, ?> keySelector;
+  private final RowMapper<T> mapper;
+  private final KeyPartitioning partitioning;
+  private final Counter sentRecords;
+  private final LogWriter writer;
+
+  /** Takes ownership of {@code log}. */
+  SubtaskWriter(
+      LogClient log,
+      WriterInitContext context,
+      KeySelector<T, ?> keySelector,
+      RowMapper<T> mapper) {
+    this.log = log;
+    this.keySelector = keySelector;
+    this.mapper = mapper;
+    TaskInfo task = context.getTaskInfo();
+    partitioning =
+        new KeyPartitioning(
+            log.getVnodes(),
+            task.getMaxNumberOfParallelSubtasks(),
+            task.getNumberOfParallelSubtasks(),
+            task.getIndexOfThisSubtask());
+    sentRecords = context.metricGroup().getNumRecordsSendCounter();
+    writer = log.openWriter(partitioning.getVnodes());
+  }
+
+  @Override
+  public void write(T record, Context context) throws IOException, InterruptedException {
+    Object key;
+    try {
+      key = keySelector.getKey(record);
+    } catch (Exception failure) {
+      throw new IOException("the key selector failed", failure);
+    }
+    writer.writeRow(
+        mapper.getOperation(record),
+        partitioning.computeVnode(key),
+        row -> mapper.setColumns(record, row));
+    sentRecords.inc();
+  }
+
+  /** Flink calls {@link #prepareCommit} next, which does the work. */
+  @Override
+  public void flush(boolean endOfInput) {}
+
+  @Override
+  public Collection<WriterCut> prepareCommit() throws InterruptedException {
+    return List.of(new WriterCut(writer.stageCut(), partitioning.getKeyGroupCount()));
+  }
+
+  @Override
+  public void close() {
+    try (log) {
+      writer.close();
+    }
+  }
+}

@@ -1,0 +1,218 @@
+package io.epochlog.connector.flink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.apache.flink.api.common.functions.RichMapFunction;
+import org.apache.flink.api.common.state.CheckpointListener;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
+import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
+import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Aborted checkpoints, lost completion notices and savepoints, with Flink in this JVM. */
+@Timeout(300)
+class CheckpointProtocolIT {
+  private static final AtomicInteger FAULT_COUNT = new AtomicInteger();
+  private static final AtomicInteger ABORT_COUNT = new AtomicInteger();
+  private static LogFixture fixture;
+
+  private final Configuration configuration = new Configuration();
+  private String jobName;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    fixture = new LogFixture();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    fixture.close();
+  }
+
+  @BeforeEach
+  void submitJob() throws IOException {
+    jobName = fixture.submitJob();
+    FAULT_COUNT.set(0);
+    configuration.setString("parallelism.default", "2");
+    configuration.setString("execution.checkpointing.interval", "100ms");
+    configuration.setString("restart-strategy.type", "fixed-delay");
+    configuration.setString("restart-strategy.fixed-delay.attempts", "10");
+    configuration.setString("restart-strategy.fixed-delay.delay", "10ms");
+  }
+
+  @Test
+  void rowsOfAbortedCheckpointsBelongToTheNext() throws Exception {
+    configuration.setString("execution.checkpointing.timeout", "1s");
+    configuration.setString("execution.checkpointing.tolerable-failed-checkpoints", "1000");
+
+    startJob(
+            6000,
+            2000,
+            events -> events.map(new StallOneSubtask()).sinkTo(createSink().withPartitionedInput()))
+        .getJobExecutionResult()
+        .get();
+
+    assertThat(ABORT_COUNT.get()).isPositive();
+    fixture.assertExactOutput(jobName, 6000);
+  }
+
+  @Test
+  void failuresAtCompletionAndAtTheEndOfInputLoseNothing() throws Exception {
+    configuration.setString("execution.checkpointing.unaligned.enabled", "true");
+
+    startJob(
+            4000,
+            2000,
+            events ->
+                events
+                    .transform("faults", events.getType(), new FailRepeatedly())
+                    .sinkTo(createSink()))
+        .getJobExecutionResult()
+        .get();
+
+    assertThat(FAULT_COUNT.get()).isEqualTo(4);
+    fixture.assertExactOutput(jobName, 4000);
+  }
+
+  @Test
+  void savepointWithAPendingCommitIsRestoredOnceAndThenRefused() throws Exception {
+    // No checkpoint follows the savepoint, so Flink never sends a completion notice for its rows.
+    configuration.removeKey("execution.checkpointing.interval");
+    JobClient first = startJob(4000, 200, events -> events.sinkTo(createSink()).uid("sink"));
+    String savepoint =
+        await()
+            .atMost(Duration.ofMinutes(2))
+            .ignoreExceptions()
+            .until(
+                () ->
+                    first
+                        .triggerSavepoint(
+                            fixture.getDirectory().toUri().toString(),
+                            SavepointFormatType.CANONICAL)
+                        .get(),
+                path -> fixture.getJob(jobName).getStagedRows() > 0);
+    first.cancel().get();
+    assertThat(fixture.getJob(jobName).getSavedRows()).isZero();
+
+    configuration.setString("execution.checkpointing.interval", "100ms");
+    configuration.setString("execution.state-recovery.path", savepoint);
+    configuration.setString("parallelism.default", "3");
+    startJob(4000, 4000, events -> events.sinkTo(createSink()).uid("sink"))
+        .getJobExecutionResult()
+        .get();
+    fixture.assertExactOutput(jobName, 4000);
+
+    assertJobFails(
+        events -> events.sinkTo(createSink()).uid("sink"),
+        "restore the newest checkpoint or savepoint");
+    assertThat(fixture.getJob(jobName).getSavedRows()).isEqualTo(4000);
+  }
+
+  @Test
+  void startWithoutStateNeedsConsentOnceTheLogHasRows() throws Exception {
+    configuration.removeKey("execution.checkpointing.interval");
+    configuration.setString("execution.runtime-mode", "BATCH");
+    startJob(100, 100_000, events -> events.sinkTo(createSink())).getJobExecutionResult().get();
+
+    assertJobFails(events -> events.sinkTo(createSink()), "the sink has no state");
+    startJob(100, 100_000, events -> events.sinkTo(createSink().withStartWithoutState()))
+        .getJobExecutionResult()
+        .get();
+
+    assertThat(fixture.getJob(jobName).getSavedRows()).isEqualTo(200);
+  }
+
+  @Test
+  void inputThatIsNotPartitionedByKeyIsRefused() {
+    configuration.setString("restart-strategy.type", "none");
+
+    assertJobFails(
+        events -> events.rebalance().sinkTo(createSink().withPartitionedInput()),
+        "remove withPartitionedInput()");
+  }
+
+  private EpochlogSink<long[]> createSink() {
+    return CountingJob.createSink(fixture.getConfigFile(), jobName);
+  }
+
+  private JobClient startJob(
+      long rowCount, long rowsPerSecond, Consumer<DataStream<long[]>> addSink) throws Exception {
+    StreamExecutionEnvironment environment =
+        StreamExecutionEnvironment.createLocalEnvironment(configuration);
+    addSink.accept(CountingJob.countEvents(environment, rowCount, rowsPerSecond));
+    return environment.executeAsync();
+  }
+
+  private void assertJobFails(Consumer<DataStream<long[]>> addSink, String message) {
+    assertThatThrownBy(() -> startJob(4000, 100_000, addSink).getJobExecutionResult().get())
+        .rootCause()
+        .hasMessageContaining(message);
+  }
+
+  /**
+   * Outlasts the checkpoint timeout in subtask 0, so that only the other writer sees that barrier.
+   */
+  private static final class StallOneSubtask extends RichMapFunction<long[], long[]>
+      implements CheckpointListener {
+    private static final long serialVersionUID = 1L;
+
+    @Override
+    public long[] map(long[] event) throws InterruptedException {
+      if (event[1] > 1000
+          && getRuntimeContext().getTaskInfo().getIndexOfThisSubtask() == 0
+          && FAULT_COUNT.compareAndSet(0, 1)) {
+        Thread.sleep(2500);
+      }
+      return event;
+    }
+
+    @Override
+    public void notifyCheckpointComplete(long checkpointId) {}
+
+    @Override
+    public void notifyCheckpointAborted(long checkpointId) {
+      ABORT_COUNT.incrementAndGet();
+    }
+  }
+
+  /** Fails twice at a completion notice, and twice after the end of the input. */
+  private static final class FailRepeatedly extends AbstractStreamOperator<long[]>
+      implements OneInputStreamOperator<long[], long[]> {
+    private static final long serialVersionUID = 1L;
+
+    private boolean finished;
+
+    @Override
+    public void processElement(StreamRecord<long[]> element) {
+      output.collect(element);
+    }
+
+    @Override
+    public void finish() {
+      finished = true;
+    }
+
+    @Override
+    public void notifyCheckpointComplete(long checkpointId) {
+      if (getRuntimeContext().getTaskInfo().getIndexOfThisSubtask() == 0
+          && FAULT_COUNT.get() < (finished ? 4 : 2)) {
+        throw new IllegalStateException("injected fault " + FAULT_COUNT.incrementAndGet());
+      }
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package io.epochlog.connector.flink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.epochlog.cli.cluster.LocalCluster;
+import io.epochlog.cli.cluster.LocalClusterOptions;
+import io.epochlog.cli.jobfile.JobFileParser;
+import io.epochlog.cli.verify.SinkDatabase;
+import io.epochlog.cli.verify.TemporaryCluster;
+import io.epochlog.client.admin.AdminClient;
+import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.tls.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A small cluster of real processes with TLS, whose external jobs write to SQLite. */
+final class LogFixture implements AutoCloseable {
+  private final TemporaryCluster temporary;
+  private final LocalCluster cluster;
+  private final AdminClient admin;
+  private int jobCount;
+
+  LogFixture() throws IOException {
+    temporary = new TemporaryCluster(null, "epochlog-flink-", System.err::println);
+    cluster =
+        temporary.startCluster(
+            new LocalClusterOptions()
+                .setNodeCount(Role.COORDINATOR, 1)
+                .setNodeCount(Role.BLOB, 3)
+                .setNodeCount(Role.WORKER, 1));
+    admin = cluster.createAdminClient();
+  }
+
+  Path getDirectory() {
+    return temporary.getDirectory();
+  }
+
+  String getConfigFile() {
+    return cluster.getClientConfigFile().resolveSibling("writer.yaml").toString();
+  }
+
+  /** Submits a job with the columns of {@link CountingJob}, and returns its name. */
+  String submitJob() throws IOException {
+    String name = "job-" + ++jobCount;
+    Path file =
+        Files.writeString(
+            getDirectory().resolve(name + ".yaml"),
+            """
+        name: %s
+        parallelism: 1
+        vnodes: 256
+        backlog_cap: 1GiB
+        schema:
+          key: [account]
+          columns:
+            - {name: account, type: int64}
+            - {name: id, type: int64}
+            - {name: running_count, type: int64}
+        source: {type: external}
+        sinks:
+          - {name: local, type: sqlite, path: %s.db, table: events}
+        """
+                .formatted(name, name));
+    admin.submitJob(new JobFileParser(ConnectorRegistry.load()).parseJobFile(file));
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> getJob(name).getSinks(0).getState().equals("running"));
+    return name;
+  }
+
+  JobStatus getJob(String name) {
+    return admin.getJobStatus(name);
+  }
+
+  SinkDatabase getDatabase(String name) {
+    return SinkDatabase.createSqlite(getDirectory().resolve(name + ".db"));
+  }
+
+  /** Returns one integer column of a query's result. */
+  List<Long> queryValues(String name, String sql) throws SQLException {
+    SinkDatabase database = getDatabase(name);
+    try (Connection connection = database.openConnection(database.urls().get(0));
+        Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(sql)) {
+      List<Long> values = new ArrayList<>();
+      while (result.next()) {
+        values.add(result.getLong(1));
+      }
+      return values;
+    }
+  }
+
+  /**
+   * Checks that the sink gets each id below {@code rowCount} once, and each account's counts in
+   * order.
+   */
+  void assertExactOutput(String name, long rowCount) throws SQLException {
+    await().atMost(Duration.ofMinutes(2)).until(() -> getJob(name).getBacklogRows() == 0);
+    assertThat(queryValues(name, "SELECT count(*) FROM events")).containsExactly(rowCount);
+    assertThat(queryValues(name, "SELECT count(DISTINCT id) FROM events WHERE id < " + rowCount))
+        .containsExactly(rowCount);
+    assertThat(
+            queryValues(
+                name,
+                """
+            SELECT account FROM (
+              SELECT *, row_number() OVER (PARTITION BY account ORDER BY rowid) AS expected FROM events)
+            WHERE running_count != expected LIMIT 10
+            """))
+        .as("accounts out of order")
+        .isEmpty();
+    assertThat(
+            queryValues(
+                name,
+                "SELECT account FROM events GROUP BY account HAVING count(DISTINCT _vnode) > 1 LIMIT 10"))
+        .as("accounts in several vnodes")
+        .isEmpty();
+    assertThat(getJob(name).getStagedRows()).isZero();
+  }
+
+  @Override
+  public void close() {
+    admin.close();
+    temporary.markSucceeded();
+    temporary.close();
+  }
+}
