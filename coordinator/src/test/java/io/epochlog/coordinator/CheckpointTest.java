@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.rpc.proto.Empty;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.PhaseKind;
+import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.PollWriterResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.UpdateJobRequest;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class CheckpointTest {
@@ -104,6 +107,31 @@ class CheckpointTest {
     PollWriterResponse poll = coordinator.pollWriter("worker-1");
     assertThat(poll.getBarrierEpoch()).isEqualTo(2);
     assertThat(poll.getCreditLimitBytes()).isEqualTo(1000);
+  }
+
+  @Test
+  void answersABackpressuredWriterAsSoonAsItsCreditRises() {
+    coordinator.commitBlob(1000);
+    CompletableFuture<Response> response =
+        coordinator.send(
+            Request.newBuilder()
+                .setPollWriter(
+                    PollWriterRequest.newBuilder()
+                        .setWriter(coordinator.getWriterId("worker-1"))
+                        .setPollNumber(1000)
+                        .setBarrierEpoch(1)
+                        .setUnfinishedSplitCount(1)
+                        .setBackpressured(true)));
+    coordinator.runFor(Duration.ofMillis(60));
+    assertThat(response).isNotDone();
+
+    coordinator.call(
+        Request.newBuilder()
+            .setUpdateJob(
+                UpdateJobRequest.newBuilder().setJobName("job").setBacklogCapBytes(3000)));
+
+    assertThat(response).isDone();
+    assertThat(response.join().getPollWriter().getCreditLimitBytes()).isPositive();
   }
 
   @Test

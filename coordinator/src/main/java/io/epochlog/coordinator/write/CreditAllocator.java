@@ -26,13 +26,18 @@ final class CreditAllocator {
 
   /** Returns a writer's new limit, when {@code availableBytes} more may be committed in all. */
   long grantCredit(int writer, long availableBytes) {
+    long limit = computeLimit(writer, availableBytes);
+    updateWriter(writer, committedBytes[writer], Math.max(heldLimits[writer], limit));
+    return limit;
+  }
+
+  /** Returns the limit that {@link #grantCredit} would grant. */
+  long computeLimit(int writer, long availableBytes) {
     long heldByOthers = outstandingBytes - getOutstandingBytes(writer);
     long credit =
         Math.min(
             Math.ceilDiv(availableBytes, committedBytes.length), availableBytes - heldByOthers);
-    long limit = committedBytes[writer] + Math.max(0, credit);
-    updateWriter(writer, committedBytes[writer], Math.max(heldLimits[writer], limit));
-    return limit;
+    return committedBytes[writer] + Math.max(0, credit);
   }
 
   /** Records bytes that have become part of the backlog. */

@@ -86,6 +86,9 @@ public final class WriterController {
    */
   public void advance() {
     polls.releaseExpired();
+    if (generation != null && generation.getSessions().canUnblockAnyWriter(getAvailableBytes())) {
+      polls.releaseAll();
+    }
     loads.sampleLoads();
     if (term.isStopped() || commandInFlight) {
       return;
@@ -133,7 +136,9 @@ public final class WriterController {
     current.getSessions().recordPoll(session, poll);
     boolean isFirstPoll = poll.getPollNumber() <= 1;
     return polls.answerPoll(
-        isFirstPoll || current.getBarrierEpoch() > poll.getBarrierEpoch(),
+        isFirstPoll
+            || current.getBarrierEpoch() > poll.getBarrierEpoch()
+            || current.getSessions().canUnblockWriter(session, getAvailableBytes()),
         () -> createPollResponse(poll.getWriter()));
   }
 
@@ -199,23 +204,25 @@ public final class WriterController {
   private PollWriterResponse createPollResponse(WriterId writer) {
     WriterSessions.Session session = getSession(writer);
     WriterGeneration current = requireNonNull(generation);
-    long availableBytes =
-        log.isPaused()
-            ? 0
-            : Math.min(
-                log.getSpec().getBacklogCapBytes() - log.getBacklogBytes(),
-                blobNodes.getAvailableBytesPerLog());
     return PollWriterResponse.newBuilder()
         .setBarrierEpoch(current.getBarrierEpoch())
         .setBarrierDelayUs(
             Math.max(0, Math.ceilDiv(barrierCutNanos - term.getLoop().getNanoTime(), 1_000)))
         .setNextBarrierInMs(Math.max(0, TimeUnit.NANOSECONDS.toMillis(schedule.getNanosUntilDue())))
-        .setCreditLimitBytes(current.getSessions().grantCredit(session, availableBytes))
+        .setCreditLimitBytes(current.getSessions().grantCredit(session, getAvailableBytes()))
         .addAllUnusableNodeIds(blobNodes.getUnusableNodeIds())
         .setRowsPerSecond(
             log.getSpec().getSource().getRowsPerSecond()
                 * current.getSessions().getSourceShare(session))
         .build();
+  }
+
+  private long getAvailableBytes() {
+    return log.isPaused()
+        ? 0
+        : Math.min(
+            log.getSpec().getBacklogCapBytes() - log.getBacklogBytes(),
+            blobNodes.getAvailableBytesPerLog());
   }
 
   private Optional<String> findFailure(WriterGeneration current) {

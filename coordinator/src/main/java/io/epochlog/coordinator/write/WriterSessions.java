@@ -110,6 +110,18 @@ final class WriterSessions {
     return credit.grantCredit(session.index, availableBytes);
   }
 
+  /** Returns whether a writer waits for credit that it would now get. */
+  boolean canUnblockWriter(Session session, long availableBytes) {
+    return session.lastPoll.getBackpressured()
+        && credit.computeLimit(session.index, availableBytes)
+            > session.lastPoll.getHeldCreditBytes();
+  }
+
+  boolean canUnblockAnyWriter(long availableBytes) {
+    return sessionsByNodeId.values().stream()
+        .anyMatch(session -> canUnblockWriter(session, availableBytes));
+  }
+
   void recordCommit(ReportPhaseRequest report) {
     long bytes =
         report.getCut().getCounts().getStoredBytesList().stream().mapToLong(Long::longValue).sum();
