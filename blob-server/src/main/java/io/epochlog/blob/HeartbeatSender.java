@@ -94,6 +94,9 @@ final class HeartbeatSender {
     if (metadataId.isEmpty()) {
       storeMetadataId(response.getMetadataId());
     } else if (metadataId.equals(response.getMetadataId())) {
+      if (response.getNextBarrierInMs() > 0) {
+        context.disk().announceBarrier(Duration.ofMillis(response.getNextBarrierInMs()));
+      }
       maintainer.applyCommands(response.getDeleteBlobIdsList(), response.getRepairsList());
     } else {
       return ("the coordinator has metadata id %s and this disk belongs to %s, so its commands are"

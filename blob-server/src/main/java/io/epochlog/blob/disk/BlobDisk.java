@@ -4,6 +4,7 @@ import io.epochlog.core.id.BlobId;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -71,6 +72,11 @@ public interface BlobDisk {
 
   /** Deletes the blob if it exists. */
   void deleteBlob(BlobId id) throws IOException;
+
+  /**
+   * Hints that a checkpoint starts after {@code delay}, so that deletions avoid it. Never blocks.
+   */
+  default void announceBarrier(Duration delay) {}
 
   /** Makes earlier creations, replacements and deletions durable. */
   void syncDirectory() throws IOException;

@@ -16,9 +16,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +41,7 @@ public final class FileBlobDisk implements BlobDisk {
   private final FileStore fileStore;
   private final RedundantFile metadataIdFile;
   private final FileAccess access;
+  private final DeletionPause deletionPause = new DeletionPause(System.nanoTime());
   private volatile @Nullable IOException directorySyncFailure;
 
   /**
@@ -128,9 +131,15 @@ public final class FileBlobDisk implements BlobDisk {
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
       Files.delete(file);
       for (long size = channel.size(); size > DELETE_STEP_BYTES; size -= DELETE_STEP_BYTES) {
+        LockSupport.parkNanos(deletionPause.getRemainingNanos(System.nanoTime()));
         channel.truncate(size - DELETE_STEP_BYTES);
       }
     }
+  }
+
+  @Override
+  public void announceBarrier(Duration delay) {
+    deletionPause.scheduleAround(System.nanoTime() + delay.toNanos());
   }
 
   /** After a failure the kernel may have dropped entries, so no later success proves anything. */

@@ -10,6 +10,8 @@ import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.LongPolls;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
+import io.epochlog.rpc.proto.BlobHeartbeatRequest;
+import io.epochlog.rpc.proto.BlobHeartbeatResponse;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
@@ -25,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
 final class ClusterController {
   /** Truncations and deletions wait this long at most for an open checkpoint. */
   private static final Duration MAX_BACKGROUND_DELAY = Duration.ofMillis(200);
+
+  private static final Duration MAX_ANNOUNCED_BARRIER_DELAY = Duration.ofSeconds(1);
 
   private final Term term;
   private final CommandQueue backgroundCommands;
@@ -87,6 +91,13 @@ final class ClusterController {
           }
           return response.setVersion(term.getAssignmentVersion()).build();
         });
+  }
+
+  BlobHeartbeatResponse recordBlobHeartbeat(BlobHeartbeatRequest heartbeat) {
+    Duration delay = Duration.ofNanos(getNanosUntilBarrier());
+    return blobs.recordHeartbeat(heartbeat).toBuilder()
+        .setNextBarrierInMs(delay.compareTo(MAX_ANNOUNCED_BARRIER_DELAY) > 0 ? 0 : delay.toMillis())
+        .build();
   }
 
   Optional<JobController> findJob(String logId) {

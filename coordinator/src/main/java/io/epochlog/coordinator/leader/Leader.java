@@ -82,8 +82,7 @@ public final class Leader {
     return switch (request.getBodyCase()) {
       case BLOB_HEARTBEAT ->
           completedFuture(
-              response.setBlobHeartbeat(
-                  cluster.getBlobs().recordHeartbeat(request.getBlobHeartbeat())));
+              response.setBlobHeartbeat(cluster.recordBlobHeartbeat(request.getBlobHeartbeat())));
       case POLL_ASSIGNMENTS ->
           cluster
               .pollAssignments(request.getPollAssignments())

@@ -35,8 +35,9 @@ final class AdaptiveReadRate {
   private static final Duration MIN_HARMFUL_DELAY = Duration.ofMillis(50);
 
   /**
-   * A checkpoint below twice the harmful latency lowers the rate to this part of the initial one at
-   * most. Such a delay may have another cause, and would otherwise prolong a catch-up without end.
+   * A checkpoint below four times the harmful latency lowers the rate to this part of the initial
+   * one at most. Such a delay may have another cause, and would otherwise prolong a catch-up
+   * without end.
    */
   private static final double MIN_SCALE_FOR_SMALL_DELAY = 0.5;
 
@@ -99,7 +100,7 @@ final class AdaptiveReadRate {
             .orElse(ASSUMED_HEALTHY_LATENCY);
     Duration limit = healthyLatency.plus(Comparators.max(healthyLatency, MIN_HARMFUL_DELAY));
     if (isReading() && latency.compareTo(limit) > 0) {
-      decreaseRate(latency.compareTo(limit.multipliedBy(2)) > 0 ? 0 : MIN_SCALE_FOR_SMALL_DELAY);
+      decreaseRate(latency.compareTo(limit.multipliedBy(4)) > 0 ? 0 : MIN_SCALE_FOR_SMALL_DELAY);
     }
   }
 
