@@ -95,7 +95,7 @@ The two changes, and the reuse of large buffers, were measured only together.
 
 | What | Bound |
 |---|---|
-| Encoded frames that are not durable | 4 to 64 MiB, plus the polls that are running. The limit falls while appends take over 100 ms, because a barrier waits behind these frames |
+| Encoded frames that are not durable | 4 to 64 MiB, plus the polls that are running. The limit falls while appends take over 100 ms (500 ms below 16 MiB; see [checkpoint-latency.md](checkpoint-latency.md)), because a barrier waits behind these frames |
 | Rows waiting in buffers | 64 MiB of allocated capacity. Beyond it a poll is encoded at once, in a smaller block |
 | Empty buffers | 64 MiB |
 | Running polls | 256 MiB, at four times the largest recent flush each. A new writer assumes 16 MiB rows |

@@ -13,6 +13,12 @@ final class WriteBudget {
   /** A barrier waits behind the pending frames, so their limit falls when appends take longer. */
   private static final long TARGET_APPEND_NANOS = Duration.ofMillis(100).toNanos();
 
+  /**
+   * The target while the limit is at most its initial value. A disk with slow fsyncs needs more
+   * bytes in flight to keep up with the source, and fewer would not make it faster.
+   */
+  private static final long SMALL_LIMIT_TARGET_NANOS = Duration.ofMillis(500).toNanos();
+
   /** The source's copy of a row, the buffer with its spare capacity, and the encoder's scratch. */
   private static final int WORKING_BYTES_PER_VALUE_BYTE = 4;
 
@@ -36,7 +42,7 @@ final class WriteBudget {
   WriteBudget(WriterContext context) {
     this.context = context;
     this.options = context.bufferOptions;
-    this.pendingLimitBytes = Math.max(options.minPendingBytes(), options.maxPendingBytes() / 4);
+    this.pendingLimitBytes = computeInitialLimitBytes(options);
   }
 
   synchronized boolean hasCredit() {
@@ -68,7 +74,11 @@ final class WriteBudget {
 
   synchronized void recordDurableBytes(long frameBytes, long latencyNanos) {
     pendingBytes -= frameBytes;
-    pendingLimitBytes += latencyNanos > TARGET_APPEND_NANOS ? -frameBytes / 2 : frameBytes / 2;
+    long targetNanos =
+        pendingLimitBytes > computeInitialLimitBytes(options)
+            ? TARGET_APPEND_NANOS
+            : SMALL_LIMIT_TARGET_NANOS;
+    pendingLimitBytes += latencyNanos > targetNanos ? -frameBytes / 2 : frameBytes / 2;
     pendingLimitBytes =
         Math.max(options.minPendingBytes(), Math.min(pendingLimitBytes, options.maxPendingBytes()));
   }
@@ -96,6 +106,10 @@ final class WriteBudget {
   private long getFreePendingBytes() {
     long limitBytes = Math.max(pendingLimitBytes, 2 * peakFlushBytes);
     return Math.min(limitBytes, getShare(options.maxPendingBytes())) - pendingBytes;
+  }
+
+  private static long computeInitialLimitBytes(BufferOptions options) {
+    return Math.max(options.minPendingBytes(), options.maxPendingBytes() / 4);
   }
 
   private long getShare(long totalBytes) {
