@@ -10,11 +10,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A lane's queue of blocks and barriers. It fetches ahead of the sink in chunks: consecutive blocks
- * of any epochs, with one read for each of their blobs. Confined to the reader loop.
+ * of any epochs, with parallel reads of about 1 MiB. Confined to the reader loop.
  */
 final class BlockPrefetcher {
   private static final int CHUNKS_IN_FLIGHT = 4;
   private static final int MAX_BLOCKS_PER_CHUNK = 1024;
+
+  /** A blob node reads the ranges of one request in sequence, so a large request is a slow one. */
+  private static final long MAX_READ_BYTES = 1 << 20;
 
   private static final class Chunk {
     private final List<PlannedBlock> blocks = new ArrayList<>();
@@ -167,7 +170,9 @@ final class BlockPrefetcher {
           .computeIfAbsent(block.blob.getId().value(), id -> new ArrayList<>())
           .add(block);
     }
-    for (List<PlannedBlock> blocks : blocksByBlobId.values()) {
+    List<List<PlannedBlock>> reads = new ArrayList<>();
+    blocksByBlobId.values().forEach(blocks -> reads.addAll(splitIntoReads(blocks)));
+    for (List<PlannedBlock> blocks : reads) {
       PlannedBlock lastBlock = blocks.get(blocks.size() - 1);
       fetcher
           .readFrames(
@@ -177,6 +182,23 @@ final class BlockPrefetcher {
               lastBlock.cut.epoch)
           .thenAccept(frames -> lane.loop.runGuarded(() -> acceptFrames(chunk, blocks, frames)));
     }
+  }
+
+  private static List<List<PlannedBlock>> splitIntoReads(List<PlannedBlock> blocks) {
+    List<List<PlannedBlock>> reads = new ArrayList<>();
+    int start = 0;
+    long byteCount = 0;
+    for (int index = 0; index < blocks.size(); index++) {
+      int length = blocks.get(index).range.length();
+      if (index > start && byteCount + length > MAX_READ_BYTES) {
+        reads.add(blocks.subList(start, index));
+        start = index;
+        byteCount = 0;
+      }
+      byteCount += length;
+    }
+    reads.add(blocks.subList(start, blocks.size()));
+    return reads;
   }
 
   private void acceptFrames(Chunk chunk, List<PlannedBlock> blocks, ByteBuf frames) {
