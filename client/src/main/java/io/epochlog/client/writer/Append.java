@@ -41,9 +41,9 @@ final class Append {
     this.endOffset = blob.sentLength;
     this.sentNanos = sentNanos;
     this.timeout = timeout;
-    this.missingReplicaCount = Math.min(3, blob.replicas.size());
-    this.attemptNumbers = new int[blob.replicas.size()];
-    this.withheld = new boolean[blob.replicas.size()];
+    this.missingReplicaCount = blob.replicas.size();
+    this.attemptNumbers = new int[missingReplicaCount];
+    this.withheld = new boolean[missingReplicaCount];
   }
 
   long getLength() {

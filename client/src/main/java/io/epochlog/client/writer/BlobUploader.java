@@ -233,7 +233,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
       }
     }
     acknowledged.blob.acknowledgedLengths[replicaIndex] = acknowledged.endOffset;
-    while (!inFlightAppends.isEmpty() && inFlightAppends.element().missingReplicaCount <= 0) {
+    while (!inFlightAppends.isEmpty() && inFlightAppends.element().missingReplicaCount == 0) {
       completeAppend(inFlightAppends.remove(), nowNanos);
     }
     if (openBlob != null && openBlob.expired) {
@@ -277,7 +277,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     cancelTimer(hedgeTimer);
     hedgeTimer = null;
     Append oldest = inFlightAppends.peek();
-    if (oldest != null && oldest.missingReplicaCount < 3) {
+    if (oldest != null && oldest.missingReplicaCount < oldest.blob.replicas.size()) {
       long nowNanos = loop.getNanoTime();
       long delayNanos =
           hedgeDelay.getDelayNanos(oldest.getLength(), nowNanos) * oldest.missingReplicaCount;

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlobTable {
   /** The number of replicas of each blob. */
-  public static final int REPLICA_COUNT = Boolean.getBoolean("epochlog.writeFour") ? 4 : 3;
+  public static final int REPLICA_COUNT = 3;
 
   private final NavigableMap<Long, BlobRecord> blobs = new TreeMap<>();
   private final Map<String, LogBlobs> blobsByLogId = new HashMap<>();
