@@ -140,18 +140,8 @@ public final class BlobServer {
   }
 
   private CompletableFuture<Reply> handleAppend(AppendBlobRequest request, ByteBuf frames) {
-    CompletableFuture<Void> forwarded = CompletableFuture.completedFuture(null);
-    java.util.List<String> chain = request.getNextAddressesList();
-    if (!chain.isEmpty()) {
-      AppendBlobRequest.Builder next =
-          request.toBuilder().clearNextAddresses().addAllNextAddresses(chain.subList(1, chain.size()));
-      forwarded =
-          endpoint
-              .call(chain.getFirst(), Request.newBuilder().setAppendBlob(next).build(), frames.retainedDuplicate(), java.time.Duration.ofSeconds(5))
-              .thenAccept(reply -> reply.payload().release());
-    }
-    return CompletableFuture.allOf(forwarded, appends
-        .appendFrames(new BlobId(request.getBlobId()), request.getOffset(), frames))
+    return appends
+        .appendFrames(new BlobId(request.getBlobId()), request.getOffset(), frames)
         .thenApply(ignored -> new Reply(EMPTY_RESPONSE));
   }
 

@@ -43,38 +43,12 @@ final class AppendSender {
 
   /** Sends the newest append to every replica that has not refused an earlier one. */
   void sendAppend(Append append) {
-    if (Boolean.getBoolean("epochlog.chain")) {
-      sendToChain(append);
-      return;
-    }
     for (int index = 0; index < append.blob.replicas.size(); index++) {
       append.withheld[index] = append.blob.resendScheduled[index];
       if (!append.withheld[index]) {
         sendToReplica(append, index);
       }
     }
-  }
-
-  /** The writer cannot tell which replica of a chain is slow, so there is no hedge. */
-  private void sendToChain(Append append) {
-    var replicas = append.blob.replicas;
-    var request = io.epochlog.rpc.proto.AppendBlobRequest.newBuilder().setBlobId(append.blob.id.value()).setOffset(append.offset);
-    replicas.stream().skip(1).forEach(replica -> request.addNextAddresses(replica.getAddress()));
-    loop.handleOutcome(
-        context.endpoint.call(replicas.get(0).getAddress(), io.epochlog.rpc.proto.Request.newBuilder().setAppendBlob(request).build(), append.payload.retainedDuplicate(), append.timeout),
-        reply -> {
-          reply.payload().release();
-          for (int index = 0; index < replicas.size(); index++) {
-            if (append.isAwaiting(index)) {
-              listener.handleAcknowledgement(append, index);
-            }
-          }
-        },
-        failure -> {
-          if (append.isAwaiting(0)) {
-            listener.handleAppendFailure(append, 0, RpcException.convertFailure(failure));
-          }
-        });
   }
 
   private void sendToReplica(Append append, int replicaIndex) {

@@ -26,8 +26,7 @@ public enum Role {
     // No default branch: a new request type does not compile until it is given its roles.
     return switch (request) {
       case PROBE_LEADER -> true;
-      case APPEND_BLOB -> this == WORKER || this == WRITER || this == BLOB;
-      case POLL_WRITER, ALLOCATE_BLOBS, REPORT_PHASE, ADD_SPLITS ->
+      case APPEND_BLOB, POLL_WRITER, ALLOCATE_BLOBS, REPORT_PHASE, ADD_SPLITS ->
           this == WORKER || this == WRITER;
       case READ_BLOB, VERIFY_BLOB -> this == WORKER || this == BLOB;
       case GET_BLOB_COUNTERS -> this == COORDINATOR || this == ADMINISTRATOR;
