@@ -73,10 +73,6 @@ public final class BlobClient {
    */
   public CompletableFuture<ByteBuf> readFrames(
       BlobId blobId, List<Replica> replicas, List<FrameRange> ranges, ReadPriority priority) {
-    ByteBuf cached = TailCache.ENABLED ? TailCache.findFrames(blobId.value(), ranges, endpoint.getAllocator()) : null;
-    if (cached != null) {
-      return CompletableFuture.supplyAsync(() -> cached, endpoint.getLoop());
-    }
     ReplicaRead read = new ReplicaRead(this, blobId, replicas, List.copyOf(ranges), priority);
     return read.start(Long.hashCode(blobId.value() + readCount++))
         .exceptionallyCompose(

@@ -249,9 +249,6 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     for (Frame frame : append.frames) {
       append.blob.lastCutNumber = Math.max(append.blob.lastCutNumber, frame.cutNumber);
       heldBytes += frame.getHeldBytes();
-      if (io.epochlog.client.blob.TailCache.ENABLED && frame instanceof BlockFrame) {
-        io.epochlog.client.blob.TailCache.addFrame(append.blob.id.value(), frame.getOffset(), frame.retainBytes(append.blob));
-      }
       frame.releaseBytes();
     }
     listener.handleDurableFrames(append.frames, heldBytes, nowNanos - append.sentNanos);

@@ -35,8 +35,7 @@ public final class Planner {
    */
   public Planner(List<AvailableWorker> workers, int vnodeCount, String ownerId) {
     this.workers = new ArrayList<>(workers);
-    // The cache needs a vnode's reader on the worker of its writer.
-    Collections.rotate(this.workers, Boolean.getBoolean("epochlog.tailCache") ? 0 : ownerId.hashCode());
+    Collections.rotate(this.workers, ownerId.hashCode());
     this.vnodeCount = vnodeCount;
   }
 
