@@ -33,6 +33,7 @@
     <module>connectors/postgres</module>
     <module>connectors/sqlite</module>
     <module>connectors/digest</module>
+    <module>connectors/iceberg</module>
     <module>test-support</module>
     <module>cli</module>
     <module>connectors/flink</module>
@@ -46,6 +47,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <protobuf.version>4.36.2</protobuf.version>
+    <iceberg.version>1.12.0</iceberg.version>
     <kafka.version>4.4.0</kafka.version>
     <flink.version>2.3.0</flink.version>
     <ratis.version>3.3.0</ratis.version>
@@ -133,6 +135,11 @@
       <dependency>
         <groupId>io.epochlog</groupId>
         <artifactId>epochlog-digest</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochlog</groupId>
+        <artifactId>epochlog-iceberg</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -63,6 +63,12 @@
       <artifactId>epochlog-sqlite</artifactId>
       <scope>runtime</scope>
     </dependency>
+    <!-- Provided scope keeps its many JAR files off the class path; they go to lib/sinks/iceberg. -->
+    <dependency>
+      <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-iceberg</artifactId>
+      <scope>provided</scope>
+    </dependency>
     <dependency>
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
@@ -150,6 +156,17 @@
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>
+          <execution>
+            <id>copy-iceberg</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeScope>provided</includeScope>
+              <outputDirectory>${project.build.directory}/lib/sinks/iceberg</outputDirectory>
+            </configuration>
+          </execution>
           <execution>
             <phase>package</phase>
             <goals>

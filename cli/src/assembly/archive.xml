@@ -23,6 +23,10 @@
         <include>docs/**</include>
       </includes>
     </fileSet>
+    <fileSet>
+      <directory>${project.build.directory}/lib/sinks</directory>
+      <outputDirectory>lib/sinks</outputDirectory>
+    </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet>

@@ -11,6 +11,7 @@ import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.netty.NettyRuntime;
 import io.epochlog.rpc.proto.Actor;
+import io.epochlog.rpc.proto.CommitTask;
 import io.epochlog.rpc.proto.CutReport;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.LaneId;
@@ -18,13 +19,16 @@ import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
+import io.epochlog.rpc.proto.PollCommitTaskRequest;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.ReportLaneRequest;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.UpdateJobRequest;
+import io.epochlog.rpc.proto.VnodeRangeMessage;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.rpc.proto.WriterId;
@@ -70,6 +74,7 @@ class StaleReportsIT {
 
       runStartPhases(PhaseKind.RECOVERY, ACTOR_COUNT);
       runCheckpoint(ACTOR_COUNT, _ -> false);
+      runSinkCommit();
       cluster
           .getAdmin()
           .updateJob(
@@ -100,7 +105,18 @@ class StaleReportsIT {
             "source",
             Map.of("type", "generator"),
             "sinks",
-            List.of(CardEventJob.TestSink.createOnSqlite("warehouse", cluster).createJobFields()));
+            List.of(
+                Map.of(
+                    "name",
+                    "lake",
+                    "type",
+                    "iceberg",
+                    "uri",
+                    "jdbc:sqlite:catalog.db",
+                    "warehouse",
+                    "lake",
+                    "table",
+                    "lake.events")));
     cluster
         .getAdmin()
         .submitJob(GeneratorJob.create(cluster.getDirectory().resolve("job.yaml"), job).request());
@@ -148,6 +164,55 @@ class StaleReportsIT {
     sendWrongThenRightReports(
         reports, job -> job.getCommittedEpoch() == previousEpoch ? job.getWaitingForCount() : -1);
     cluster.waitForJob("the checkpoint", job -> job.getCommittedEpoch() == epoch);
+  }
+
+  private void runSinkCommit() {
+    ReaderAssignment committer = assignments.getReaders(0);
+    PollCommitTaskRequest.Builder poll =
+        PollCommitTaskRequest.newBuilder().setLane(getLaneId(committer));
+    poll.setFinishedTaskId(waitForTask(poll, CommitTask::hasReadProgress).getTaskId());
+    CommitTask task = waitForTask(poll, CommitTask::hasStage);
+    PhaseId phase = task.getStage().getPhase();
+    assertThat(phase.getKind()).isEqualTo(PhaseKind.SINK_COMMIT);
+    List<ReportPhaseRequest.Builder> reports = createReports(phase, getReaderActors());
+    for (ReportPhaseRequest.Builder report : reports) {
+      VnodeRangeMessage vnodes = report.getActors(0).getVnodes();
+      TruncationPoints.Builder end =
+          report.getStagedBuilder().setTaskId(task.getTaskId()).getEndBuilder().setVnodes(vnodes);
+      for (int vnode = vnodes.getStart(); vnode < vnodes.getEnd(); vnode++) {
+        end.addEpochs(phase.getEpoch()).addNextSequences(0).addStoredBytes(0);
+      }
+    }
+    ReportPhaseRequest.Builder ofEarlierTask = reports.getLast().clone();
+    ofEarlierTask.getStagedBuilder().setTaskId(task.getTaskId() - 1);
+    assertThat(sendReports(List.of(ofEarlierTask))).containsExactly("WRONG_TASK");
+
+    sendWrongThenRightReports(
+        reports,
+        job ->
+            job.getSinks(0).getTruncatedEpoch() == 0 ? job.getSinks(0).getWaitingForCount() : -1);
+    cluster.waitForJob(
+        "the truncation", job -> job.getSinks(0).getTruncatedEpoch() == phase.getEpoch());
+  }
+
+  private CommitTask waitForTask(
+      PollCommitTaskRequest.Builder poll, Predicate<CommitTask> condition) {
+    return await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> call(Request.newBuilder().setPollCommitTask(poll)).join().getPollCommitTask(),
+            condition);
+  }
+
+  private static LaneId getLaneId(ReaderAssignment lane) {
+    PhaseId phase = lane.getStartPhase();
+    return LaneId.newBuilder()
+        .setLogId(phase.getLogId())
+        .setSinkId(phase.getSinkId())
+        .setGeneration(phase.getGeneration())
+        .setLaneIndex(lane.getLaneIndex())
+        .setWorker(WORKER)
+        .build();
   }
 
   /** Sends as many reports as there are actors, of which the last four are wrong. */
@@ -216,15 +281,9 @@ class StaleReportsIT {
           .thenAccept(reply -> barrierEpoch = reply.getPollWriter().getBarrierEpoch());
     }
     for (ReaderAssignment lane : assignments.getReadersList()) {
-      PhaseId phase = lane.getStartPhase();
-      LaneId.Builder id =
-          LaneId.newBuilder()
-              .setLogId(phase.getLogId())
-              .setSinkId(phase.getSinkId())
-              .setGeneration(phase.getGeneration())
-              .setLaneIndex(lane.getLaneIndex())
-              .setWorker(WORKER);
-      call(Request.newBuilder().setReportLane(ReportLaneRequest.newBuilder().setLane(id)));
+      call(
+          Request.newBuilder()
+              .setReportLane(ReportLaneRequest.newBuilder().setLane(getLaneId(lane))));
     }
   }
 

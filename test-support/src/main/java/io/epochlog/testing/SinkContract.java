@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import io.epochlog.client.connector.CoordinatedSink;
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
@@ -122,6 +124,7 @@ public abstract class SinkContract {
 
   @Test
   void storesInitialProgressOnlyOnFirstClaim() throws Exception {
+    assumeVnodeClaims();
     VnodeRange vnodes = new VnodeRange(2, 3);
     List<VnodeProgress> initial = List.of(new VnodeProgress(2, new Epoch(7), 40));
     SinkDriver first = createDriver(createSink(SCHEMA), SCHEMA, 1, vnodes);
@@ -135,7 +138,7 @@ public abstract class SinkContract {
     SinkDriver crashed = openDriver(1).addRow(0, 1, "a").writeRows();
     assertThat(readIds()).isEmpty();
     crashed.close();
-    assertThat(openDriver(1).getCommittedSequence(0)).isZero();
+    assertThat(openDriver(1).getCommittedRowCount()).isZero();
     assertThat(readIds()).isEmpty();
   }
 
@@ -144,6 +147,14 @@ public abstract class SinkContract {
     SinkDriver crashed = openDriver(1);
     crashed.addRow(0, 1, "a").addRow(0, 2, "b").addRow(3, 3, "c").commitRows();
     crashed.getConnection().abort();
+    assertThat(openDriver(2).getCommittedRowCount()).isEqualTo(3);
+    assertThat(readIds()).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void storesEpochAndSequenceOfEachVnode() throws Exception {
+    assumeVnodeClaims();
+    openDriver(1).addRow(0, 1, "a").addRow(0, 2, "b").addRow(3, 3, "c").commitRows();
     assertThat(createDriver(createSink(SCHEMA), SCHEMA, 2, ALL_VNODES).claimVnodes())
         .contains(new VnodeProgress(0, new Epoch(1), 2), new VnodeProgress(3, new Epoch(1), 1));
     assertThat(readIds()).containsExactly(1L, 2L, 3L);
@@ -153,11 +164,12 @@ public abstract class SinkContract {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void reportsTheOutcomeOfInterruptedOrLateCommit(boolean crashes) throws Exception {
+    assumeVnodeClaims();
     Random random = new Random(1);
     SinkDriver driver = openDriver(1);
     try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
       for (int round = 0; round < 20; round++) {
-        SinkDriver committer = driver.addRow(0, driver.getCommittedSequence(0), "a").writeRows();
+        SinkDriver committer = driver.addRow(0, driver.getCommittedRowCount(), "a").writeRows();
         long delayNanos = random.nextInt(crashes ? 1_000_000 : 20_000_000);
         Future<?> commit =
             executor.submit(() -> commitIgnoringFailure(committer, crashes ? 0 : delayNanos));
@@ -168,13 +180,39 @@ public abstract class SinkContract {
         driver = openDriver(round / 2 + 1);
         commit.get();
         assertThat(readIds())
-            .isEqualTo(LongStream.range(0, driver.getCommittedSequence(0)).boxed().toList());
+            .isEqualTo(LongStream.range(0, driver.getCommittedRowCount()).boxed().toList());
       }
     }
   }
 
+  /** Unlike the case above, this one lets a commit take effect after the next claim. */
+  @Test
+  void commitsEachRowOnceWhileOlderCommitsAreInFlight() throws Exception {
+    Random random = new Random(1);
+    try (ExecutorService executor = Executors.newFixedThreadPool(2)) {
+      List<Future<?>> commits = new ArrayList<>();
+      for (int generation = 1; generation <= 20; generation++) {
+        SinkDriver driver = openDriver(generation);
+        driver.addRow(0, driver.getCommittedRowCount(), "a");
+        long delayNanos = random.nextInt(20_000_000);
+        commits.add(executor.submit(() -> commitIgnoringFailure(driver, delayNanos)));
+        if (generation % 2 == 0) {
+          commits.getLast().get();
+        }
+      }
+      for (Future<?> commit : commits) {
+        commit.get();
+      }
+    }
+
+    assertThat(readIds())
+        .isNotEmpty()
+        .isEqualTo(LongStream.range(0, openDriver(21).getCommittedRowCount()).boxed().toList());
+  }
+
   @Test
   void refusesCommitOfStaleWriter() throws Exception {
+    assumeVnodeClaims();
     SinkDriver stale = openDriver(1);
     SinkDriver current = openDriver(2);
     assertThatThrownBy(() -> stale.addRow(0, 1, "stale").commitRows())
@@ -185,6 +223,7 @@ public abstract class SinkContract {
 
   @Test
   void refusesStaleClaimWithoutDisturbingTheOwner() throws Exception {
+    assumeVnodeClaims();
     SinkDriver owner = createDriver(createSink(SCHEMA), SCHEMA, 5, new VnodeRange(2, 4));
     owner.claimVnodes();
     assertFailure(Kind.FENCED, () -> openDriver(4));
@@ -194,6 +233,7 @@ public abstract class SinkContract {
 
   @Test
   void refusesCommitWithUnexpectedSequence() throws Exception {
+    assumeVnodeClaims();
     SinkDriver driver = openDriver(1);
     driver.addRow(0, 1, "a").commitRows();
     driver.addRow(0, 2, "b").writeRows();
@@ -204,6 +244,7 @@ public abstract class SinkContract {
 
   @Test
   void resumesEachVnodeAfterRescale() throws Exception {
+    assumeVnodeClaims();
     openDriver(1).addRow(0, 1, "a").addRow(3, 2, "b").addRow(3, 3, "c").commitRows();
     for (int part = 0; part < 2; part++) {
       SinkDriver half = createDriver(createSink(SCHEMA), SCHEMA, 2, ALL_VNODES.getPart(part, 2));
@@ -222,7 +263,7 @@ public abstract class SinkContract {
     driver.commitRows();
     driver.addRow(1, 1, "a").commitRows();
     driver.commitRows();
-    assertThat(openDriver(2).getCommittedSequence(1)).isEqualTo(1);
+    assertThat(openDriver(2).getCommittedRowCount()).isEqualTo(1);
   }
 
   @ParameterizedTest
@@ -246,7 +287,7 @@ public abstract class SinkContract {
     openDriver(1).addRow(0, 2, "b").commitRows();
     closeDrivers();
     backup.close();
-    assertThat(openDriver(1).getCommittedSequence(0)).isEqualTo(1);
+    assertThat(openDriver(1).getCommittedRowCount()).isEqualTo(1);
     assertThat(readIds()).containsExactly(1L);
   }
 
@@ -255,7 +296,7 @@ public abstract class SinkContract {
     openDriver(9).addRow(0, 1, "a").commitRows();
     sinkId = new SinkId(UUID.randomUUID());
     SinkDriver recreated = openDriver(1);
-    assertThat(recreated.getCommittedSequence(0)).isZero();
+    assertThat(recreated.getCommittedRowCount()).isZero();
     recreated.addRow(0, 2, "b").commitRows();
     assertThat(readIds()).containsExactly(1L, 2L);
   }
@@ -269,6 +310,11 @@ public abstract class SinkContract {
     assertThat(readRows(schema).stream().map(List::toArray))
         .containsExactlyInAnyOrderElementsOf(
             SampleRows.getRows().stream().map(List::toArray).toList());
+  }
+
+  /** A coordinated sink has one progress for all vnodes, and only its commit fences others. */
+  private void assumeVnodeClaims() {
+    assumeFalse(createSink(SCHEMA) instanceof CoordinatedSink, "the sink is coordinated");
   }
 
   private static void commitIgnoringFailure(SinkDriver driver, long delayNanos) {

@@ -2,11 +2,13 @@ package io.epochlog.testing;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochlog.client.connector.CoordinatedConnection;
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.TableProgress;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.row.Operation;
@@ -24,7 +26,10 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Plays a reader: it numbers rows per vnode, and commits them with their progress. */
+/**
+ * Plays a reader: it numbers rows per vnode, and commits them with their progress. For a
+ * coordinated sink it is the only lane and the committer, and each claim restarts the sequences.
+ */
 public final class SinkDriver implements AutoCloseable {
   private final SinkConnection connection;
   private final SinkClaim claim;
@@ -33,6 +38,8 @@ public final class SinkDriver implements AutoCloseable {
   private final Map<Integer, Long> nextSequences = new TreeMap<>();
   private final RowBatch rows;
   private long epoch = 1;
+  private long committedRowCount;
+  private TableProgress tableProgress = TableProgress.NONE;
 
   /** Creates an unopened connection to {@code sink}. */
   public SinkDriver(Sink sink, Schema schema, SinkClaim claim) {
@@ -58,7 +65,18 @@ public final class SinkDriver implements AutoCloseable {
       committedSequences.put(progress.vnode(), progress.nextSequence());
       epoch = Math.max(epoch, progress.epoch().value() + 1);
     }
+    committedRowCount = stored.stream().mapToLong(VnodeProgress::nextSequence).sum();
+    if (connection instanceof CoordinatedConnection table) {
+      tableProgress = table.readProgress();
+      committedRowCount = tableProgress.rowCount();
+      epoch = tableProgress.epoch().value() + 1;
+    }
     return stored;
+  }
+
+  /** Returns the rows of the claimed vnodes in the sink, as of the last claim or commit. */
+  public long getCommittedRowCount() {
+    return committedRowCount;
   }
 
   /** Returns the next sequence of {@code vnode}, as of the last claim or commit. */
@@ -117,6 +135,14 @@ public final class SinkDriver implements AutoCloseable {
                     getCommittedSequence(vnode),
                     new VnodeProgress(vnode, new Epoch(epoch), sequence))));
     connection.commitRows(updates);
+    long rowCount =
+        updates.stream()
+            .mapToLong(update -> update.progress().nextSequence() - update.expectedSequence())
+            .sum();
+    if (connection instanceof CoordinatedConnection table) {
+      commitStagedRows(table, table.stageRows(), rowCount);
+    }
+    committedRowCount += rowCount;
     committedSequences.putAll(nextSequences);
     nextSequences.clear();
     epoch++;
@@ -125,5 +151,14 @@ public final class SinkDriver implements AutoCloseable {
   @Override
   public void close() {
     connection.close();
+  }
+
+  private void commitStagedRows(CoordinatedConnection table, byte[] description, long rowCount)
+      throws SinkException {
+    if (rowCount > 0) {
+      TableProgress next = new TableProgress(new Epoch(epoch), committedRowCount + rowCount);
+      table.commitStagedRows(tableProgress, next, List.of(description));
+      tableProgress = next;
+    }
   }
 }

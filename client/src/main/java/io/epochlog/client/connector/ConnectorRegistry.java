@@ -1,5 +1,6 @@
 package io.epochlog.client.connector;
 
+import com.google.common.collect.Iterables;
 import io.epochlog.core.text.Suggestions;
 import java.io.IOException;
 import java.net.URL;
@@ -28,13 +29,17 @@ public final class ConnectorRegistry {
     sinkFactories = indexByType(sinks, SinkFactory::getType);
   }
 
-  /** Loads the connectors on the class path. */
+  /** Loads the connectors on the class path, and lists the sinks in {@code lib/sinks}. */
   public static ConnectorRegistry load() {
     return load(ConnectorRegistry.class.getClassLoader());
   }
 
   /** Loads the connectors on the class path and in the JAR files of {@code pluginDirectory}. */
   public static ConnectorRegistry load(Path pluginDirectory) throws IOException {
+    return load(createLoader(pluginDirectory));
+  }
+
+  static ClassLoader createLoader(Path pluginDirectory) throws IOException {
     if (!Files.isDirectory(pluginDirectory)) {
       throw new IOException("plug-in directory " + pluginDirectory + " does not exist");
     }
@@ -46,14 +51,15 @@ public final class ConnectorRegistry {
     }
     jarUrls.sort(Comparator.comparing(URL::toString));
     // The loader stays open for as long as the process may load a connector's classes.
-    return load(
-        new URLClassLoader(jarUrls.toArray(URL[]::new), ConnectorRegistry.class.getClassLoader()));
+    return new URLClassLoader(
+        jarUrls.toArray(URL[]::new), ConnectorRegistry.class.getClassLoader());
   }
 
   private static ConnectorRegistry load(ClassLoader loader) {
     return new ConnectorRegistry(
         ServiceLoader.load(SourceFactory.class, loader),
-        ServiceLoader.load(SinkFactory.class, loader));
+        Iterables.concat(
+            ServiceLoader.load(SinkFactory.class, loader), DeferredSinkFactory.listFactories()));
   }
 
   /**

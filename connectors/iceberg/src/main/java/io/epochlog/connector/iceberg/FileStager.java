@@ -1,0 +1,143 @@
+package io.epochlog.connector.iceberg;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.Schema;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.PartitionKey;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.data.parquet.InternalWriter;
+import org.apache.iceberg.io.CloseableGroup;
+import org.apache.iceberg.io.DataWriter;
+import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.io.OutputFileFactory;
+import org.apache.iceberg.parquet.Parquet;
+import org.apache.iceberg.util.PropertyUtil;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes one lane's rows of one range of epochs to Parquet files, which no snapshot has yet. */
+final class FileStager {
+  private static final Logger LOG = LoggerFactory.getLogger(FileStager.class);
+
+  /** Iceberg's default of 128 MiB for each lane would exceed a worker's heap. */
+  private static final long DEFAULT_ROW_GROUP_BYTES = 16L << 20;
+
+  /** With more partitions in a range than these limits allow, the largest file is closed early. */
+  private static final int MAX_OPEN_FILE_COUNT = 32;
+
+  private static final long MAX_OPEN_PARTITION_BYTES = 32L << 20;
+
+  private final Table table;
+  private final RowView view;
+  private final PartitionKey partition;
+  private final OutputFileFactory fileNames;
+  private final long targetFileBytes;
+  private final Map<PartitionKey, DataWriter<StructLike>> openWriters = new LinkedHashMap<>();
+  private final List<String> locations = new ArrayList<>();
+  private final List<DataFile> closedFiles = new ArrayList<>();
+
+  FileStager(Table table, Schema schema, SinkClaim claim) {
+    this.table = table;
+    view = new RowView(table, schema);
+    partition = new PartitionKey(table.spec(), table.schema());
+    fileNames =
+        OutputFileFactory.builderFor(table, claim.vnodes().start(), claim.generation().value())
+            .format(FileFormat.PARQUET)
+            .build();
+    targetFileBytes =
+        PropertyUtil.propertyAsLong(
+            table.properties(),
+            TableProperties.WRITE_TARGET_FILE_SIZE_BYTES,
+            TableProperties.WRITE_TARGET_FILE_SIZE_BYTES_DEFAULT);
+  }
+
+  void writeRows(RowBatch rows) throws SinkException, IOException {
+    boolean isPartitioned = partition.size() > 0;
+    DataWriter<StructLike> writer = null;
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      view.selectRow(rows, row);
+      if (writer == null || isPartitioned) {
+        partition.partition(view);
+        writer = getWriter();
+      }
+      writer.write(view);
+    }
+    long limitBytes =
+        openWriters.size() > 1
+            ? Math.min(targetFileBytes, MAX_OPEN_PARTITION_BYTES)
+            : targetFileBytes;
+    if (openWriters.values().stream().mapToLong(DataWriter::length).sum() > limitBytes) {
+      closeLargestFile();
+    }
+  }
+
+  /** Closes the files, and returns their description. */
+  byte[] finishFiles() throws IOException {
+    while (!openWriters.isEmpty()) {
+      closeLargestFile();
+    }
+    return StagedFiles.encodeFiles(closedFiles, table.specs());
+  }
+
+  /** Deletes the files, as far as possible. No description of them may have left the connection. */
+  void discardFiles() {
+    try (CloseableGroup steps = new CloseableGroup()) {
+      steps.setSuppressCloseFailure(true);
+      openWriters.values().forEach(steps::addCloseable);
+      locations.forEach(location -> steps.addCloseable(() -> table.io().deleteFile(location)));
+    } catch (IOException failure) {
+      LOG.warn("uncommitted files of table {} remain: {}", table.name(), failure.toString());
+    }
+  }
+
+  private DataWriter<StructLike> getWriter() throws IOException {
+    DataWriter<StructLike> writer = openWriters.get(partition);
+    if (writer == null) {
+      if (openWriters.size() == MAX_OPEN_FILE_COUNT) {
+        closeLargestFile();
+      }
+      PartitionKey key = partition.copy();
+      writer = openFile(key);
+      openWriters.put(key, writer);
+    }
+    return writer;
+  }
+
+  private DataWriter<StructLike> openFile(PartitionKey key) throws IOException {
+    OutputFile file =
+        (key.size() > 0 ? fileNames.newOutputFile(key) : fileNames.newOutputFile())
+            .encryptingOutputFile();
+    locations.add(file.location());
+    return Parquet.writeData(file)
+        .set(TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES, Long.toString(DEFAULT_ROW_GROUP_BYTES))
+        .forTable(table)
+        .withPartition(key)
+        .createWriterFunc(InternalWriter::createWriter)
+        .build();
+  }
+
+  private void closeLargestFile() throws IOException {
+    PartitionKey largest =
+        Collections.max(
+                openWriters.entrySet(),
+                Comparator.comparingLong(entry -> entry.getValue().length()))
+            .getKey();
+    DataWriter<StructLike> writer = requireNonNull(openWriters.remove(largest));
+    writer.close();
+    closedFiles.add(writer.toDataFile());
+  }
+}

@@ -1,0 +1,198 @@
+package io.epochlog.connector.iceberg;
+
+import com.google.common.base.Throwables;
+import io.epochlog.client.connector.CoordinatedConnection;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.TableProgress;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.Schema;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.apache.iceberg.CatalogUtil;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.Catalog;
+import org.apache.iceberg.exceptions.BadRequestException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One lane's catalog client and unstaged files. */
+final class IcebergConnection implements CoordinatedConnection {
+  private static final Logger LOG = LoggerFactory.getLogger(IcebergConnection.class);
+
+  /** Hadoop's and Iceberg's classes load others through the context class loader. */
+  private static final ClassLoader CLASS_LOADER = IcebergConnection.class.getClassLoader();
+
+  private final IcebergOptions options;
+  private final Schema schema;
+  private final SinkClaim claim;
+
+  /**
+   * Runs catalog calls. Neither catalog client can be aborted, but an interrupt closes the socket
+   * on which a virtual thread waits.
+   */
+  private final ExecutorService catalogExecutor =
+      Executors.newSingleThreadExecutor(Thread.ofVirtual().name("iceberg-catalog").factory());
+
+  private volatile @Nullable Future<?> catalogCall;
+  private volatile boolean aborted;
+  private @Nullable FileStager stager;
+
+  // Confined to catalogExecutor.
+  private @Nullable Catalog catalog;
+  private @Nullable Table table;
+
+  IcebergConnection(IcebergOptions options, Schema schema, SinkClaim claim) {
+    this.options = options;
+    this.schema = schema;
+    this.claim = claim;
+  }
+
+  @Override
+  public TableProgress readProgress() throws SinkException {
+    return callCatalog(() -> new SnapshotCommitter(getTable(), claim.sinkId()).readProgress());
+  }
+
+  @Override
+  public void writeRows(RowBatch rows) throws SinkException {
+    FileStager current = stager == null ? callCatalog(this::createStager) : stager;
+    stager = current;
+    runCall(
+        () -> {
+          current.writeRows(rows);
+          return true;
+        });
+  }
+
+  @Override
+  public byte[] stageRows() throws SinkException {
+    FileStager current = stager;
+    byte[] description = current == null ? new byte[0] : runCall(current::finishFiles);
+    stager = null;
+    return description;
+  }
+
+  @Override
+  public void commitStagedRows(
+      TableProgress expected, TableProgress next, List<byte[]> descriptions) throws SinkException {
+    List<byte[]> withFiles = descriptions.stream().filter(bytes -> bytes.length > 0).toList();
+    callCatalog(
+        () -> {
+          new SnapshotCommitter(getTable(), claim.sinkId()).commitFiles(expected, next, withFiles);
+          return true;
+        });
+  }
+
+  @Override
+  public void abort() {
+    aborted = true;
+    Future<?> call = catalogCall;
+    if (call != null) {
+      call.cancel(true);
+    }
+  }
+
+  /** Does not wait for the catalog, which may still be in an aborted call. */
+  @Override
+  public void close() {
+    if (catalogExecutor.isShutdown()) {
+      return;
+    }
+    abort();
+    if (stager != null) {
+      stager.discardFiles();
+    }
+    catalogExecutor.execute(this::closeCatalog);
+    catalogExecutor.shutdown();
+  }
+
+  private Table getTable() throws SinkException {
+    if (catalog == null) {
+      catalog =
+          CatalogUtil.buildIcebergCatalog(options.catalogName(), options.resolveProperties(), null);
+    }
+    if (table == null) {
+      table = TableSchemas.openTable(catalog, options.table(), schema);
+      TableSchemas.prepareTable(table, schema);
+    }
+    return table;
+  }
+
+  /** Each range is written with the table's latest schema, partitioning and properties. */
+  private FileStager createStager() throws SinkException {
+    Table current = getTable();
+    current.refresh();
+    TableSchemas.prepareTable(current, schema);
+    return new FileStager(current, schema, claim);
+  }
+
+  private void closeCatalog() {
+    try {
+      if (catalog instanceof Closeable closeable) {
+        closeable.close();
+      }
+    } catch (IOException | RuntimeException failure) {
+      LOG.debug("closing catalog {} failed", options.catalogName(), failure);
+    }
+  }
+
+  private <T> T callCatalog(Callable<T> call) throws SinkException {
+    return runCall(
+        () -> {
+          Future<T> result = catalogExecutor.submit(() -> runCall(call));
+          catalogCall = result;
+          if (aborted) {
+            result.cancel(true);
+          }
+          return result.get();
+        });
+  }
+
+  private <T> T runCall(Callable<T> call) throws SinkException {
+    if (aborted) {
+      throw new SinkException(SinkException.Kind.RETRYABLE, "the connection was aborted", null);
+    }
+    Thread thread = Thread.currentThread();
+    ClassLoader previousLoader = thread.getContextClassLoader();
+    thread.setContextClassLoader(CLASS_LOADER);
+    try {
+      return call.call();
+    } catch (Exception failure) {
+      throw convertFailure(failure);
+    } finally {
+      thread.setContextClassLoader(previousLoader);
+    }
+  }
+
+  private SinkException convertFailure(Exception failure) {
+    if (failure instanceof InterruptedException) {
+      Thread.currentThread().interrupt();
+    }
+    List<Throwable> causes = Throwables.getCausalChain(failure);
+    if (failure instanceof ExecutionException) {
+      causes = causes.subList(1, causes.size());
+    }
+    Throwable first = causes.getFirst();
+    if (first instanceof SinkException known) {
+      return known;
+    }
+    boolean isPermanent =
+        first instanceof IllegalArgumentException
+            || first instanceof BadRequestException
+            || first instanceof LinkageError;
+    String message =
+        causes.size() == 1 ? first.toString() : first.getMessage() + ": " + causes.getLast();
+    // The cause is left out, because its messages are not redacted.
+    return new SinkException(
+        isPermanent ? SinkException.Kind.REJECTED : SinkException.Kind.RETRYABLE,
+        options.redactSecrets("table " + options.table() + ": " + message),
+        null);
+  }
+}

@@ -1,0 +1,138 @@
+package io.epochlog.connector.iceberg;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.client.connector.SinkException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.CatalogUtil;
+import org.apache.iceberg.catalog.TableIdentifier;
+
+/**
+ * The options of an Iceberg sink. They are replicated and shown, so they hold no secret.
+ *
+ * @param properties the properties of Iceberg's catalog client, with {@code type} and {@code uri}
+ * @param secretVariables for each secret property, the worker's environment variable that holds it
+ */
+record IcebergOptions(
+    String catalogName,
+    TableIdentifier table,
+    Map<String, String> properties,
+    Map<String, String> secretVariables,
+    int maxConnections) {
+  private static final int DEFAULT_MAX_CONNECTIONS = 16;
+  private static final String SQLITE_PREFIX = "jdbc:sqlite:";
+  private static final Pattern SECRET_KEY_PATTERN =
+      Pattern.compile("(?i)(password|token|credential|secret|secret-access-key|authorization)$");
+  private static final Pattern SECRET_URI_PATTERN =
+      Pattern.compile("(?i)(password|token|secret)\\s*=|//[^/]*@");
+  private static final Pattern VARIABLE_PATTERN = Pattern.compile("[A-Za-z_]\\w*");
+  private static final Pattern SCHEME_PATTERN = Pattern.compile("^[A-Za-z][A-Za-z0-9+.-]*:");
+  private static final String SECRET_ADVICE =
+      "job options are replicated and shown; under \"secrets_env\", map the catalog property to"
+          + " the name of an environment variable that holds it";
+
+  static IcebergOptions parse(ConnectorOptions options) {
+    options.findValue("mode", IcebergOptions::validateMode);
+    Map<String, String> properties = new TreeMap<>(options.getMap("properties"));
+    for (String key : properties.keySet()) {
+      if (SECRET_KEY_PATTERN.matcher(key).find()) {
+        throw new InvalidOptionException("properties", key + " is refused: " + SECRET_ADVICE);
+      }
+    }
+    String uri = parseUri(options);
+    boolean isJdbc = uri.startsWith("jdbc:");
+    properties.put(CatalogProperties.URI, uri);
+    properties.put(CatalogUtil.ICEBERG_CATALOG_TYPE, isJdbc ? "jdbc" : "rest");
+    properties.putIfAbsent(CatalogProperties.FILE_IO_IMPL, LocalFileIo.class.getName());
+    // A REST server may interpret the warehouse as a name.
+    (isJdbc ? Optional.of(parseWarehouse(options)) : options.findString("warehouse"))
+        .ifPresent(value -> properties.put(CatalogProperties.WAREHOUSE_LOCATION, value));
+    Map<String, String> secretVariables = options.getMap("secrets_env");
+    if (!secretVariables.values().stream().allMatch(VARIABLE_PATTERN.asMatchPredicate())) {
+      throw new InvalidOptionException(
+          "secrets_env",
+          "secrets_env: expected names of environment variables, such as CATALOG_TOKEN");
+    }
+    return new IcebergOptions(
+        options.getString("catalog_name", "default"),
+        options
+            .findValue("table", IcebergOptions::parseTable)
+            .orElseThrow(() -> options.createMissingKeyError("table")),
+        properties,
+        secretVariables,
+        (int) options.getLong("max_connections", DEFAULT_MAX_CONNECTIONS, 1, 10_000));
+  }
+
+  /** Returns the catalog's properties, with the secrets from this process's environment. */
+  Map<String, String> resolveProperties() throws SinkException {
+    Map<String, String> resolved = new TreeMap<>(properties);
+    for (Map.Entry<String, String> secret : secretVariables.entrySet()) {
+      String value = System.getenv(secret.getValue());
+      if (value == null) {
+        throw new SinkException(
+            SinkException.Kind.REJECTED,
+            "the worker has no environment variable %s, which secrets_env names for %s"
+                .formatted(secret.getValue(), secret.getKey()),
+            null);
+      }
+      resolved.put(secret.getKey(), value);
+    }
+    return resolved;
+  }
+
+  /** Replaces each secret in {@code message} with the name of its variable. */
+  String redactSecrets(String message) {
+    String redacted = message;
+    for (String variable : secretVariables.values()) {
+      String value = System.getenv(variable);
+      if (value != null && !value.isEmpty()) {
+        redacted = redacted.replace(value, "$" + variable);
+      }
+    }
+    return redacted;
+  }
+
+  /** No message repeats the URI, which may hold a password. */
+  private static String parseUri(ConnectorOptions options) {
+    String uri = options.getString("uri").strip();
+    if (SECRET_URI_PATTERN.matcher(uri).find()) {
+      throw new InvalidOptionException("uri", "uri must not contain credentials: " + SECRET_ADVICE);
+    }
+    if (Stream.of("jdbc:", "http://", "https://").noneMatch(uri::startsWith)) {
+      throw new InvalidOptionException(
+          "uri", "uri: expected jdbc:... for a JDBC catalog, or http(s)://... for a REST catalog");
+    }
+    if (uri.startsWith(SQLITE_PREFIX) && !uri.startsWith(SQLITE_PREFIX + "file:")) {
+      return SQLITE_PREFIX
+          + options.getBaseDirectory().resolve(uri.substring(SQLITE_PREFIX.length()));
+    }
+    return uri;
+  }
+
+  private static String parseWarehouse(ConnectorOptions options) {
+    String location = options.getString("warehouse");
+    return SCHEME_PATTERN.matcher(location).find()
+        ? location
+        : options.getPath("warehouse").toString();
+  }
+
+  private static TableIdentifier parseTable(String name) {
+    if (!name.matches("[^./]+(\\.[^./]+)+")) {
+      throw new IllegalArgumentException("expected NAMESPACE.TABLE, but got \"" + name + "\"");
+    }
+    return TableIdentifier.parse(name);
+  }
+
+  private static String validateMode(String mode) {
+    if (!mode.equalsIgnoreCase("append")) {
+      throw new IllegalArgumentException(
+          "an iceberg sink supports only append, but got \"" + mode + "\"");
+    }
+    return mode;
+  }
+}

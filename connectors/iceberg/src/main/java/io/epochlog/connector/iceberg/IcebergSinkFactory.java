@@ -1,0 +1,35 @@
+package io.epochlog.connector.iceberg;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.CoordinatedConnection;
+import io.epochlog.client.connector.CoordinatedSink;
+import io.epochlog.client.connector.Sink;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkFactory;
+import io.epochlog.core.schema.Schema;
+
+/** Creates sinks of type {@code iceberg}. */
+public final class IcebergSinkFactory implements SinkFactory {
+  @Override
+  public String getType() {
+    return "iceberg";
+  }
+
+  @Override
+  public Sink createSink(ConnectorOptions options, Schema schema) {
+    TableSchemas.validateColumnNames(schema);
+    return new IcebergSink(IcebergOptions.parse(options), schema);
+  }
+
+  private record IcebergSink(IcebergOptions options, Schema schema) implements CoordinatedSink {
+    @Override
+    public int getMaxConnections() {
+      return options.maxConnections();
+    }
+
+    @Override
+    public CoordinatedConnection createConnection(SinkClaim claim) {
+      return new IcebergConnection(options, schema, claim);
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package io.epochlog.connector.iceberg;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochlog.core.storage.DurableFiles;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Map;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.io.PositionOutputStream;
+import org.apache.iceberg.io.SeekableInputStream;
+
+/**
+ * Iceberg's access to a local or mounted file system, without Hadoop's. A closed file is durable,
+ * because the log is truncated once the catalog refers to it.
+ */
+public final class LocalFileIo implements FileIO {
+  private static final long serialVersionUID = 1L;
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  @Override
+  public InputFile newInputFile(String location) {
+    return new LocalInput(
+        location, org.apache.iceberg.Files.localInput(getPath(location).toFile()));
+  }
+
+  @Override
+  public OutputFile newOutputFile(String location) {
+    return new LocalOutput(location, getPath(location));
+  }
+
+  @Override
+  public void deleteFile(String location) {
+    try {
+      Files.deleteIfExists(getPath(location));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  @Override
+  public Map<String, String> properties() {
+    return Map.of();
+  }
+
+  private static Path getPath(String location) {
+    Path path = Path.of(location.replaceFirst("^file:(//(?=/))?", ""));
+    if (!path.isAbsolute()) {
+      throw new IllegalArgumentException(
+          location + " is not an absolute local path; set the catalog property io-impl");
+    }
+    return path;
+  }
+
+  /** Keeps the spelling of {@code location}, which Iceberg stores and compares. */
+  private record LocalInput(String location, InputFile file) implements InputFile {
+    @Override
+    public long getLength() {
+      return file.getLength();
+    }
+
+    @Override
+    public SeekableInputStream newStream() {
+      return file.newStream();
+    }
+
+    @Override
+    public boolean exists() {
+      return file.exists();
+    }
+  }
+
+  private record LocalOutput(String location, Path path) implements OutputFile {
+    @Override
+    public PositionOutputStream create() {
+      return openStream(StandardOpenOption.CREATE_NEW);
+    }
+
+    @Override
+    public PositionOutputStream createOrOverwrite() {
+      return openStream(StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING);
+    }
+
+    @Override
+    public InputFile toInputFile() {
+      return new LocalFileIo().newInputFile(location);
+    }
+
+    private PositionOutputStream openStream(OpenOption... options) {
+      try {
+        Path directory = requireNonNull(path.getParent());
+        DurableFiles.createDirectories(directory);
+        return new DurableStream(path, directory, Files.newOutputStream(path, options));
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+  }
+
+  private static final class DurableStream extends PositionOutputStream {
+    private final Path path;
+    private final Path directory;
+    private final OutputStream output;
+    private long position;
+    private boolean closed;
+
+    DurableStream(Path path, Path directory, OutputStream output) {
+      this.path = path;
+      this.directory = directory;
+      this.output = new BufferedOutputStream(output, BUFFER_BYTES);
+    }
+
+    @Override
+    public long getPos() {
+      return position;
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+      output.write(value);
+      position++;
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      output.write(bytes, offset, length);
+      position += length;
+    }
+
+    @Override
+    public void close() throws IOException {
+      if (!closed) {
+        closed = true;
+        output.close();
+        DurableFiles.syncFile(path);
+        DurableFiles.syncDirectory(directory);
+      }
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package io.epochlog.system;
+
+import static org.awaitility.Awaitility.await;
+
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.testing.PostgresServer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Predicate;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.data.parquet.GenericParquetWriter;
+import org.apache.iceberg.io.DataWriter;
+import org.apache.iceberg.parquet.Parquet;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/**
+ * Prints the time of one lane, from the log to a committed snapshot, beside the time of Iceberg's
+ * Parquet writer and commit for the same number of rows that are already in memory.
+ */
+@EnabledIfSystemProperty(named = "epochlog.timing", matches = "true")
+class IcebergTimingIT {
+  private static final int REPEAT_COUNT = 4;
+  private static final int CHUNK_ROW_COUNT = 50_000;
+
+  @RegisterExtension final TestCluster cluster = new TestCluster();
+  @AutoClose private final PostgresServer postgres = PostgresServer.startNew();
+  @AutoClose private IcebergJob job;
+
+  IcebergTimingIT() throws IOException {}
+
+  /** One epoch at the head, from its checkpoint to its truncation. */
+  @Test
+  void timesSmallCommits() throws Exception {
+    Table bareTable = startJob(20_000);
+    for (int repeat = 0; repeat < 10 * REPEAT_COUNT; repeat++) {
+      job.waitForCommit();
+      long epoch = cluster.getJob().getCommittedEpoch();
+      JobStatus saved = pollJob(status -> status.getCommittedEpoch() > epoch);
+      long startNanos = System.nanoTime();
+      pollJob(status -> status.getSinks(0).getTruncatedEpoch() >= saved.getCommittedEpoch());
+      printResult(
+          saved.getLastCheckpoint().getRowCount(), System.nanoTime() - startNanos, bareTable);
+    }
+  }
+
+  /** A backlog, from the command that resumes the sink to the last truncation. */
+  @Test
+  void timesLargeBacklogs() throws Exception {
+    Table bareTable = startJob(500_000);
+    for (int repeat = 0; repeat < REPEAT_COUNT; repeat++) {
+      cluster.runCommand("sink", "pause", TestCluster.JOB_NAME, "lake");
+      cluster.runCommand("job", "resume", TestCluster.JOB_NAME);
+      cluster.waitForJob("a backlog", status -> status.getBacklogRows() > 3_000_000);
+      cluster.runCommand("job", "pause", TestCluster.JOB_NAME);
+      long rowCount = cluster.waitForCheckpoints(3).getBacklogRows();
+      long startNanos = System.nanoTime();
+      cluster.runCommand("sink", "resume", TestCluster.JOB_NAME, "lake");
+      cluster.waitForJob("an empty backlog", status -> status.getBacklogRows() == 0);
+      printResult(rowCount, System.nanoTime() - startNanos, bareTable);
+    }
+  }
+
+  private Table startJob(long rowsPerSecond) throws IOException {
+    job =
+        new IcebergJob(
+            cluster,
+            postgres,
+            Map.of("rows_per_second", rowsPerSecond),
+            Map.of("commit_interval", "0s", "max_connections", 1));
+    job.waitForCommit();
+    return job.getCatalog()
+        .createTable(TableIdentifier.of("lake", "bare"), job.loadTable().schema());
+  }
+
+  private JobStatus pollJob(Predicate<JobStatus> condition) {
+    return await()
+        .atMost(Duration.ofMinutes(1))
+        .pollInterval(Duration.ofMillis(4))
+        .pollInSameThread()
+        .until(cluster::getJob, condition);
+  }
+
+  private void printResult(long rowCount, long sinkNanos, Table bareTable) throws IOException {
+    long bareNanos = timeBareWriter(bareTable, rowCount);
+    System.out.printf(
+        "%d rows: sink %d ms, bare writer %d ms, %d%%%n",
+        rowCount, sinkNanos / 1_000_000, bareNanos / 1_000_000, 100 * bareNanos / sinkNanos);
+  }
+
+  /** Creating the records is not timed. */
+  private long timeBareWriter(Table table, long rowCount) throws IOException {
+    long startNanos = System.nanoTime();
+    long untimedNanos = 0;
+    String location = table.locationProvider().newDataLocation(UUID.randomUUID() + ".parquet");
+    DataWriter<Record> writer =
+        Parquet.writeData(table.io().newOutputFile(location))
+            .forTable(table)
+            .createWriterFunc(GenericParquetWriter::create)
+            .build();
+    try (writer) {
+      for (long firstRow = 0; firstRow < rowCount; firstRow += CHUNK_ROW_COUNT) {
+        untimedNanos -= System.nanoTime();
+        List<Record> records =
+            createRecords(table, firstRow, (int) Math.min(CHUNK_ROW_COUNT, rowCount - firstRow));
+        untimedNanos += System.nanoTime();
+        records.forEach(writer::write);
+      }
+    }
+    table.newAppend().appendFile(writer.toDataFile()).commit();
+    return System.nanoTime() - startNanos - untimedNanos;
+  }
+
+  /** Like an epoch, the records are runs of consecutive rows from many vnodes. */
+  private List<Record> createRecords(Table table, long firstSequence, int rowCount) {
+    RowBatch rows = new RowBatch(job.getGenerator().getSchema());
+    int runLength = Math.ceilDiv(rowCount, 4096);
+    for (int vnode = 0; rows.getRowCount() < rowCount; vnode++) {
+      job.getGenerator()
+          .appendRows(
+              rows, vnode, firstSequence, Math.min(runLength, rowCount - rows.getRowCount()));
+    }
+    List<Record> records = new ArrayList<>();
+    for (int row = 0; row < rowCount; row++) {
+      Record record = GenericRecord.create(table.schema());
+      for (int column = 0; column < rows.getSchema().getColumnCount(); column++) {
+        record.set(column, IcebergJob.getRecordValue(rows.getColumn(column), row));
+      }
+      record.setField("_epoch", firstSequence);
+      record.setField("_vnode", rows.getVnode(row));
+      record.setField("_seq", rows.getSequence(row));
+      records.add(record);
+    }
+    return records;
+  }
+}
