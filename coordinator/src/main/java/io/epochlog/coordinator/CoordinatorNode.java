@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A coordinator on real sockets and files. */
 public final class CoordinatorNode implements AutoCloseable {
+  private static final int MAX_IO_THREAD_COUNT = 6;
+
   private final DataDirectory directory;
   private final NodeRuntime runtime;
   private final RatisLog log;
@@ -40,11 +42,13 @@ public final class CoordinatorNode implements AutoCloseable {
       NodeConfig config, CoordinatorOptions options, RaftOptions raftOptions) throws IOException {
     DataDirectory directory =
         DataDirectory.open(config.dataDirectory(), config.cluster().clusterId(), config.nodeId());
-    NodeRuntime runtime = null;
+    NettyRuntime runtime = null;
     RatisLog log = null;
     try {
       runtime = new NettyRuntime(config.cluster());
-      Endpoint endpoint = runtime.createEndpoint("coordinator");
+      Endpoint endpoint =
+          runtime.createEndpoint(
+              "coordinator", Math.min(MAX_IO_THREAD_COUNT, runtime.getProcessorCount() - 1));
       Map<NodeId, String> addresses =
           config.cluster().coordinators().stream()
               .collect(Collectors.toMap(CoordinatorAddress::id, CoordinatorAddress::rpcAddress));

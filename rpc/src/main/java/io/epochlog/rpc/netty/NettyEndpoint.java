@@ -19,6 +19,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -54,6 +56,10 @@ final class NettyEndpoint implements Endpoint {
   private static final int CONNECT_TIMEOUT_MILLIS = 2000;
 
   private static final int MAX_ACCEPTED_CONNECTIONS = 16_384;
+
+  /** Below this many connections, two thread hops for each request cost more than they save. */
+  static final int MAX_CONNECTIONS_ON_OWN_LOOP = 64;
+
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(OutboundMessage.FRAGMENT_BYTES, 2 * OutboundMessage.FRAGMENT_BYTES);
@@ -67,6 +73,8 @@ final class NettyEndpoint implements Endpoint {
   private final Consumer<NettyEndpoint> onClose;
   private final Map<String, ClientConnection> clients = new HashMap<>();
   private final Set<ServerConnection> servers = new HashSet<>();
+  private final List<NettyEndpoint> ioEndpoints;
+  private int nextIoIndex;
   private boolean closed;
 
   NettyEndpoint(
@@ -75,7 +83,9 @@ final class NettyEndpoint implements Endpoint {
       TransportOptions options,
       @Nullable TlsContexts tls,
       ByteBufAllocator allocator,
+      List<NettyEndpoint> ioEndpoints,
       Consumer<NettyEndpoint> onClose) {
+    this.ioEndpoints = ioEndpoints;
     this.cluster = cluster;
     this.onClose = onClose;
     epoll = options.nativeLibraries() && Epoll.isAvailable();
@@ -147,6 +157,7 @@ final class NettyEndpoint implements Endpoint {
             .group(group)
             .channel(epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(new ConnectionDistributor(handler, tlsHandlers))
             .childHandler(
                 createInitializer(channel -> acceptConnection(channel, handler, tlsHandlers)))
             .bind(socketAddress)
@@ -159,6 +170,7 @@ final class NettyEndpoint implements Endpoint {
 
   @Override
   public void close() {
+    ioEndpoints.forEach(NettyEndpoint::close);
     loop.execute(this::closeOnLoop);
     if (!context.nettyLoop().inEventLoop()) {
       group.terminationFuture().awaitUninterruptibly(CLOSE_TIMEOUT.toMillis());
@@ -270,5 +282,37 @@ final class NettyEndpoint implements Endpoint {
         attachConnection.accept(channel);
       }
     };
+  }
+
+  /** Moves the socket and TLS work of surplus connections to the I/O endpoints' threads. */
+  private final class ConnectionDistributor extends ChannelInboundHandlerAdapter {
+    private final RequestHandler handlerOnOwnLoop;
+    private final @Nullable Supplier<SslHandler> tlsHandlers;
+
+    ConnectionDistributor(RequestHandler handler, @Nullable Supplier<SslHandler> tlsHandlers) {
+      this.handlerOnOwnLoop =
+          (request, payload) ->
+              CompletableFuture.supplyAsync(() -> handler.handleRequest(request, payload), loop)
+                  .thenCompose(reply -> reply);
+      this.tlsHandlers = tlsHandlers;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext listener, Object accepted) {
+      if (ioEndpoints.isEmpty() || servers.size() < MAX_CONNECTIONS_ON_OWN_LOOP) {
+        listener.fireChannelRead(accepted);
+        return;
+      }
+      nextIoIndex = (nextIoIndex + 1) % ioEndpoints.size();
+      NettyEndpoint target = ioEndpoints.get(nextIoIndex);
+      Channel channel = (Channel) accepted;
+      channel
+          .pipeline()
+          .addLast(
+              target.createInitializer(
+                  registered ->
+                      target.acceptConnection(registered, handlerOnOwnLoop, tlsHandlers)));
+      target.group.register(channel);
+    }
   }
 }

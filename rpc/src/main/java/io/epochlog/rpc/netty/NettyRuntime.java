@@ -8,6 +8,8 @@ import io.epochlog.rpc.config.TlsFiles;
 import io.epochlog.rpc.tls.Credentials;
 import io.netty.buffer.ByteBufAllocator;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,8 +51,24 @@ public final class NettyRuntime implements NodeRuntime {
 
   @Override
   public Endpoint createEndpoint(String name) {
+    return createEndpoint(name, 0);
+  }
+
+  /**
+   * Creates an endpoint for a server with many clients. Past a few connections, {@code
+   * ioThreadCount} further threads do the socket and TLS work, each with its own memory budgets.
+   * Handlers still run on the endpoint's loop.
+   */
+  public Endpoint createEndpoint(String name, int ioThreadCount) {
+    ByteBufAllocator allocator = createAllocator();
+    List<NettyEndpoint> ioEndpoints = new ArrayList<>();
+    for (int i = 0; i < ioThreadCount; i++) {
+      ioEndpoints.add(
+          new NettyEndpoint(
+              name + "-io", cluster, options, tls, allocator, List.of(), closed -> {}));
+    }
     Endpoint endpoint =
-        new NettyEndpoint(name, cluster, options, tls, createAllocator(), endpoints::remove);
+        new NettyEndpoint(name, cluster, options, tls, allocator, ioEndpoints, endpoints::remove);
     endpoints.add(endpoint);
     return endpoint;
   }
