@@ -9,6 +9,9 @@
       <directory>${project.basedir}/../bin</directory>
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
+      <excludes>
+        <exclude>build-checkout.bash</exclude>
+      </excludes>
     </fileSet>
     <fileSet>
       <directory>${project.basedir}/src/main/jvm</directory>
@@ -21,6 +24,8 @@
         <include>LICENSE</include>
         <include>README.md</include>
         <include>docs/**</include>
+        <include>deploy/**</include>
+        <include>journal/**</include>
       </includes>
     </fileSet>
     <fileSet>

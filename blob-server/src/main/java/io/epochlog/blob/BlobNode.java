@@ -5,7 +5,9 @@ import io.epochlog.core.storage.DataDirectory;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.config.NodeConfig;
 import io.epochlog.rpc.netty.NettyRuntime;
+import io.epochlog.rpc.proto.NodeStatus;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** A blob server on real sockets and files. */
@@ -44,6 +46,11 @@ public final class BlobNode implements AutoCloseable {
       directory.close();
       throw failure;
     }
+  }
+
+  /** See {@link BlobServer#describeNode}. */
+  public CompletableFuture<NodeStatus> describeNode() {
+    return server.describeNode();
   }
 
   /** Closes the files and connections, and unlocks the data directory. */

@@ -14,8 +14,10 @@ import io.epochlog.rpc.config.NodeConfig;
 import io.epochlog.rpc.proto.AppendBlobRequest;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.BlobNodeCounters;
+import io.epochlog.rpc.proto.CheckReplicaRequest;
 import io.epochlog.rpc.proto.Empty;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.ReadBlobRequest;
 import io.epochlog.rpc.proto.Replica;
 import io.epochlog.rpc.proto.Request;
@@ -106,6 +108,22 @@ public final class BlobServer {
         .thenComposeAsync(ignored -> appends.closeFiles(), context.loop());
   }
 
+  /** Describes this node. The error is empty if it has a leader and takes appends. Thread-safe. */
+  public CompletableFuture<NodeStatus> describeNode() {
+    return CompletableFuture.supplyAsync(
+        () ->
+            NodeStatus.newBuilder()
+                .setUsedBytes(context.inventory().getUsedBytes())
+                .setFreeBytes(monitor.getFreeBytes())
+                .setCounters(getCounters())
+                .setError(
+                    monitor.describeError().isEmpty()
+                        ? heartbeats.getProblem()
+                        : monitor.describeError())
+                .build(),
+        context.loop());
+  }
+
   private void startBackgroundWork(List<StoredBlob> blobs) {
     blobs.stream()
         .filter(StoredBlob::mayHavePadding)
@@ -127,6 +145,7 @@ public final class BlobServer {
           verifier.requestVerification(new BlobId(request.getVerifyBlob().getBlobId()));
           yield CompletableFuture.completedFuture(new Reply(EMPTY_RESPONSE));
         }
+        case CHECK_REPLICA -> handleCheck(request.getCheckReplica());
         case GET_BLOB_COUNTERS ->
             CompletableFuture.completedFuture(
                 new Reply(Response.newBuilder().setBlobCounters(getCounters()).build()));
@@ -157,6 +176,12 @@ public final class BlobServer {
               }
             })
         .thenApply(bytes -> new Reply(EMPTY_RESPONSE, bytes));
+  }
+
+  private CompletableFuture<Reply> handleCheck(CheckReplicaRequest request) {
+    return verifier
+        .checkReplica(new BlobId(request.getBlobId()), request.getLength())
+        .thenApply(result -> new Reply(Response.newBuilder().setCheckReplica(result).build()));
   }
 
   private BlobNodeCounters getCounters() {

@@ -28,7 +28,7 @@ final class HeartbeatSender {
   private long heartbeatNumber;
   private boolean fullInventoryNeeded = true;
   private boolean storingMetadataId;
-  private String lastProblem = "";
+  private String lastProblem = "no heartbeat has been answered yet";
 
   /** {@code statusSupplier} fills the fields that do not concern the inventory. */
   HeartbeatSender(
@@ -44,6 +44,11 @@ final class HeartbeatSender {
     this.maintainer = maintainer;
     this.statusSupplier = statusSupplier;
     this.metadataId = context.disk().loadMetadataId().orElse("");
+  }
+
+  /** Returns why the last heartbeat was not acknowledged, or an empty string if it was. */
+  String getProblem() {
+    return lastProblem;
   }
 
   /** Sends a heartbeat, and keeps sending until the loop stops. */

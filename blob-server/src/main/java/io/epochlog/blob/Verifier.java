@@ -1,10 +1,18 @@
 package io.epochlog.blob;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.epochlog.core.id.BlobId;
 import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.CheckReplicaResponse;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +43,33 @@ final class Verifier {
         && requestedIds.size() == 1) {
       verifyFirstRequest();
     }
+  }
+
+  /** Verifies a replica now, and computes the checksum of its first {@code length} bytes. */
+  CompletableFuture<CheckReplicaResponse> checkReplica(BlobId id, long length) {
+    LocalReplica replica = context.inventory().findReplica(id);
+    if (replica == null) {
+      throw new RpcException(ErrorCode.NOT_FOUND, "the node has no replica of blob " + id);
+    }
+    CRC32C checksum = new CRC32C();
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    Verification verification =
+        new Verification(replica, ReadClass.REPAIR, () -> completion.complete(null));
+    verification.chunkListener =
+        (offset, frames) ->
+            checksum.update(
+                frames.nioBuffer(
+                    frames.readerIndex(), Math.clamp(length - offset, 0, frames.readableBytes())));
+    verification.scheduleChunk(0);
+    return completion.thenCompose(
+        _ ->
+            verification.isCurrent()
+                ? completedFuture(
+                    CheckReplicaResponse.newBuilder()
+                        .setValidLength(verification.validLength)
+                        .setChecksum((int) checksum.getValue())
+                        .build())
+                : checkReplica(id, length));
   }
 
   /** Starts the next pass over all replicas after the pause. */
@@ -76,6 +111,7 @@ final class Verifier {
     private final Runnable completionListener;
     private final long length;
     private long validLength;
+    private BiConsumer<Long, ByteBuf> chunkListener = (_, _) -> {};
 
     Verification(LocalReplica replica, ReadClass readClass, Runnable completionListener) {
       this.replica = replica;
@@ -102,6 +138,7 @@ final class Verifier {
               (frames, failure) -> {
                 if (failure == null) {
                   int byteCount = frames.readableBytes();
+                  chunkListener.accept(validLength, frames);
                   frames.release();
                   validLength += byteCount;
                   scheduleChunk(byteCount);

@@ -3,12 +3,14 @@ package io.epochlog.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.epochlog.cli.admin.JobCommand;
+import io.epochlog.cli.admin.LogCommand;
 import io.epochlog.cli.admin.NodeCommand;
 import io.epochlog.cli.admin.SinkCommand;
 import io.epochlog.cli.bench.BenchCommand;
 import io.epochlog.cli.cluster.ClusterCommand;
 import io.epochlog.cli.cluster.ServerCommand;
 import io.epochlog.cli.common.ErrorMessages;
+import io.epochlog.cli.dashboard.DashboardCommand;
 import io.epochlog.cli.demo.DemoCommand;
 import io.epochlog.cli.report.RecordCommand;
 import io.epochlog.cli.report.ReportCommand;
@@ -47,7 +49,9 @@ public final class Main implements IVersionProvider {
           JobCommand.class,
           SinkCommand.class,
           NodeCommand.class,
+          LogCommand.class,
           StatusCommand.class,
+          DashboardCommand.class,
           ServerCommand.Coordinator.class,
           ServerCommand.Blob.class,
           ServerCommand.Worker.class,

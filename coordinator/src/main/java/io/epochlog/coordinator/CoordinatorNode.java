@@ -4,16 +4,23 @@ import io.epochlog.coordinator.consensus.RaftOptions;
 import io.epochlog.coordinator.consensus.RatisLog;
 import io.epochlog.coordinator.term.CoordinatorOptions;
 import io.epochlog.core.id.NodeId;
+import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.core.storage.DataDirectory;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.NodeRuntime;
+import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RequestHandler;
 import io.epochlog.rpc.config.CoordinatorAddress;
 import io.epochlog.rpc.config.NodeConfig;
 import io.epochlog.rpc.netty.NettyRuntime;
+import io.epochlog.rpc.proto.NodeStatus;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +31,19 @@ public final class CoordinatorNode implements AutoCloseable {
   private final DataDirectory directory;
   private final NodeRuntime runtime;
   private final RatisLog log;
+  private final EventLoop loop;
+  private final Coordinator coordinator;
   private boolean closed;
 
-  private CoordinatorNode(DataDirectory directory, NodeRuntime runtime, RatisLog log) {
+  private CoordinatorNode(
+      DataDirectory directory,
+      NodeRuntime runtime,
+      RatisLog log,
+      EventLoop loop,
+      Coordinator coordinator) {
     this.directory = directory;
+    this.loop = loop;
+    this.coordinator = coordinator;
     this.runtime = runtime;
     this.log = log;
   }
@@ -60,7 +76,7 @@ public final class CoordinatorNode implements AutoCloseable {
               config.nodeId(), endpoint.getLoop(), runtime.createRandom(), log, options);
       endpoint.listen(config.listenAddress(), routeRequests(log, coordinator));
       log.start(coordinator);
-      return new CoordinatorNode(directory, runtime, log);
+      return new CoordinatorNode(directory, runtime, log, endpoint.getLoop(), coordinator);
     } catch (IOException | RuntimeException failure) {
       closeResources(directory, runtime, log);
       throw failure;
@@ -78,6 +94,20 @@ public final class CoordinatorNode implements AutoCloseable {
    */
   public CompletableFuture<Throwable> getFailure() {
     return log.getFailure();
+  }
+
+  /** Describes this node. The error is empty if it has caught up and knows a leader. */
+  public CompletableFuture<NodeStatus> describeNode() {
+    return CompletableFuture.supplyAsync(
+        () -> NodeStatus.newBuilder().setError(log.findProblem()).build(), loop);
+  }
+
+  /** Answers a request from within this process. It fails with {@code NOT_LEADER} on a follower. */
+  public CompletableFuture<Response> answerRequest(Request request) {
+    return CompletableFuture.supplyAsync(
+            () -> coordinator.handleRequest(request, Unpooled.EMPTY_BUFFER), loop)
+        .thenCompose(Function.identity())
+        .thenApply(Reply::response);
   }
 
   /** Closes the files and connections, and unlocks the data directory. */

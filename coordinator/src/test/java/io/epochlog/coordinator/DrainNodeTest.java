@@ -7,6 +7,7 @@ import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.DrainNodeRequest;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.NodeStatus;
+import io.epochlog.rpc.proto.RemoveNodeRequest;
 import io.epochlog.rpc.proto.Request;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -16,20 +17,19 @@ class DrainNodeTest {
 
   @Test
   void callsAWorkerUnknownOnlyAfterItHadTimeToFindTheNewLeader() {
-    coordinator.stopNode("worker-1");
     coordinator.restartLeadership();
-    assertThatThrownBy(() -> setDraining(true))
+    assertThatThrownBy(() -> setDraining("worker-9", true))
         .matches(
             failure -> RpcException.convertFailure(failure).getCode() == ErrorCode.UNAVAILABLE);
 
     coordinator.runFor(Duration.ofSeconds(2));
-    assertThatThrownBy(() -> setDraining(true))
+    assertThatThrownBy(() -> setDraining("worker-9", true))
         .matches(failure -> RpcException.convertFailure(failure).getCode() == ErrorCode.NOT_FOUND);
   }
 
   @Test
   void cancelsTheDrainOfAWorkerThatTheNewLeaderHasNotSeen() {
-    setDraining(true);
+    setDraining("worker-1", true);
     coordinator.stopNode("worker-1");
     coordinator.restartLeadership();
     coordinator.runFor(Duration.ofSeconds(2));
@@ -37,16 +37,21 @@ class DrainNodeTest {
         .extracting(NodeStatus::getId)
         .contains("worker-1");
 
-    setDraining(false);
+    setDraining("worker-1", false);
+    assertThat(coordinator.getStatus().getNodesList())
+        .anyMatch(node -> node.getId().equals("worker-1") && node.getState().equals("down"));
+
+    coordinator.call(
+        Request.newBuilder().setRemoveNode(RemoveNodeRequest.newBuilder().setNodeId("worker-1")));
+    coordinator.restartLeadership();
     assertThat(coordinator.getStatus().getNodesList())
         .extracting(NodeStatus::getId)
         .doesNotContain("worker-1");
   }
 
-  private void setDraining(boolean draining) {
+  private void setDraining(String nodeId, boolean draining) {
     coordinator.call(
         Request.newBuilder()
-            .setDrainNode(
-                DrainNodeRequest.newBuilder().setNodeId("worker-1").setDraining(draining)));
+            .setDrainNode(DrainNodeRequest.newBuilder().setNodeId(nodeId).setDraining(draining)));
   }
 }

@@ -9,9 +9,12 @@ import io.epochlog.rpc.CoordinatorClient;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.config.NodeConfig;
+import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
+import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.WorkerIdentity;
+import io.epochlog.rpc.proto.WriterAssignment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -31,6 +34,7 @@ public final class Worker {
   private final WriterHost writers;
   private final ReaderHost readers;
   private final AssignmentPoller poller;
+  private int actorCount;
 
   private Worker(
       NodeRuntime runtime, NodeConfig config, ConnectorRegistry connectors, WorkerOptions options) {
@@ -114,7 +118,20 @@ public final class Worker {
     return stopped;
   }
 
+  /** Describes this worker. The error is empty if a leader answers its heartbeats. */
+  public CompletableFuture<NodeStatus> describeNode() {
+    return CompletableFuture.supplyAsync(
+        () ->
+            NodeStatus.newBuilder().setActorCount(actorCount).setError(poller.getProblem()).build(),
+        controlLoop);
+  }
+
   private void applyAssignments(PollAssignmentsResponse assignments) {
+    actorCount =
+        assignments.getWritersList().stream().mapToInt(WriterAssignment::getActorsCount).sum()
+            + assignments.getReadersList().stream()
+                .mapToInt(ReaderAssignment::getActorsCount)
+                .sum();
     writeLoop.execute(() -> writers.applyAssignments(assignments.getWritersList()));
     readers.applyAssignments(assignments.getReadersList());
   }

@@ -4,6 +4,7 @@ import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.config.NodeConfig;
 import io.epochlog.rpc.netty.NettyRuntime;
+import io.epochlog.rpc.proto.NodeStatus;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -18,11 +19,6 @@ public final class WorkerNode implements AutoCloseable {
   private WorkerNode(NodeRuntime runtime, Worker worker) {
     this.runtime = runtime;
     this.worker = worker;
-  }
-
-  /** Starts a node with the connectors on the class path and the default options. */
-  public static WorkerNode start(NodeConfig config) {
-    return start(config, ConnectorRegistry.load(), WorkerOptions.DEFAULT);
   }
 
   /** Starts a node. It registers with the coordinator in the background. */
@@ -40,6 +36,11 @@ public final class WorkerNode implements AutoCloseable {
   /** See {@link Worker#getFailure}. */
   public CompletableFuture<Throwable> getFailure() {
     return worker.getFailure();
+  }
+
+  /** See {@link Worker#describeNode}. */
+  public CompletableFuture<NodeStatus> describeNode() {
+    return worker.describeNode();
   }
 
   /** Hands the actors to other workers, and closes the connections. */

@@ -6,13 +6,15 @@ import static io.epochlog.cli.common.Formats.formatCount;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.Formats;
 import io.epochlog.cli.common.Limits;
+import io.epochlog.cli.common.Plugins;
 import io.epochlog.cli.common.TextTable;
 import io.epochlog.cli.jobfile.JobFileParser;
 import io.epochlog.cli.status.StatusJson;
 import io.epochlog.cli.status.StatusText;
 import io.epochlog.client.admin.AdminClient;
-import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.core.schema.ColumnType;
 import io.epochlog.rpc.proto.CheckpointRecord;
+import io.epochlog.rpc.proto.ColumnMessage;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.proto.UpdateJobRequest;
@@ -36,7 +38,7 @@ public final class JobCommand extends AdminCommand {
       @Parameters(paramLabel = "FILE") Path file,
       @Option(names = "--dry-run", description = "Only validate the file; needs no cluster.")
           boolean dryRun) {
-    SubmitJobRequest request = new JobFileParser(ConnectorRegistry.load()).parseJobFile(file);
+    SubmitJobRequest request = new JobFileParser(Plugins.loadConnectors()).parseJobFile(file);
     String summary =
         "job %s (splits: %s, sinks: %s)."
             .formatted(
@@ -182,6 +184,31 @@ public final class JobCommand extends AdminCommand {
               .orElse(REMOVE_READ_LIMIT));
     }
     updateJob(update, "Updated job " + jobName + ".");
+  }
+
+  @Command(
+      name = "add-column",
+      description = {
+        "Append a nullable column to the schema of a running job.",
+        "Rows that are already saved have null in it."
+      })
+  void addColumn(
+      @Parameters(paramLabel = "NAME") String jobName,
+      @Parameters(paramLabel = "COLUMN") String columnName,
+      @Parameters(paramLabel = "TYPE", description = "As in a job file, such as int64.")
+          String typeName) {
+    ColumnMessage column =
+        ColumnMessage.newBuilder()
+            .setName(columnName)
+            .setType(parseOption("TYPE", typeName, ColumnType::parse).toString())
+            .build();
+    changeCluster(
+        admin -> {
+          ColumnCheck.checkColumn(
+              Plugins.loadConnectors(), admin.getDetailedJobStatus(jobName), column);
+          admin.updateJob(createUpdate(jobName).setAddedColumn(column).build());
+        },
+        "Job %s has the column %s.".formatted(jobName, columnName));
   }
 
   @Command(name = "drop", description = "Delete a job and its log. Sinks keep their rows.")

@@ -5,6 +5,7 @@ import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.Formats;
 import io.epochlog.cli.status.StatusText;
 import io.epochlog.client.admin.AdminClient;
+import io.epochlog.coordinator.state.BlobTable;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.NodeStatus;
 import java.time.Duration;
@@ -61,11 +62,29 @@ public final class NodeCommand extends AdminCommand {
             ? Formats.formatBytes(node.getUsedBytes()) + " on disk"
             : node.getActorCount() + " actors";
     String description = "%s is %s, with %s".formatted(nodeId, node.getState(), load);
-    return new Progress(
-        node.getState().equals("drained"),
-        description,
-        node.getState().equals("down")
-            ? Optional.of(nodeId + " is down; start it to finish the drain, or run node remove")
-            : Optional.empty());
+    return new Progress(node.getState().equals("drained"), description, findObstacle(status, node));
+  }
+
+  /** Returns why the node's load has nowhere to go, if that is so. */
+  private static Optional<String> findObstacle(GetStatusResponse status, NodeStatus node) {
+    long otherDomainCount =
+        status.getNodesList().stream()
+            .filter(
+                other -> other.getRole().equals(node.getRole()) && other.getState().equals("up"))
+            .map(NodeStatus::getFailureDomain)
+            .distinct()
+            .count();
+    boolean isBlobNode = node.getRole().equals("blob");
+    if (otherDomainCount >= (isBlobNode ? BlobTable.REPLICA_COUNT : 1)) {
+      return Optional.empty();
+    }
+    String cause =
+        isBlobNode
+            ? "its replicas need other blob nodes in %s failure domains, and %s are up"
+                .formatted(BlobTable.REPLICA_COUNT, otherDomainCount)
+            : "no other worker is up";
+    return Optional.of(
+        "%s cannot finish draining: %s; start another node, or pass --cancel"
+            .formatted(node.getId(), cause));
   }
 }

@@ -1,9 +1,9 @@
 package io.epochlog.cli.admin;
 
 import io.epochlog.cli.common.Limits;
+import io.epochlog.cli.common.Plugins;
 import io.epochlog.cli.jobfile.JobFileParser;
 import io.epochlog.client.admin.AdminClient;
-import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
@@ -58,7 +58,7 @@ public final class SinkCommand extends AdminCommand {
       throws IOException {
     try (AdminClient admin = createAdminClient(AdminClient.DEFAULT_TIMEOUT)) {
       JobSpec job = admin.getJobStatus(jobName).getSpec();
-      NewSink sink = new JobFileParser(ConnectorRegistry.load()).parseSinkFile(file, job);
+      NewSink sink = new JobFileParser(Plugins.loadConnectors()).parseSinkFile(file, job);
       admin.addSink(jobName, sink);
       printLine("Added sink " + sink.getSpec().getName() + ".");
     }

@@ -2,6 +2,7 @@ package io.epochlog.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.epochlog.cli.common.ClientCommand;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.storage.DurableFiles;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * cluster-id
  * client.yaml, writer.yaml     for administrators, and for outside engines
+ * inspector.yaml               for reading saved rows
  * credentials/                 their certificates and keys
  * authority/                   the key that signs certificates; no node needs it
  * nodes/NODE_ID/node.yaml      with that node's certificate and key beside it
@@ -60,6 +62,8 @@ record ClusterFiles(Path directory) {
       writeNodeConfig(node, cluster, authority);
     }
     writeClientConfig(directory.resolve("writer.yaml"), Role.WRITER, cluster, authority);
+    writeClientConfig(
+        directory.resolve(ClientCommand.INSPECTOR_FILE_NAME), Role.INSPECTOR, cluster, authority);
     writeClientConfig(getClientConfigFile(), Role.ADMINISTRATOR, cluster, authority);
   }
 

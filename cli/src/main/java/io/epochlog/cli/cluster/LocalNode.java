@@ -9,6 +9,7 @@ import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.Resources;
 import io.epochlog.cli.common.CommandException;
+import io.epochlog.cli.common.Plugins;
 import io.epochlog.cli.common.Polling;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.storage.DurableFiles;
@@ -163,6 +164,10 @@ public final class LocalNode {
               .redirectInput(new File("/dev/null"))
               .redirectOutput(Redirect.appendTo(getLogFile().toFile()))
               .redirectErrorStream(true);
+      // The node has another working directory.
+      Plugins.findDirectory()
+          .ifPresent(
+              plugins -> builder.environment().put(Plugins.DIRECTORY_VARIABLE, plugins.toString()));
       builder.environment().putAll(options.getEnvironment());
       Process process = builder.start();
       childProcess = process;

@@ -1,22 +1,29 @@
 package io.epochlog.cli.cluster;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochlog.blob.BlobNode;
 import io.epochlog.blob.BlobServerOptions;
 import io.epochlog.cli.common.BaseCommand;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.ErrorMessages;
 import io.epochlog.cli.common.Logging;
+import io.epochlog.cli.common.Plugins;
+import io.epochlog.cli.metrics.MonitoredNode;
+import io.epochlog.cli.metrics.MonitoringServer;
 import io.epochlog.coordinator.CoordinatorNode;
 import io.epochlog.core.text.Quantities;
+import io.epochlog.rpc.config.Addresses;
 import io.epochlog.rpc.config.NodeConfig;
+import io.epochlog.rpc.tls.Role;
 import io.epochlog.worker.WorkerNode;
+import io.epochlog.worker.WorkerOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +46,14 @@ public abstract class ServerCommand extends BaseCommand implements Callable<Void
     @Override
     RunningNode startNode(NodeConfig config) throws IOException {
       CoordinatorNode node = CoordinatorNode.start(config);
-      return new RunningNode(node, node.getFailure());
+      return new RunningNode(
+          node,
+          node.getFailure(),
+          new MonitoredNode(
+              config.nodeId(),
+              Role.COORDINATOR,
+              node::describeNode,
+              Optional.of(node::answerRequest)));
     }
   }
 
@@ -60,8 +74,12 @@ public abstract class ServerCommand extends BaseCommand implements Callable<Void
             options.withCapacityBytes(
                 parseOption("--capacity", capacity, Quantities::parseByteSize));
       }
+      BlobNode node = BlobNode.start(config, options);
       // A blob node reports a disk failure to the coordinator and keeps serving reads.
-      return new RunningNode(BlobNode.start(config, options), new CompletableFuture<>());
+      return new RunningNode(
+          node,
+          new CompletableFuture<>(),
+          new MonitoredNode(config.nodeId(), Role.BLOB, node::describeNode, Optional.empty()));
     }
   }
 
@@ -70,13 +88,17 @@ public abstract class ServerCommand extends BaseCommand implements Callable<Void
   public static final class Worker extends ServerCommand {
     @Override
     RunningNode startNode(NodeConfig config) throws IOException {
-      WorkerNode node = WorkerNode.start(config);
-      return new RunningNode(node, node.getFailure());
+      WorkerNode node = WorkerNode.start(config, Plugins.loadConnectors(), WorkerOptions.DEFAULT);
+      return new RunningNode(
+          node,
+          node.getFailure(),
+          new MonitoredNode(config.nodeId(), Role.WORKER, node::describeNode, Optional.empty()));
     }
   }
 
   /** A started node, and the fatal error that stops it, if one occurs. */
-  record RunningNode(AutoCloseable handle, CompletableFuture<Throwable> failure) {}
+  record RunningNode(
+      AutoCloseable handle, CompletableFuture<Throwable> failure, MonitoredNode queries) {}
 
   abstract RunningNode startNode(NodeConfig config) throws IOException;
 
@@ -94,35 +116,57 @@ public abstract class ServerCommand extends BaseCommand implements Callable<Void
                     new CommandException(
                         "pass --config with the node's node.yaml, which 'cluster configure' writes"));
     NodeConfig config = NodeConfig.readFile(configFile);
+    CompletableFuture<Object> stopSignal = StopSignals.installHandlers();
     RunningNode node = startNode(config);
-    Runtime.getRuntime()
-        .addShutdownHook(new Thread(() -> closeNode(node.handle(), log), "shutdown"));
-    log.info("Started {} with pid {}", config.nodeId(), ProcessHandle.current().pid());
-    if (readyFile != null) {
-      Files.write(readyFile, new byte[0]);
+    boolean closed;
+    try (MonitoringServer _ = startMonitoring(config, node)) {
+      log.info("Started {} with pid {}", config.nodeId(), ProcessHandle.current().pid());
+      if (readyFile != null) {
+        Files.write(readyFile, new byte[0]);
+      }
+      if (CompletableFuture.anyOf(node.failure(), stopSignal).join() instanceof Throwable failure) {
+        log.error("Stopping after a fatal error", failure);
+        throw new CommandException(
+            config.nodeId() + " failed: " + ErrorMessages.describeFailure(failure), failure);
+      }
+    } finally {
+      closed = closeNode(node.handle(), log);
     }
-    Throwable failure = node.failure().join();
-    log.error("Stopping after a fatal error", failure);
-    throw new CommandException(
-        config.nodeId() + " failed: " + ErrorMessages.describeFailure(failure), failure);
+    if (!closed) {
+      throw new CommandException(
+          config.nodeId()
+              + " did not stop cleanly; it recovers at its next start, as after a crash");
+    }
+    return null;
   }
 
-  /** An exit without a completed close is a crash, which every role tolerates. */
-  private static void closeNode(AutoCloseable node, Logger log) {
+  private static @Nullable MonitoringServer startMonitoring(NodeConfig config, RunningNode node)
+      throws IOException {
+    String address = config.httpAddress();
+    return address == null
+        ? null
+        : new MonitoringServer(Addresses.resolveAddress(address, config.cluster()), node.queries());
+  }
+
+  /**
+   * Returns whether the node closed in time. Exiting without that is a crash, which every role
+   * tolerates.
+   */
+  private static boolean closeNode(AutoCloseable node, Logger log) {
     log.info("Stopping");
+    CompletableFuture<Boolean> closed = new CompletableFuture<>();
     Runnable close =
         () -> {
           try {
             node.close();
             log.info("Stopped");
+            closed.complete(true);
           } catch (Exception e) {
             log.error("Failed to stop cleanly", e);
+            closed.complete(false);
           }
         };
-    Thread closer = Thread.ofPlatform().name("close-node").daemon().start(close);
-    Uninterruptibles.joinUninterruptibly(closer, CLOSE_TIMEOUT);
-    if (closer.isAlive()) {
-      log.warn("Exiting, although the node has not stopped within {} s", CLOSE_TIMEOUT.toSeconds());
-    }
+    Thread.ofPlatform().name("close-node").daemon().start(close);
+    return closed.completeOnTimeout(false, CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
   }
 }

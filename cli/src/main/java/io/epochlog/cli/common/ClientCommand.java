@@ -11,8 +11,28 @@ import java.util.function.Function;
 
 /** A command that reaches a cluster through the file that {@code --config} names. */
 public abstract class ClientCommand extends BaseCommand {
+  /** The file beside {@code client.yaml} whose credentials can read rows. */
+  public static final String INSPECTOR_FILE_NAME = "inspector.yaml";
+
   /** Creates a client whose calls each last at most {@code timeout}. */
   protected final AdminClient createAdminClient(Duration timeout) {
+    return AdminClient.create(ClusterConfig.readFile(getConfigFile()), timeout);
+  }
+
+  /**
+   * Creates a client that can read rows: from {@code inspector.yaml} beside the selected file, if
+   * that exists.
+   */
+  protected final AdminClient createInspectorClient() {
+    Path inspectorFile = getConfigFile().resolveSibling(INSPECTOR_FILE_NAME);
+    ClusterConfig selected = ClusterConfig.readFile(getConfigFile());
+    ClusterConfig inspector =
+        Files.exists(inspectorFile) ? ClusterConfig.readFile(inspectorFile) : selected;
+    return AdminClient.create(
+        inspector.clusterId().equals(selected.clusterId()) ? inspector : selected);
+  }
+
+  private Path getConfigFile() {
     Path path =
         findConfigOption()
             .or(
@@ -25,8 +45,7 @@ public abstract class ClientCommand extends BaseCommand {
                     new CommandException(
                         "no cluster is selected; pass --config DIR/client.yaml or set"
                             + " EPOCHLOG_CONFIG to that file, which 'cluster up' writes"));
-    Path file = Files.isDirectory(path) ? path.resolve("client.yaml") : path;
-    return AdminClient.create(ClusterConfig.readFile(file), timeout);
+    return Files.isDirectory(path) ? path.resolve("client.yaml") : path;
   }
 
   /** Returns the result of {@code query}, which gets a client with the default timeout. */

@@ -78,6 +78,7 @@ public final class StatusJson {
     json.writeNumberProperty("generation", job.getGeneration());
     json.writeNumberProperty("parallelism", job.getParallelism());
     json.writeNumberProperty("idle_writer_count", job.getIdleWriterCount());
+    json.writeNumberProperty("checkpoint_interval_ms", spec.getCheckpointIntervalMs());
     json.writeNumberProperty("committed_epoch", job.getCommittedEpoch());
     json.writeNumberProperty("saved_rows", job.getSavedRows());
     json.writeNumberProperty("saved_bytes", job.getSavedBytes());

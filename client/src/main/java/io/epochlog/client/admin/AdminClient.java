@@ -1,14 +1,18 @@
 package io.epochlog.client.admin;
 
+import io.epochlog.client.blob.BlobClient;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.text.Suggestions;
 import io.epochlog.rpc.BlockingCalls;
 import io.epochlog.rpc.CoordinatorClient;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.netty.NettyRuntime;
 import io.epochlog.rpc.proto.AddSinkRequest;
+import io.epochlog.rpc.proto.BlobLocation;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.DrainNodeRequest;
 import io.epochlog.rpc.proto.DropJobRequest;
@@ -17,7 +21,9 @@ import io.epochlog.rpc.proto.GetHistoryRequest;
 import io.epochlog.rpc.proto.GetStatusRequest;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.LocateRowsRequest;
 import io.epochlog.rpc.proto.NewSink;
+import io.epochlog.rpc.proto.PollLogResponse;
 import io.epochlog.rpc.proto.RemoveNodeRequest;
 import io.epochlog.rpc.proto.RemoveSinkRequest;
 import io.epochlog.rpc.proto.Request;
@@ -28,6 +34,10 @@ import io.epochlog.rpc.proto.UpdateSinkRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * A blocking client for administration. Thread-safe.
@@ -43,12 +53,14 @@ public final class AdminClient implements AutoCloseable {
   private final NodeRuntime runtime;
   private final Endpoint endpoint;
   private final CoordinatorClient coordinator;
+  private final BlobClient blobs;
   private final Duration timeout;
 
   private AdminClient(NodeRuntime runtime, ClusterConfig cluster, Duration timeout) {
     this.runtime = runtime;
     this.endpoint = runtime.createEndpoint("admin");
     this.coordinator = new CoordinatorClient(endpoint, cluster, runtime.createRandom());
+    this.blobs = new BlobClient(endpoint);
     this.timeout = timeout;
   }
 
@@ -150,6 +162,60 @@ public final class AdminClient implements AutoCloseable {
   public void removeNode(String nodeId) {
     sendRequest(
         Request.newBuilder().setRemoveNode(RemoveNodeRequest.newBuilder().setNodeId(nodeId)));
+  }
+
+  /**
+   * Passes each page of the blobs with rows of {@code vnodes} after an epoch, while the visitor
+   * returns true. A blob can be in several pages.
+   */
+  void visitBlobPages(
+      String jobName,
+      VnodeRange vnodes,
+      long afterEpoch,
+      long throughEpoch,
+      BlobPageVisitor visitor) {
+    for (long epoch = afterEpoch; epoch < throughEpoch; ) {
+      PollLogResponse page =
+          sendRequest(
+                  Request.newBuilder()
+                      .setLocateRows(
+                          LocateRowsRequest.newBuilder()
+                              .setJobName(jobName)
+                              .setVnodes(VnodeRanges.toMessage(vnodes))
+                              .setAfterEpoch(epoch)))
+              .getLocateRows();
+      long lastEpoch = Math.min(page.getThroughEpoch(), throughEpoch);
+      if (lastEpoch <= epoch || !visitor.visitPage(page.getBlobsList(), epoch, lastEpoch)) {
+        return;
+      }
+      epoch = lastEpoch;
+    }
+  }
+
+  /** Receives the blobs of the epochs above {@code afterEpoch}, through {@code throughEpoch}. */
+  interface BlobPageVisitor {
+    boolean visitPage(List<BlobLocation> blobs, long afterEpoch, long throughEpoch);
+  }
+
+  /** Returns the blobs of the epochs that {@code job} shows as committed, by blob id. */
+  Map<Long, BlobLocation> listBlobs(JobStatus job) {
+    Map<Long, BlobLocation> blobsById = new TreeMap<>();
+    visitBlobPages(
+        job.getName(),
+        new VnodeRange(0, job.getSpec().getVnodeCount()),
+        0,
+        job.getCommittedEpoch(),
+        (page, afterEpoch, throughEpoch) -> {
+          page.forEach(blob -> blobsById.put(blob.getBlobId(), blob));
+          return true;
+        });
+    return blobsById;
+  }
+
+  /** Starts a call to a blob node on the loop. */
+  <T> CompletableFuture<T> callBlobNode(Function<BlobClient, CompletableFuture<T>> call) {
+    return CompletableFuture.supplyAsync(() -> call.apply(blobs), endpoint.getLoop())
+        .thenCompose(Function.identity());
   }
 
   @Override

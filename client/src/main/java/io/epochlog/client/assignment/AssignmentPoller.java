@@ -24,6 +24,7 @@ public final class AssignmentPoller {
   private final PollAssignmentsRequest.Builder request;
   private final Consumer<PollAssignmentsResponse> listener;
   private String lastError = "";
+  private boolean answered;
 
   /**
    * Creates a poller.
@@ -63,6 +64,11 @@ public final class AssignmentPoller {
     return coordinator.call(buildRequest(), LEAVE_TIMEOUT).handle((response, failure) -> true);
   }
 
+  /** Returns why the last heartbeat was not answered, or an empty string if it was. */
+  public String getProblem() {
+    return answered || !lastError.isEmpty() ? lastError : "no heartbeat has been answered yet";
+  }
+
   private Request buildRequest() {
     return Request.newBuilder().setPollAssignments(request).build();
   }
@@ -72,6 +78,7 @@ public final class AssignmentPoller {
       LOG.info("The coordinator answers heartbeats again");
       lastError = "";
     }
+    answered = true;
     boolean changed = response.getVersion() != request.getVersion();
     request.setVersion(response.getVersion());
     pollAssignments();

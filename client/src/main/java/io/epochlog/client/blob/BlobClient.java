@@ -5,6 +5,8 @@ import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.AppendBlobRequest;
+import io.epochlog.rpc.proto.CheckReplicaRequest;
+import io.epochlog.rpc.proto.CheckReplicaResponse;
 import io.epochlog.rpc.proto.ReadBlobRequest;
 import io.epochlog.rpc.proto.ReadPriority;
 import io.epochlog.rpc.proto.Replica;
@@ -100,6 +102,23 @@ public final class BlobClient {
     endpoint
         .call(replica.getAddress(), request, options.readTimeout())
         .thenAccept(reply -> reply.payload().release());
+  }
+
+  /** Has a node verify its replica, and completes with the result. */
+  public CompletableFuture<CheckReplicaResponse> checkReplica(
+      Replica replica, BlobId blobId, long length, Duration timeout) {
+    Request request =
+        Request.newBuilder()
+            .setCheckReplica(
+                CheckReplicaRequest.newBuilder().setBlobId(blobId.value()).setLength(length))
+            .build();
+    return endpoint
+        .call(replica.getAddress(), request, timeout)
+        .thenApply(
+            reply -> {
+              reply.payload().release();
+              return reply.response().getCheckReplica();
+            });
   }
 
   NodeMonitor getMonitor(Replica replica) {

@@ -1,6 +1,7 @@
 package io.epochlog.client.reader;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.epochlog.client.blob.CutRuns;
 import io.epochlog.client.blob.FrameRange;
 import io.epochlog.core.frame.CorruptDataException;
 import io.epochlog.core.frame.FrameType;
@@ -31,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 final class CutFinder {
   private static final int BLOBS_OPENED_AT_ONCE = 16;
   private static final int MAX_CUTS_PER_WINDOW = 1024;
-  private static final long UNCOMMITTED = -1;
 
   /** A committed cut and the location of its index. */
   static final class Cut {
@@ -47,7 +47,7 @@ final class CutFinder {
     private @Nullable CutIndex index;
 
     private Cut(BlobLocation blob, IndexLocation location) {
-      this.epoch = findEpoch(blob, location.getCutNumber());
+      this.epoch = CutRuns.findEpoch(blob, location.getCutNumber());
       this.blob = blob;
       this.location = location;
     }
@@ -210,15 +210,6 @@ final class CutFinder {
     return LaneFailure.createStopped(
         "blob %d, offset %d, epoch %d: invalid index: %s"
             .formatted(cut.blob.getBlobId(), cut.location.getOffset(), cut.epoch, reason));
-  }
-
-  private static long findEpoch(BlobLocation blob, long cutNumber) {
-    for (CutRun run : blob.getCutRunsList()) {
-      if (cutNumber >= run.getFirstCut() && cutNumber <= run.getLastCut()) {
-        return run.getFirstEpoch() + (cutNumber - run.getFirstCut());
-      }
-    }
-    return UNCOMMITTED;
   }
 
   private static long findFirstEpoch(BlobLocation blob) {

@@ -157,6 +157,13 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
     return membership.addresses().keySet().stream().map(this::getMemberStatus).toList();
   }
 
+  /** Returns why this member cannot take part in a commit, or an empty string if it can. */
+  public String findProblem() {
+    return joiner
+        .findWaitReason()
+        .orElse(findLeader().isPresent() ? "" : "the group has no leader");
+  }
+
   private NodeStatus getMemberStatus(NodeId id) {
     String error;
     if (id.equals(membership.self())) {

@@ -44,7 +44,7 @@ final class ClusterController {
   ClusterController(Term term) {
     this.term = term;
     backgroundCommands = new CommandQueue(term);
-    workers = new WorkerRegistry(term);
+    workers = new WorkerRegistry(term, backgroundCommands);
     blobs = new BlobService(term, backgroundCommands);
     readBudget = new ReadBudgetScheduler(term, blobs.getNodes(), this::getNanosUntilBarrier);
     assignmentPolls = new LongPolls(term.getLoop(), term.getOptions().heartbeatPollTimeout());

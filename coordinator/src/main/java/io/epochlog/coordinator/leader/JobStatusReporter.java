@@ -151,6 +151,7 @@ final class JobStatusReporter {
     }
     if (detailed) {
       status.setTruncation(sink.getTruncationPoints(log.getAllVnodes()));
+      status.setConnector(sink.getSpec().getConnector());
     }
     return status.build();
   }

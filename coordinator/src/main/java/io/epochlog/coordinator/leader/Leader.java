@@ -17,6 +17,7 @@ import io.epochlog.coordinator.write.WriterController;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
 import io.epochlog.rpc.proto.AcquireReadBudgetResponse;
 import io.epochlog.rpc.proto.AddSplitsRequest;
@@ -30,6 +31,7 @@ import io.epochlog.rpc.proto.GetHistoryResponse;
 import io.epochlog.rpc.proto.GetStatusRequest;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.LaneId;
+import io.epochlog.rpc.proto.LocateRowsRequest;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.PollLogResponse;
 import io.epochlog.rpc.proto.PollWriterRequest;
@@ -121,6 +123,8 @@ public final class Leader {
           readLinearizably(() -> response.setGetStatus(getStatus(request.getGetStatus())));
       case GET_HISTORY ->
           readLinearizably(() -> response.setGetHistory(getHistory(request.getGetHistory())));
+      case LOCATE_ROWS ->
+          readLinearizably(() -> response.setLocateRows(locateRows(request.getLocateRows())));
       default ->
           throw createError(
               ErrorCode.INVALID_ARGUMENT,
@@ -322,5 +326,13 @@ public final class Leader {
                 .map(writers::addCompletion)
                 .toList())
         .build();
+  }
+
+  private PollLogResponse locateRows(LocateRowsRequest request) {
+    return cluster
+        .getJob(term.getState().getJob(request.getJobName()))
+        .getLocator()
+        .locateBlobs(
+            VnodeRanges.fromMessage(request.getVnodes()), new Epoch(request.getAfterEpoch()));
   }
 }

@@ -40,7 +40,7 @@ final class NodeStatusReporter {
               node.setActorCount(actorCounts.count(node.getId())),
               actorCounts.count(node.getId())));
     }
-    // The draining flag is replicated, so it can name a worker that never polled this leader.
+    // The draining flag is replicated, so it can name a worker whose registration was lost.
     for (String nodeId : term.getState().getDrainingNodeIds()) {
       if (nodes.stream().noneMatch(node -> node.getId().equals(nodeId))) {
         nodes.add(

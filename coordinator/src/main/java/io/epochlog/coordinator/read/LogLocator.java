@@ -69,7 +69,10 @@ public final class LogLocator {
         () -> locateBlobs(sink.getLaneRange(poll.getLane()), new Epoch(poll.getAfterEpoch())));
   }
 
-  private PollLogResponse locateBlobs(VnodeRange vnodes, Epoch after) {
+  /**
+   * Returns the first blobs with committed rows of {@code vnodes} in epochs above {@code after}.
+   */
+  public PollLogResponse locateBlobs(VnodeRange vnodes, Epoch after) {
     LogBlobs blobs = term.getState().getBlobs().getLogBlobs(log);
     long head = log.getCommittedEpoch().value();
     long through =

@@ -6,6 +6,7 @@ import static io.epochlog.coordinator.state.Refusals.require;
 import com.google.common.collect.EvictingQueue;
 import io.epochlog.coordinator.proto.BlobNodeRecord;
 import io.epochlog.coordinator.proto.SnapshotHeader;
+import io.epochlog.coordinator.proto.WorkerRecord;
 import io.epochlog.rpc.proto.DrainNodeRequest;
 import io.epochlog.rpc.proto.ErrorCode;
 import java.util.Collection;
@@ -27,6 +28,7 @@ public final class ClusterState {
   private final Queue<String> retiredIds = EvictingQueue.create(MAX_RETIRED_ID_COUNT);
   private final NavigableMap<String, LogState> logsById = new TreeMap<>();
   private final NavigableMap<String, BlobNodeRecord> blobNodes = new TreeMap<>();
+  private final NavigableMap<String, WorkerRecord> workers = new TreeMap<>();
   private final SortedSet<String> drainingNodeIds = new TreeSet<>();
   private final BlobTable blobs;
   private String metadataId;
@@ -35,6 +37,7 @@ public final class ClusterState {
     metadataId = stored.getMetadataId();
     blobs = new BlobTable(stored);
     stored.getBlobNodesList().forEach(this::putBlobNode);
+    stored.getWorkersList().forEach(this::putWorker);
     retiredIds.addAll(stored.getRetiredIdsList());
     drainingNodeIds.addAll(stored.getDrainingNodeIdsList());
   }
@@ -44,6 +47,7 @@ public final class ClusterState {
         SnapshotHeader.newBuilder()
             .setMetadataId(metadataId)
             .addAllBlobNodes(blobNodes.values())
+            .addAllWorkers(workers.values())
             .addAllDrainingNodeIds(drainingNodeIds)
             .addAllRetiredIds(retiredIds)
             .setLogCount(logsById.size());
@@ -91,6 +95,11 @@ public final class ClusterState {
     return Collections.unmodifiableNavigableMap(blobNodes);
   }
 
+  /** Returns a view of the registered workers, by node id. */
+  public NavigableMap<String, WorkerRecord> getWorkers() {
+    return Collections.unmodifiableNavigableMap(workers);
+  }
+
   /** Returns whether an administrator has taken a node out of service. */
   public boolean isDraining(String nodeId) {
     return drainingNodeIds.contains(nodeId);
@@ -134,6 +143,10 @@ public final class ClusterState {
     blobNodes.put(node.getNode().getNodeId(), node);
   }
 
+  void putWorker(WorkerRecord worker) {
+    workers.put(worker.getNodeId(), worker);
+  }
+
   void setDraining(DrainNodeRequest request) {
     if (request.getDraining()) {
       drainingNodeIds.add(request.getNodeId());
@@ -150,6 +163,7 @@ public final class ClusterState {
         blobs.countReplicas(nodeId),
         nodeId);
     blobNodes.remove(nodeId);
+    workers.remove(nodeId);
     drainingNodeIds.remove(nodeId);
   }
 }

@@ -97,6 +97,7 @@ public final class MetadataStateMachine {
       case DRAIN_NODE -> state.setDraining(command.getDrainNode());
       case REMOVE_NODE -> state.removeNode(command.getRemoveNode().getNodeId());
       case REGISTER_BLOB_NODE -> state.putBlobNode(command.getRegisterBlobNode());
+      case REGISTER_WORKER -> state.putWorker(command.getRegisterWorker());
       case START_GENERATION -> startGeneration(command.getStartGeneration());
       case ADD_SPLITS -> addSplits(command.getAddSplits());
       case COMMIT_CHECKPOINT -> commitCheckpoint(command.getCommitCheckpoint());

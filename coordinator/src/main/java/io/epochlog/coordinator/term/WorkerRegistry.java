@@ -4,13 +4,16 @@ import static io.epochlog.coordinator.state.Refusals.require;
 
 import io.epochlog.coordinator.plan.AvailableWorker;
 import io.epochlog.coordinator.proto.ActorGroup;
+import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.Plan;
+import io.epochlog.coordinator.proto.WorkerRecord;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -39,14 +42,17 @@ public final class WorkerRegistry {
   }
 
   private final Term term;
+  private final CommandQueue commands;
+  private final Set<String> registeringNodeIds = new HashSet<>();
   private final SortedMap<String, Session> sessions = new TreeMap<>();
   private List<AvailableWorker> availableWorkers = List.of();
   private Set<WorkerIdentity> availableIdentities = Set.of();
   private long lastChangeActiveNanos;
 
   /** Creates a registry that has heard from no worker. */
-  public WorkerRegistry(Term term) {
+  public WorkerRegistry(Term term, CommandQueue commands) {
     this.term = term;
+    this.commands = commands;
   }
 
   /** Records a heartbeat. A new incarnation replaces the old one at once. */
@@ -69,6 +75,23 @@ public final class WorkerRegistry {
     if (session.up == session.left) {
       session.up = !session.left;
       term.recordEvent(worker.getNodeId() + (session.up ? " is up" : " has left"));
+    }
+    registerWorker(poll);
+  }
+
+  private void registerWorker(PollAssignmentsRequest poll) {
+    String nodeId = poll.getWorker().getNodeId();
+    WorkerRecord stored = term.getState().getWorkers().get(nodeId);
+    boolean isStored = stored != null && stored.getFailureDomain().equals(poll.getFailureDomain());
+    if (!isStored && registeringNodeIds.add(nodeId)) {
+      commands
+          .deferCommand(
+              Command.newBuilder()
+                  .setRegisterWorker(
+                      WorkerRecord.newBuilder()
+                          .setNodeId(nodeId)
+                          .setFailureDomain(poll.getFailureDomain())))
+          .whenComplete((_, _) -> registeringNodeIds.remove(nodeId));
     }
   }
 
@@ -168,17 +191,23 @@ public final class WorkerRegistry {
     sessions.remove(nodeId);
   }
 
-  /** Describes each worker that has polled in this term. */
+  /** Describes each worker that is registered or has polled in this term. */
   public List<NodeStatus.Builder> describeWorkers() {
-    List<NodeStatus.Builder> statuses = new ArrayList<>();
+    SortedMap<String, String> domainsByNodeId = new TreeMap<>();
+    term.getState()
+        .getWorkers()
+        .forEach((nodeId, worker) -> domainsByNodeId.put(nodeId, worker.getFailureDomain()));
     sessions.forEach(
-        (nodeId, session) ->
+        (nodeId, session) -> domainsByNodeId.put(nodeId, session.firstPoll.getFailureDomain()));
+    List<NodeStatus.Builder> statuses = new ArrayList<>();
+    domainsByNodeId.forEach(
+        (nodeId, domain) ->
             statuses.add(
                 NodeStatus.newBuilder()
                     .setId(nodeId)
                     .setRole("worker")
-                    .setState(session.up ? "up" : "down")
-                    .setFailureDomain(session.firstPoll.getFailureDomain())));
+                    .setState(isUp(nodeId) ? "up" : "down")
+                    .setFailureDomain(domain)));
     return statuses;
   }
 }

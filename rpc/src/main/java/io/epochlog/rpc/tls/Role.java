@@ -14,7 +14,9 @@ public enum Role {
   /** An outside engine: writes rows, but cannot read them or administer the cluster. */
   WRITER,
   /** Manages jobs and nodes. */
-  ADMINISTRATOR;
+  ADMINISTRATOR,
+  /** Reads saved rows and the status, and changes nothing. */
+  INSPECTOR;
 
   /** Returns the name in certificates and messages, such as {@code worker}. */
   public String getName() {
@@ -28,7 +30,8 @@ public enum Role {
       case PROBE_LEADER -> true;
       case APPEND_BLOB, POLL_WRITER, ALLOCATE_BLOBS, REPORT_PHASE, ADD_SPLITS ->
           this == WORKER || this == WRITER;
-      case READ_BLOB, VERIFY_BLOB -> this == WORKER || this == BLOB;
+      case READ_BLOB, VERIFY_BLOB -> this == WORKER || this == BLOB || this == INSPECTOR;
+      case LOCATE_ROWS, CHECK_REPLICA -> this == ADMINISTRATOR || this == INSPECTOR;
       case GET_BLOB_COUNTERS -> this == COORDINATOR || this == ADMINISTRATOR;
       case DESCRIBE_LOG, OPEN_WRITER, STAGE_CUT, CLOSE_WRITER, COMMIT_CUTS, VERIFY_RESTORE ->
           this == WRITER;
@@ -38,8 +41,9 @@ public enum Role {
           this == WORKER;
       case SUBMIT_JOB, UPDATE_JOB, UPDATE_SINK, ADD_SINK, REMOVE_SINK, DROP_JOB ->
           this == ADMINISTRATOR;
-      case DRAIN_NODE, REMOVE_NODE, GET_HISTORY -> this == ADMINISTRATOR;
-      case GET_STATUS -> this == ADMINISTRATOR || this == COORDINATOR;
+      case DRAIN_NODE, REMOVE_NODE -> this == ADMINISTRATOR;
+      case GET_HISTORY -> this == ADMINISTRATOR || this == INSPECTOR;
+      case GET_STATUS -> this == ADMINISTRATOR || this == INSPECTOR || this == COORDINATOR;
       case BODY_NOT_SET -> false;
     };
   }
@@ -47,7 +51,7 @@ public enum Role {
   /** Returns whether a server with this role may receive {@code request}. */
   public boolean mayServe(Request.BodyCase request) {
     return switch (request) {
-      case APPEND_BLOB, READ_BLOB, VERIFY_BLOB, GET_BLOB_COUNTERS -> this == BLOB;
+      case APPEND_BLOB, READ_BLOB, VERIFY_BLOB, CHECK_REPLICA, GET_BLOB_COUNTERS -> this == BLOB;
       default -> this == COORDINATOR;
     };
   }

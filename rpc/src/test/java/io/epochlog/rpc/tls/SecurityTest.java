@@ -64,6 +64,17 @@ class SecurityTest {
   }
 
   @Test
+  void inspectorMayReadRowsButChangeNothing() throws IOException {
+    Endpoint inspector = network.createEndpoint(issueConfig(Role.INSPECTOR));
+    String blobNode = startCountingServer(issueConfig(Role.BLOB));
+
+    sendRequest(inspector, blobNode, READ).join();
+    assertDenied(inspector, blobNode, APPEND, "may not send");
+    assertDenied(
+        inspector, startCountingServer(issueConfig(Role.COORDINATOR)), DROP_JOB, "may not send");
+  }
+
+  @Test
   void clientSendsNothingToServerWithWrongRole() throws IOException {
     Endpoint worker = network.createEndpoint(issueConfig(Role.WORKER));
     String coordinator = startCountingServer(issueConfig(Role.COORDINATOR));

@@ -1,0 +1,93 @@
+package io.epochlog.cli.dashboard;
+
+import io.epochlog.rpc.proto.CheckpointRecord;
+import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.SinkStatus;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** One job's samples and checkpoints of the last 15 minutes, and its lag by vnode. Thread-safe. */
+final class JobSeries {
+  private static final Duration WINDOW = Duration.ofMinutes(15);
+
+  private record SinkSample(String name, long backlogRows, long rowsPerSecond) {}
+
+  private record JobSample(long timeMillis, long savedRowsPerSecond, List<SinkSample> sinks) {}
+
+  private final Deque<JobSample> samples = new ArrayDeque<>();
+  private final Deque<CheckpointRecord> checkpoints = new ArrayDeque<>();
+  private JobStatus lastStatus = JobStatus.getDefaultInstance();
+  private long lastEpoch;
+
+  /** Returns the epoch of the last checkpoint that was added. */
+  synchronized long getLastEpoch() {
+    return lastEpoch;
+  }
+
+  /** Adds a status with per-vnode lists, and the checkpoints after {@link #getLastEpoch}. */
+  synchronized void addSample(
+      long timeMillis, JobStatus job, List<CheckpointRecord> newCheckpoints) {
+    lastStatus = job;
+    samples.add(
+        new JobSample(
+            timeMillis,
+            Math.round(job.getSavedRowsPerSecond()),
+            job.getSinksList().stream()
+                .map(
+                    sink ->
+                        new SinkSample(
+                            sink.getName(),
+                            sink.getBacklogRows(),
+                            Math.round(sink.getCommittedRowsPerSecond())))
+                .toList()));
+    for (CheckpointRecord checkpoint : newCheckpoints) {
+      lastEpoch = checkpoint.getEpoch();
+      if (checkpoint.hasCompletedAtMs()) {
+        checkpoints.add(checkpoint);
+      }
+    }
+    long startMillis = timeMillis - WINDOW.toMillis();
+    samples.removeIf(sample -> sample.timeMillis() < startMillis);
+    checkpoints.removeIf(checkpoint -> checkpoint.getCompletedAtMs() < startMillis);
+  }
+
+  synchronized void writeSeries(ObjectNode state) {
+    ArrayNode checkpointNodes = state.putArray("checkpoints");
+    for (CheckpointRecord checkpoint : checkpoints) {
+      checkpointNodes
+          .addObject()
+          .put("time_ms", checkpoint.getCompletedAtMs())
+          .put("latency_ms", checkpoint.getCompletedAtMs() - checkpoint.getDueAtMs());
+    }
+    ArrayNode sampleNodes = state.putArray("samples");
+    for (JobSample sample : samples) {
+      ArrayNode sinkNodes =
+          sampleNodes
+              .addObject()
+              .put("time_ms", sample.timeMillis())
+              .put("saved_rows_per_second", sample.savedRowsPerSecond())
+              .putArray("sinks");
+      sample
+          .sinks()
+          .forEach(
+              sink ->
+                  sinkNodes
+                      .addObject()
+                      .put("name", sink.name())
+                      .put("backlog_rows", sink.backlogRows())
+                      .put("rows_per_second", sink.rowsPerSecond()));
+    }
+    ArrayNode lagNodes = state.putArray("vnode_lags");
+    for (SinkStatus sink : lastStatus.getSinksList()) {
+      ArrayNode rowCounts = lagNodes.addObject().put("name", sink.getName()).putArray("rows");
+      for (int vnode = 0; vnode < lastStatus.getNextSequencesCount(); vnode++) {
+        rowCounts.add(
+            lastStatus.getNextSequences(vnode) - sink.getTruncation().getNextSequences(vnode));
+      }
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package io.epochlog.cli.metrics;
+
+import io.epochlog.rpc.proto.GetStatusResponse;
+import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.NodeStatus;
+import io.epochlog.rpc.proto.SinkStatus;
+import io.prometheus.metrics.model.snapshots.Labels;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Converts the leader's status to metrics. Prometheus reserves the label {@code job}. */
+final class ClusterMetrics {
+  private static final List<String> NODE_STATES = List.of("up", "down", "draining", "drained");
+  private static final List<String> JOB_STATES =
+      List.of("starting", "running", "recovering", "paused", "idle", "draining", "finished");
+  private static final List<String> SINK_STATES =
+      List.of("starting", "running", "retrying", "paused", "stopped", "finished");
+
+  private final MetricSet metrics;
+
+  ClusterMetrics(MetricSet metrics) {
+    this.metrics = metrics;
+  }
+
+  void addCluster(GetStatusResponse status) {
+    Labels labels = Labels.EMPTY;
+    metrics.addGauge("blobs", "Blobs in the metadata.", labels, (double) status.getBlobCount());
+    metrics.addGauge(
+        "under_replicated_blobs",
+        "Blobs with fewer than three complete replicas on nodes that are up.",
+        labels,
+        (double) status.getUnderReplicatedBlobs());
+    metrics.addGauge(
+        "unavailable_blobs",
+        "Blobs with saved rows and no complete replica on a node that is up.",
+        labels,
+        (double) status.getUnavailableBlobs());
+    metrics.addGauge(
+        "historical_read_budget_bytes_per_second",
+        "The rate at which lagging sinks may read.",
+        labels,
+        (double) status.getHistoricalReadBudget());
+    for (NodeStatus node : status.getNodesList()) {
+      addState(
+          "node_state",
+          Labels.of("node", node.getId(), "role", node.getRole()),
+          NODE_STATES,
+          node.getState());
+    }
+    status.getJobsList().forEach(this::addJob);
+  }
+
+  private void addJob(JobStatus job) {
+    Labels labels = Labels.of("job_name", job.getName());
+    addState("job_state", labels, JOB_STATES, job.getState());
+    metrics.addCounter(
+        "job_saved_rows", "Rows in completed checkpoints.", labels, job.getSavedRows());
+    metrics.addCounter(
+        "job_saved_bytes",
+        "Stored bytes of one replica in completed checkpoints.",
+        labels,
+        job.getSavedBytes());
+    metrics.addCounter(
+        "job_rejected_reports",
+        "Stale or misdirected reports that this leader has rejected.",
+        labels,
+        job.getRejectedReports());
+    metrics.addGauge(
+        "job_generation",
+        "Increases with each recovery and rescale.",
+        labels,
+        (double) job.getGeneration());
+    metrics.addGauge(
+        "job_committed_epoch",
+        "The epoch of the last checkpoint.",
+        labels,
+        (double) job.getCommittedEpoch());
+    metrics.addGauge(
+        "job_backlog_rows",
+        "Saved rows that some sink has not committed.",
+        labels,
+        (double) job.getBacklogRows());
+    metrics.addGauge(
+        "job_backlog_bytes",
+        "Stored bytes that count toward the cap.",
+        labels,
+        (double) job.getBacklogBytes());
+    metrics.addGauge(
+        "job_backlog_cap_bytes",
+        "The backlog at which the source is throttled.",
+        labels,
+        (double) job.getSpec().getBacklogCapBytes());
+    metrics.addGauge(
+        "job_checkpoint_interval_seconds",
+        "The time between barriers.",
+        labels,
+        job.getSpec().getCheckpointIntervalMs() / 1e3);
+    metrics.addFlag(
+        "job_backpressured",
+        "1 while the cap or a full disk throttles the source.",
+        labels,
+        job.getBackpressured());
+    metrics.addFlag(
+        "job_input_rejected",
+        "1 while invalid input stops a split.",
+        labels,
+        job.getInputRejected());
+    if (job.hasSecondsToCap()) {
+      metrics.addGauge(
+          "job_time_to_cap_seconds",
+          "Present while the backlog grows.",
+          labels,
+          (double) job.getSecondsToCap());
+    }
+    if (job.hasLastCheckpoint()) {
+      metrics.addGauge(
+          "job_last_checkpoint_timestamp_seconds",
+          "When the last completed checkpoint was due.",
+          labels,
+          job.getLastCheckpoint().getDueAtMs() / 1e3);
+    }
+    job.getSinksList().forEach(sink -> addSink(labels.add("sink", sink.getName()), sink));
+  }
+
+  private void addSink(Labels labels, SinkStatus sink) {
+    addState("sink_state", labels, SINK_STATES, sink.getState());
+    metrics.addCounter(
+        "sink_committed_rows",
+        "Rows that the sink has committed.",
+        labels,
+        sink.getCommittedRows());
+    metrics.addGauge(
+        "sink_truncated_epoch",
+        "The last epoch that the sink has committed in every vnode.",
+        labels,
+        (double) sink.getTruncatedEpoch());
+    metrics.addGauge(
+        "sink_backlog_rows",
+        "Saved rows that the sink has not committed.",
+        labels,
+        (double) sink.getBacklogRows());
+    metrics.addGauge(
+        "sink_backlog_bytes",
+        "Stored bytes that the sink has not committed.",
+        labels,
+        (double) sink.getBacklogBytes());
+    metrics.addGauge(
+        "sink_lag_seconds",
+        "The age of the oldest checkpoint that the sink has not committed.",
+        labels,
+        sink.getLagMs() / 1e3);
+    if (sink.hasCatchUpEstimateSeconds()) {
+      metrics.addGauge(
+          "sink_catch_up_seconds",
+          "Present while the backlog shrinks.",
+          labels,
+          (double) sink.getCatchUpEstimateSeconds());
+    }
+  }
+
+  private void addState(String name, Labels labels, List<String> usualStates, String currentState) {
+    Stream.concat(usualStates.stream(), Stream.of(currentState))
+        .distinct()
+        .forEach(
+            state ->
+                metrics.addFlag(
+                    name,
+                    "1 for the current state and 0 for the others.",
+                    labels.add("state", state),
+                    state.equals(currentState)));
+  }
+}

@@ -1,0 +1,185 @@
+package io.epochlog.client.admin;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.epochlog.client.blob.CutRuns;
+import io.epochlog.client.blob.FrameRange;
+import io.epochlog.core.block.BlockDecoder;
+import io.epochlog.core.frame.CorruptDataException;
+import io.epochlog.core.frame.FrameType;
+import io.epochlog.core.frame.Frames;
+import io.epochlog.core.id.BlobId;
+import io.epochlog.core.id.Epoch;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.Schemas;
+import io.epochlog.rpc.proto.BlobLocation;
+import io.epochlog.rpc.proto.CutIndex;
+import io.epochlog.rpc.proto.IndexLocation;
+import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.ReadPriority;
+import io.epochlog.rpc.proto.VnodeCounts;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+
+/**
+ * Reads saved rows without a sink, one frame at a time. It needs an inspector's credentials, and
+ * does not keep rows from being reclaimed. Not thread-safe.
+ */
+public final class RowInspector {
+  /** Receives rows in epoch order, and the rows of one vnode in log order. */
+  public interface RowVisitor {
+    /**
+     * Returns whether to go on. {@code rows} is reused after the call.
+     *
+     * @param hasSequences false if the log stores no absolute sequences, as with external
+     *     checkpoints
+     */
+    boolean visitRows(RowBatch rows, boolean hasSequences);
+  }
+
+  private record Cut(long epoch, BlobLocation blob, IndexLocation location) {}
+
+  private static final Comparator<Cut> LOG_ORDER =
+      Comparator.comparingLong(Cut::epoch)
+          .thenComparingLong(cut -> cut.blob().getGeneration())
+          .thenComparingLong(cut -> cut.location().getCutNumber())
+          .thenComparingInt(cut -> cut.blob().getVnodes().getStart());
+
+  private final AdminClient admin;
+  private final JobStatus job;
+  private final VnodeRange vnodes;
+  private final RowBatch rows;
+  private final BlockDecoder decoder = new BlockDecoder();
+
+  /** Creates an inspector for {@code vnodes} of the epochs that {@code job} shows as committed. */
+  public RowInspector(AdminClient admin, JobStatus job, VnodeRange vnodes) {
+    this.admin = admin;
+    this.job = job;
+    this.vnodes = vnodes;
+    this.rows = new RowBatch(Schemas.fromMessage(job.getSpec().getSchema()));
+  }
+
+  /** Passes the rows of an inclusive range of epochs, except those that have been reclaimed. */
+  public void visitRows(long firstEpoch, long lastEpoch, RowVisitor visitor) {
+    admin.visitBlobPages(
+        job.getName(),
+        vnodes,
+        firstEpoch - 1,
+        Math.min(lastEpoch, job.getCommittedEpoch()),
+        (blobs, afterEpoch, throughEpoch) -> {
+          Map<Long, BlobLocation> blobsById = new HashMap<>();
+          blobs.forEach(blob -> blobsById.put(blob.getBlobId(), blob));
+          for (Cut cut : listCuts(blobs, afterEpoch, throughEpoch)) {
+            if (!visitCut(cut, blobsById, visitor)) {
+              return false;
+            }
+          }
+          return true;
+        });
+  }
+
+  private List<Cut> listCuts(List<BlobLocation> blobs, long afterEpoch, long throughEpoch) {
+    List<Cut> cuts = new ArrayList<>();
+    for (BlobLocation blob : blobs) {
+      if (blob.hasLastIndex()) {
+        List<IndexLocation> locations = new ArrayList<>(List.of(blob.getLastIndex()));
+        readIndex(blob, blob.getLastIndex())
+            .ifPresent(index -> locations.addAll(index.getEarlierIndexesList()));
+        locations.stream()
+            .map(
+                location ->
+                    new Cut(CutRuns.findEpoch(blob, location.getCutNumber()), blob, location))
+            .filter(cut -> cut.epoch() > afterEpoch && cut.epoch() <= throughEpoch)
+            .forEach(cuts::add);
+      }
+    }
+    cuts.sort(LOG_ORDER);
+    return cuts;
+  }
+
+  private boolean visitCut(Cut cut, Map<Long, BlobLocation> blobsById, RowVisitor visitor) {
+    CutIndex index = readIndex(cut.blob(), cut.location()).orElse(CutIndex.getDefaultInstance());
+    for (int block = 0; block < index.getBlockBlobIdsCount(); block++) {
+      // The coordinator no longer lists a blob that it has reclaimed.
+      BlobLocation blob = blobsById.get(index.getBlockBlobIds(block));
+      if (blob == null
+          || !vnodes.overlaps(
+              new VnodeRange(index.getBlockVnodeStarts(block), index.getBlockVnodeEnds(block)))) {
+        continue;
+      }
+      rows.clear();
+      readFrame(
+              blob,
+              new FrameRange(
+                  index.getBlockOffsets(block),
+                  index.getBlockLengths(block),
+                  index.getBlockChecksums(block)))
+          .ifPresent(frame -> decoder.decodeBlock(frame, 0, vnodes, rows));
+      rows.setEpoch(new Epoch(cut.epoch()));
+      addFirstSequences(index.getCounts());
+      if (!visitor.visitRows(rows, index.getAbsoluteSequences())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void addFirstSequences(VnodeCounts counts) {
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      int entry = Collections.binarySearch(counts.getVnodesList(), rows.getVnode(row));
+      rows.getSequences()[row] += counts.getFirstSequences(entry);
+    }
+  }
+
+  private Optional<CutIndex> readIndex(BlobLocation blob, IndexLocation location) {
+    return readFrame(blob, new FrameRange(location.getOffset(), location.getLength()))
+        .map(
+            frame -> {
+              try {
+                return CutIndex.parseFrom(Frames.readPayload(frame, 0, FrameType.CUT_INDEX));
+              } catch (InvalidProtocolBufferException e) {
+                throw new CorruptDataException(
+                    "blob %d has an invalid index at offset %d"
+                        .formatted(blob.getBlobId(), location.getOffset()),
+                    e);
+              }
+            });
+  }
+
+  /** Returns nothing if the blob has been reclaimed since it was listed. */
+  private Optional<ByteBuffer> readFrame(BlobLocation blob, FrameRange range) {
+    ByteBuf frame;
+    try {
+      frame =
+          admin
+              .callBlobNode(
+                  client ->
+                      client.readFrames(
+                          new BlobId(blob.getBlobId()),
+                          blob.getReplicasList(),
+                          List.of(range),
+                          ReadPriority.HISTORICAL))
+              .join();
+    } catch (CompletionException e) {
+      if (admin.listBlobs(job).containsKey(blob.getBlobId())) {
+        throw RpcException.convertFailure(e);
+      }
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(ByteBuffer.wrap(ByteBufUtil.getBytes(frame)));
+    } finally {
+      frame.release();
+    }
+  }
+}
