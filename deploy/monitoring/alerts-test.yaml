@@ -1,0 +1,190 @@
+# In each test the cluster is healthy for 5 minutes and then fails.
+rule_files: [alerts.yaml]
+evaluation_interval: 15s
+
+tests:
+  - interval: 15s
+    input_series:
+      - series: 'epochlog_coordinator_leader{job="epochlog",instance="c0"}'
+        values: 1x20 stale
+      - series: 'up{job="epochlog",instance="c0"}'
+        values: 1x20 0x60
+    alert_rule_test:
+      - {alertname: EpochlogNoLeader, eval_time: 5m}
+      - alertname: EpochlogNoLeader
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: epochlog, severity: page}
+            exp_annotations:
+              summary: No coordinator leads, so no checkpoint completes.
+              runbook: docs/runbook.md#lost-coordinator
+
+  - interval: 15s
+    input_series:
+      - series: 'epochlog_unavailable_blobs{job="epochlog",instance="c0"}'
+        values: 0x20 3x60
+    alert_rule_test:
+      - {alertname: EpochlogRowsUnavailable, eval_time: 5m}
+      - alertname: EpochlogRowsUnavailable
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: epochlog, severity: page}
+            exp_annotations:
+              summary: Saved rows have no replica on a node that is up.
+              runbook: docs/runbook.md#lost-disk
+
+  - interval: 15s
+    input_series:
+      - series: 'epochlog_under_replicated_blobs{job="epochlog",instance="c0"}'
+        values: 0x20 3x60
+    alert_rule_test:
+      - {alertname: EpochlogUnderReplicated, eval_time: 5m}
+      - alertname: EpochlogUnderReplicated
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: epochlog, severity: ticket}
+            exp_annotations:
+              summary: Blobs have had fewer than three replicas for 10 minutes.
+              runbook: docs/runbook.md#lost-disk
+
+  - interval: 15s
+    input_series:
+      - series: 'epochlog_node_state{job="epochlog",instance="c0",node="blob-1",state="down"}'
+        values: 0x20 1x60
+    alert_rule_test:
+      - {alertname: EpochlogNodeDown, eval_time: 5m}
+      - alertname: EpochlogNodeDown
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: epochlog, node: blob-1, severity: ticket}
+            exp_annotations:
+              summary: blob-1 is down.
+              runbook: docs/runbook.md#lost-worker-or-blob-node
+
+  - interval: 15s
+    input_series:
+      - series: 'epochlog_blob_free_bytes{job="epochlog",instance="c0",node="blob-1"}'
+        values: 50x20 10x60
+      - series: 'epochlog_blob_used_bytes{job="epochlog",instance="c0",node="blob-1"}'
+        values: 90x81
+    alert_rule_test:
+      - {alertname: EpochlogBlobDiskAlmostFull, eval_time: 5m}
+      - alertname: EpochlogBlobDiskAlmostFull
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: epochlog, node: blob-1, severity: ticket}
+            exp_annotations:
+              summary: blob-1 has less than 20% of its space free.
+              runbook: docs/runbook.md#cap-reached
+
+  - interval: 15s
+    input_series:
+      - series: 'epochlog_job_last_checkpoint_timestamp_seconds{job="epochlog",instance="c0",job_name="events"}'
+        values: 0+15x20 300x60
+      - series: 'epochlog_job_checkpoint_interval_seconds{job="epochlog",instance="c0",job_name="events"}'
+        values: 1x81
+      - series: 'epochlog_job_state{job="epochlog",instance="c0",job_name="events",state="recovering"}'
+        values: 1x81
+      - series: 'epochlog_job_last_checkpoint_timestamp_seconds{job="epochlog",instance="c0",job_name="ended"}'
+        values: 0x81
+      - series: 'epochlog_job_checkpoint_interval_seconds{job="epochlog",instance="c0",job_name="ended"}'
+        values: 1x81
+      - series: 'epochlog_job_state{job="epochlog",instance="c0",job_name="ended",state="running"}'
+        values: 0x81
+    alert_rule_test:
+      - {alertname: EpochlogCheckpointsStalled, eval_time: 5m}
+      - alertname: EpochlogCheckpointsStalled
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: epochlog, job_name: events, severity: page}
+            exp_annotations:
+              summary: Job events completes no checkpoint.
+              runbook: docs/runbook.md#slow-or-stalled-checkpoints
+
+  - interval: 15s
+    input_series:
+      - series: 'epochlog_job_checkpoint_latency_seconds_bucket{job="epochlog",instance="c0",job_name="events",le="1.0"}'
+        values: 0+15x20 300x60
+      - series: 'epochlog_job_checkpoint_latency_seconds_bucket{job="epochlog",instance="c0",job_name="events",le="3.0"}'
+        values: 0+15x81
+      - series: 'epochlog_job_checkpoint_latency_seconds_bucket{job="epochlog",instance="c0",job_name="events",le="+Inf"}'
+        values: 0+15x81
+    alert_rule_test:
+      - {alertname: EpochlogCheckpointsSlow, eval_time: 5m}
+      - alertname: EpochlogCheckpointsSlow
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: epochlog, job_name: events, severity: ticket}
+            exp_annotations:
+              summary: A tenth of the checkpoints of job events take over 1 s.
+              runbook: docs/runbook.md#slow-or-stalled-checkpoints
+
+  - interval: 15s
+    input_series:
+      - series: 'epochlog_job_backpressured{job="epochlog",instance="c0",job_name="events"}'
+        values: 0x20 1x60
+    alert_rule_test:
+      - {alertname: EpochlogCapReached, eval_time: 5m}
+      - alertname: EpochlogCapReached
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: epochlog, job_name: events, severity: page}
+            exp_annotations:
+              summary: Job events is at its backlog cap, and its source is throttled.
+              runbook: docs/runbook.md#cap-reached
+
+  - interval: 15s
+    input_series:
+      - series: 'epochlog_job_time_to_cap_seconds{job="epochlog",instance="c0",job_name="events"}'
+        values: 3950-15x81
+    alert_rule_test:
+      - {alertname: EpochlogCapWithinAnHour, eval_time: 5m}
+      - alertname: EpochlogCapWithinAnHour
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: epochlog, job_name: events, severity: page}
+            exp_annotations:
+              summary: Job events reaches its backlog cap within an hour.
+              runbook: docs/runbook.md#long-sink-outage
+
+  - interval: 15s
+    input_series:
+      - series: 'epochlog_job_input_rejected{job="epochlog",instance="c0",job_name="events"}'
+        values: 0x20 1x60
+    alert_rule_test:
+      - {alertname: EpochlogInputRejected, eval_time: 5m}
+      - alertname: EpochlogInputRejected
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: epochlog, job_name: events, severity: page}
+            exp_annotations:
+              summary: Invalid input has stopped a split of job events.
+              runbook: docs/runbook.md#rejected-row
+
+  - interval: 15s
+    input_series:
+      - series: 'epochlog_sink_state{job="epochlog",instance="c0",job_name="events",sink="warehouse",state="stopped"}'
+        values: 0x20 1x60
+    alert_rule_test:
+      - {alertname: EpochlogSinkStopped, eval_time: 5m}
+      - alertname: EpochlogSinkStopped
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: epochlog, job_name: events, sink: warehouse, severity: page}
+            exp_annotations:
+              summary: Sink warehouse of job events needs an operator.
+              runbook: docs/runbook.md#rejected-row
+
+  - interval: 15s
+    input_series:
+      - series: 'epochlog_sink_lag_seconds{job="epochlog",instance="c0",job_name="events",sink="warehouse"}'
+        values: 1x20 0+15x60
+    alert_rule_test:
+      - {alertname: EpochlogSinkLagging, eval_time: 5m}
+      - alertname: EpochlogSinkLagging
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: epochlog, job_name: events, sink: warehouse, severity: ticket}
+            exp_annotations:
+              summary: Sink warehouse of job events is over 5 minutes behind.
+              runbook: docs/runbook.md#long-sink-outage
