@@ -13,6 +13,7 @@ import io.epochlog.cli.verify.TemporaryCluster;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.BlobNodeCounters;
+import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.tls.Role;
@@ -24,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -31,7 +33,7 @@ import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
-/** A cluster of real processes with the default layout and TLS. A failed test keeps its logs. */
+/** A cluster of real processes. A failed test keeps its logs. */
 public final class TestCluster implements BeforeEachCallback, AfterEachCallback {
   /** The name of the job that the status methods describe. */
   public static final String JOB_NAME = "events";
@@ -44,14 +46,25 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
   /** What a command printed and returned. */
   public record CommandResult(int exitCode, String output, String errors) {}
 
+  private final LocalClusterOptions options;
   private TemporaryCluster temporary;
   private LocalCluster cluster;
   private AdminClient admin;
 
+  /** Uses the default layout and TLS. */
+  public TestCluster() {
+    this(new LocalClusterOptions());
+  }
+
+  /** Uses the given layout. */
+  public TestCluster(LocalClusterOptions options) {
+    this.options = options;
+  }
+
   @Override
   public void beforeEach(ExtensionContext context) throws IOException {
     temporary = new TemporaryCluster(null, "epochlog-test-", System.err::println);
-    cluster = temporary.startCluster(new LocalClusterOptions());
+    cluster = temporary.startCluster(options);
     admin = cluster.createAdminClient();
   }
 
@@ -97,10 +110,17 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
             .toArray(String[]::new));
   }
 
-  /** Runs a client command that must succeed. */
-  public void runCommand(String... arguments) {
+  /** Runs a client command that must succeed, and returns its output. */
+  public String runCommand(String... arguments) {
     CommandResult result = tryCommand(arguments);
     assertThat(result.exitCode()).as("%s: %s", List.of(arguments), result).isZero();
+    return result.output();
+  }
+
+  /** Writes a job file into the test's directory and submits it. */
+  public void submitJob(String yaml) throws IOException {
+    runCommand(
+        "job", "submit", Files.writeString(getDirectory().resolve("job.yaml"), yaml).toString());
   }
 
   public JobStatus getJob() {
@@ -109,12 +129,31 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
 
   /** Polls the job, through changes of leader, and returns the first status that matches. */
   public JobStatus waitForJob(String description, Predicate<JobStatus> condition) {
+    return waitForValue(description, this::getJob, condition);
+  }
+
+  private static <T> T waitForValue(String description, Callable<T> query, Predicate<T> condition) {
     return await(description)
         .atMost(WAIT_TIMEOUT)
         .pollInterval(Duration.ofMillis(50))
         .pollInSameThread()
         .ignoreExceptionsInstanceOf(RpcException.class)
-        .until(this::getJob, condition);
+        .until(query, condition);
+  }
+
+  /** Polls the cluster, through changes of leader, and returns the first status that matches. */
+  public GetStatusResponse waitForStatus(
+      String description, Predicate<GetStatusResponse> condition) {
+    return waitForValue(description, admin::getStatus, condition);
+  }
+
+  /** Waits until the leader lists {@code nodeId} with {@code state}. */
+  public void waitForNodeState(String nodeId, String state) {
+    waitForStatus(
+        nodeId + " is " + state,
+        status ->
+            status.getNodesList().stream()
+                .anyMatch(node -> node.getId().equals(nodeId) && node.getState().equals(state)));
   }
 
   /** Waits until {@code count} more checkpoints have completed. */
