@@ -129,7 +129,7 @@ class ExamplesIT {
         new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(directory.resolve("output.log").toFile());
-    builder.environment().put("EPOCHLOG_CLASSPATH", pluginDirectory + "/*");
+    builder.environment().put("EPOCHLOG_PLUGIN_DIRECTORY", pluginDirectory.toString());
     builder.environment().put("EPOCHLOG_CONFIG", cluster.getClientConfigFile().toString());
     return builder.start();
   }

@@ -72,7 +72,7 @@ public final class ConnectorOptions {
 
   /** Returns the directory against which relative paths resolve. */
   public Path getBaseDirectory() {
-    return Path.of(spec.getBaseDirectory());
+    return Path.of(spec.getBaseDirectory()).toAbsolutePath();
   }
 
   /** Returns the values of a list, the one value of a scalar, or nothing if the key is absent. */

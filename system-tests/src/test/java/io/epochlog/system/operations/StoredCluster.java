@@ -186,7 +186,7 @@ public final class StoredCluster {
 
   private static void waitForJob(AdminClient admin, Predicate<JobStatus> condition) {
     if (!Polling.waitUntil(
-        Duration.ofMinutes(1),
+        Duration.ofSeconds(30),
         Duration.ofMillis(50),
         () -> condition.test(admin.getJobStatus("events")))) {
       throw new IllegalStateException("timed out with the status " + admin.getJobStatus("events"));
