@@ -147,11 +147,15 @@ public final class StoredCluster {
     admin.submitJob(request.build());
   }
 
-  /** Copies the durable files of a cluster. */
+  /** Copies the durable files of a cluster, except Ratis's lock, which names the host. */
   static void copyFiles(Path sourceDirectory, Path targetDirectory) throws IOException {
     for (String storedPath : STORED_PATHS) {
       try (Stream<Path> files = Files.walk(sourceDirectory.resolve(storedPath))) {
-        for (Path file : files.filter(Files::isRegularFile).toList()) {
+        for (Path file :
+            files
+                .filter(Files::isRegularFile)
+                .filter(path -> !path.endsWith("in_use.lock"))
+                .toList()) {
           Path target = targetDirectory.resolve(sourceDirectory.relativize(file));
           MoreFiles.createParentDirectories(target);
           Files.copy(file, target);
