@@ -80,7 +80,7 @@ public final class FlinkBenchCommand implements Callable<Integer> {
   @Option(names = "--parallelism", description = "Subtasks, or threads for bare.")
   private int parallelism = 2;
 
-  @Option(names = "--rate", description = "Rows per second; 0 is as fast as possible.")
+  @Option(names = "--rate", description = "Flink's limit in rows per second; 0 is none.")
   private long rowsPerSecond = 0;
 
   @Option(names = "--warm-up", description = "Seconds before the measurement.")

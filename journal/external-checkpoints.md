@@ -1,0 +1,60 @@
+# External checkpoints and the Flink sink
+
+## Problem
+
+Flink decides which checkpoints exist, and tells a sink late, more than once, or never. A row must be saved exactly when its Flink checkpoint completes. The known failures of other sinks are the requirements: prepared transactions that expire, checkpoint ids that repeat after a savepoint, completion by counting subtasks, and a restored commit that is checked against the new parallelism.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who numbers the writers | Each writer opens its own attempt through Raft. The plan is whatever set of attempts a commit names. | One generation for all subtasks needs an `OperatorCoordinator`, which is internal API and must not block. |
+| What opening fences | Nothing. A commit discards earlier attempts for the same vnodes. | Fencing at the open lets a stale task's delayed request stop the rightful writer, and the restored checkpoint still needs the old attempts' cuts. |
+| What a commit lists | The last cut of each writer; it covers the earlier ones. | A list of all cuts makes the assembler track aborted checkpoints, and grows with them. |
+| Identity of a checkpoint | Epoch plus a digest of predecessor and cuts, kept in the history | Flink's ids repeat after a savepoint. With the epoch alone, a commit from an abandoned run looks like a duplicate and is skipped in silence. |
+| When an older savepoint is refused | At the restore, without restarts | At the first commit, Flink has already completed a checkpoint that can never be committed. |
+| Key to vnode | Flink's key group selects a vnode range, and a second hash the vnode. | The schema's key hash does not align with key groups, so a keyed job would shuffle twice. The price is that the maximum parallelism is fixed, as it already is for keyed state. |
+| Rows without credit at a barrier | Credit admits a whole batch of at most 1 MiB, so a cut never waits. | Credit for each row takes three locks a row. |
+
+Only closed blobs are repaired, and only a cut reports that a blob has ended. So the coordinator closes an attempt after 30 s of silence, and a live writer cuts by itself after 10 s. The second is free because cuts are cumulative, and it also covers an engine with long intervals or one that is stalled at the cap.
+
+The rejected options were not built; the reasons come from Flink's source and from the races in `ExternalCheckpointTest`.
+
+## What went wrong
+
+All three faults were in credit, which is simple with a fixed plan and is not with attempts that come and go.
+
+1. **Credit beyond the cap alternated.** Staged bytes count toward the cap, but if they fill it alone, the barrier that would release them waits behind a blocked row. So a blocked writer gets more while the sinks have no backlog. The first version granted that only in the reply to a poll that said "blocked", and took it back with the next. In 7 of 3,700 simulator seeds the writers were never unblocked at the same time, and no checkpoint completed. The extension now lasts until there is a backlog.
+2. **Killed writers kept their credit.** The process test passed, but its log showed the new writers waiting over 20 s after a task manager was killed: the dead attempts held the whole cap until they were closed. Only writers that have polled in the last 1.2 s hold credit now. The test went from 84 s to 56 s.
+3. **Dividing the credit anew forgot grants** that were not yet confirmed, so the same room was granted twice. The unit test for the second fault found it.
+
+After the fixes 2,000 seeds with an outside engine pass. Three planted faults (`delete-staged-blob`, `commit-later-cuts`, `discard-later-attempts`) are each caught within 60 seeds.
+
+Two surprises in the tooling: Flink has its own unrelocated `snakeyaml-engine`, of another major version than ours, so relocation is needed and not only tidy; and Flink's Kafka connector 5.0.0 calls an internal method that kafka-clients 4.4.0 lacks, so the benchmark gives it 4.2.0.
+
+## Measurements
+
+`benchmarks/run-flink`: a sequence source, a shuffle by a skewed key, a running total in keyed state, and a chained sink. 2 subtasks in a Flink 2.3.0 mini cluster, a checkpoint each second, 10 s of warm-up and 12 s of measurement (3 s and 5 s for `bare`). epochlog has 3 coordinators, 3 blob nodes with fsync, and a worker that reads every row. Kafka 4.4.0 has 3 brokers without fsync, transactions, lz4, 256 KiB batches, and no reader during the run; its connector is 5.0.0 for Flink 2.2, as there is none for 2.3. Both use plaintext. Each run ends by checking that the committed row count equals the written one. The 32-core machine was shared, with a load of 37 to 119, so only large differences mean anything.
+
+| Unlimited rate | Million rows/s | Thousand rows per core-second, all processes | Checkpoint median, ms | Checkpoint maximum, ms |
+|---|---|---|---|---|
+| epochlog | 1.36, 0.91, 1.63 | 546, 343, 509 | 179, 198, 180 | 434, 435, 283 |
+| Kafka | 0.83, 0.09, 0.86 | 151, 33, 140 | 241, 677, 241 | 335, 1,859, 323 |
+| Discarding sink | 2.45, 2.11, 3.32 | 953, 1,164, 1,097 | 98, 126, 64 | 167, 256, 81 |
+| `LogWriter` alone | 12.5, 11.0, 19.5 | 2,288, 2,427, 3,178 | 96, 93, 52 | 116, 166, 76 |
+
+The cause of Kafka's second run is unknown. In the first pair epochlog's longest checkpoint was the longer one. At an unlimited rate a barrier mostly waits behind queued rows, so the second table uses `--rate 300000`, at which Flink's rate limiter delivered only 41,000 to 86,000 rows/s.
+
+| Limited rate | Checkpoint median, ms | Checkpoint maximum, ms |
+|---|---|---|
+| epochlog | 71, 36, 42 | 128, 43, 68 |
+| Kafka | 199, 129, 141 | 400, 134, 164 |
+
+The job reaches about 10% of `LogWriter` alone, and about half of its own rate with a discarding sink. Flink's shuffle and state account for most of the first gap. The second is not explained: a subtask stops for `stageCut`, which is 5 to 10% of each second, and `LogWriter` alone needs under 0.2 µs for a row. The sink was not profiled.
+
+## Open
+
+- Staging is synchronous in Flink's barrier. An asynchronous one needs a hook after `prepareCommit` that Sink V2 does not have.
+- The read budget gets no checkpoint latency from external jobs, so only the blob nodes' priorities and the tail reads protect them during a catch-up.
+- An attempt that opens after the rightful one and stages rows keeps them until the next restore.
+- Every barrier commits an epoch, even an empty one, so a savepoint becomes "older" although no row followed it.
