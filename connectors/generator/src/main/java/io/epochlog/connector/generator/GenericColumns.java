@@ -51,12 +51,9 @@ final class GenericColumns {
     return switch (type.kind()) {
       case UUID -> NumberFillers::fillKeyTokens;
       case STRING, BYTES ->
-          (span, column) ->
-              TextFillers.fillStrings(span, column, index -> "key-" + span.scratch().keys()[index]);
+          (span, column) -> TextFillers.fillNumbers(span, column, "key-", span.scratch().keys());
       case JSON ->
-          (span, column) ->
-              TextFillers.fillStrings(
-                  span, column, index -> Long.toString(span.scratch().keys()[index]));
+          (span, column) -> TextFillers.fillNumbers(span, column, "", span.scratch().keys());
       case FLOAT32 ->
           mapValues(NumberFillers::fillKeyNumbers, key -> Float.floatToRawIntBits((float) key));
       case FLOAT64 ->

@@ -1,14 +1,11 @@
 package io.epochlog.connector.generator;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.epochlog.core.row.ColumnVector;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
 
 /** Fillers of variable-width columns. */
 final class TextFillers {
@@ -101,7 +98,7 @@ final class TextFillers {
     };
   }
 
-  private static void writeWords(byte[] data, int start, int end, long state) {
+  static void writeWords(byte[] data, int start, int end, long state) {
     int position = start;
     for (int wordCount = 0; position < end; wordCount++) {
       long word = VOCABULARY[(int) (RowSpan.deriveBits(state, wordCount) >>> -VOCABULARY_BITS)];
@@ -111,54 +108,45 @@ final class TextFillers {
   }
 
   static void fillStatuses(RowSpan span, int column) {
-    long[] bits = span.drawBits(column);
-    fillStrings(span, column, index -> STATUSES.get(STATUS_RANKS.sampleValue(bits[index])));
+    long[] ranks = span.drawSamples(STATUS_RANKS, column);
+    TextWriter.fillColumn(
+        span, column, (text, index) -> text.writeText(STATUSES.get((int) ranks[index])));
   }
 
   static void fillLabels(RowSpan span, int column) {
-    long[] bits = span.drawBits(column);
-    fillStrings(span, column, index -> "category-" + LABEL_RANKS.sampleValue(bits[index]));
+    fillNumbers(span, column, "category-", span.drawSamples(LABEL_RANKS, column));
+  }
+
+  /** Fills a column with {@code prefix} and the decimal digits of each of {@code numbers}. */
+  static void fillNumbers(RowSpan span, int column, String prefix, long[] numbers) {
+    TextWriter.fillColumn(
+        span, column, (text, index) -> text.writeText(prefix).writeDecimal((int) numbers[index]));
   }
 
   static void fillJsonDocuments(RowSpan span, int column) {
-    byte[] note = new byte[40 + Long.BYTES];
     long[] bits = span.drawBits(column);
-    fillStrings(
-        span,
-        column,
-        index -> {
-          long state = bits[index];
-          int noteBytes = (int) RowSpan.reduceToRange(state, 40);
-          writeWords(note, 0, noteBytes, state);
-          return "{\"session\":\""
-              + Long.toHexString(RowSpan.deriveBits(state, -1))
-              + "\",\"customer\":"
-              + span.scratch().keys()[index]
-              + ",\"device\":{\"model\":\"model-"
-              + LABEL_RANKS.sampleValue(RowSpan.deriveBits(state, -2))
-              + "\",\"trusted\":"
-              + ((state & 7) != 0)
-              + "},\"basket\":{\"item_count\":"
-              + (1 + ((state >>> 3) & 7))
-              + ",\"total_cents\":"
-              + ((state >>> 6) & 0xFFFF)
-              + "},\"previous_status\":\""
-              + STATUSES.get(STATUS_RANKS.sampleValue(RowSpan.deriveBits(state, -3)))
-              + "\",\"note\":\""
-              + new String(note, 0, noteBytes, UTF_8)
-              + "\"}";
-        });
+    long[] keys = span.scratch().keys();
+    TextWriter.fillColumn(
+        span, column, (text, index) -> writeJsonDocument(text, (int) keys[index], bits[index]));
   }
 
-  /** Fills a column with the text that {@code values} returns for each index of the span. */
-  static void fillStrings(RowSpan span, int column, IntFunction<String> values) {
-    ColumnVector vector = span.batch().getColumn(column);
-    int[] offsets = vector.getOffsets();
-    for (int index = 0; index < span.rowCount(); index++) {
-      int row = span.firstRow() + index;
-      byte[] bytes = values.apply(index).getBytes(UTF_8);
-      System.arraycopy(bytes, 0, vector.reserveData(row, bytes.length), offsets[row], bytes.length);
-      offsets[row + 1] = offsets[row] + bytes.length;
-    }
+  private static void writeJsonDocument(TextWriter text, int key, long state) {
+    text.writeText("{\"session\":\"")
+        .writeHexadecimal(RowSpan.deriveBits(state, -1))
+        .writeText("\",\"customer\":")
+        .writeDecimal(key)
+        .writeText(",\"device\":{\"model\":\"model-")
+        .writeDecimal(LABEL_RANKS.sampleValue(RowSpan.deriveBits(state, -2)))
+        .writeText("\",\"trusted\":")
+        .writeText(Boolean.toString((state & 7) != 0))
+        .writeText("},\"basket\":{\"item_count\":")
+        .writeDecimal(1 + ((int) (state >>> 3) & 7))
+        .writeText(",\"total_cents\":")
+        .writeDecimal((int) (state >>> 6) & 0xFFFF)
+        .writeText("},\"previous_status\":\"")
+        .writeText(STATUSES.get(STATUS_RANKS.sampleValue(RowSpan.deriveBits(state, -3))))
+        .writeText("\",\"note\":\"")
+        .writeWords((int) RowSpan.reduceToRange(state, 40), state)
+        .writeText("\"}");
   }
 }
