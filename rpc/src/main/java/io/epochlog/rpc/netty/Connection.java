@@ -91,6 +91,9 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Messag
           .setRecvByteBufAllocator(
               new AdaptiveRecvByteBufAllocator(512, 4096, MAX_TLS_READ_BYTES)
                   .maxMessagesPerRead(READS_PER_POLL));
+      if (tls instanceof BulkTlsHandler bulkTls) {
+        bulkTls.setReadTargets(decoder::createReadTarget);
+      }
       newChannel.pipeline().addLast(tls);
     }
     newChannel.pipeline().addLast(this);

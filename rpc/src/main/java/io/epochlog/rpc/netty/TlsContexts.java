@@ -7,6 +7,7 @@ import io.epochlog.rpc.tls.Role;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -53,6 +54,10 @@ final class TlsContexts {
 
   private static SslHandler createHandler(SslContext context, ByteBufAllocator allocator) {
     SslHandler handler = context.newHandler(allocator);
+    // Only a handler's own engine accepts incomplete records.
+    if (handler.engine() instanceof ReferenceCountedOpenSslEngine engine) {
+      handler = new BulkTlsHandler(engine);
+    }
     // Connections time out their own handshakes, and never wait for a dead peer when they close.
     handler.setHandshakeTimeoutMillis(0);
     handler.setCloseNotifyFlushTimeoutMillis(100);

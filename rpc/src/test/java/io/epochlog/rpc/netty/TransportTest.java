@@ -81,7 +81,15 @@ class TransportTest {
     List<CompletableFuture<Reply>> replies = new ArrayList<>();
 
     for (int index = 0; index < sizes.length; index++) {
-      payloads.add(caller.getAllocator().directBuffer().writeBytes(createBytes(sizes[index])));
+      ByteBuf bytes = caller.getAllocator().directBuffer().writeBytes(createBytes(sizes[index]));
+      // An append is a composite of frames, whose ends do not coincide with those of TLS records.
+      payloads.add(
+          index % 2 == 0
+              ? caller
+                  .getAllocator()
+                  .compositeBuffer()
+                  .addComponents(true, bytes.readRetainedSlice(sizes[index] / 3), bytes)
+              : bytes);
       replies.add(sendRequest(caller, address, createAppend(index), payloads.get(index).retain()));
     }
 
