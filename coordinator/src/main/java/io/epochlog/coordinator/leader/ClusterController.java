@@ -25,8 +25,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** Owns the leader's components and advances them on each tick. */
 final class ClusterController {
-  /** Truncations and deletions wait this long at most for an open checkpoint. */
-  private static final Duration MAX_BACKGROUND_DELAY = Duration.ofMillis(200);
+  /**
+   * Truncations and deletions share one log entry in this interval, because each entry costs every
+   * coordinator an fsync. They wait up to as long again for an open checkpoint.
+   */
+  private static final Duration BACKGROUND_INTERVAL = Duration.ofMillis(250);
 
   private static final Duration MAX_ANNOUNCED_BARRIER_DELAY = Duration.ofSeconds(1);
 
@@ -64,8 +67,15 @@ final class ClusterController {
         log ->
             findJob(log.getId().toString()).map(JobController::getSavedBytesPerSecond).orElse(0.0));
     assignmentPolls.releaseExpired();
-    if (term.hasElapsed(lastFlushActiveNanos, MAX_BACKGROUND_DELAY)
-        || jobsByLogId.values().stream().noneMatch(job -> job.getWriters().isCheckpointOpen())) {
+    flushBackgroundCommands();
+  }
+
+  private void flushBackgroundCommands() {
+    boolean checkpointOpen =
+        jobsByLogId.values().stream().anyMatch(job -> job.getWriters().isCheckpointOpen());
+    if (backgroundCommands.hasWaitingCommands()
+        && term.hasElapsed(
+            lastFlushActiveNanos, BACKGROUND_INTERVAL.multipliedBy(checkpointOpen ? 2 : 1))) {
       lastFlushActiveNanos = term.getActiveNanos();
       backgroundCommands.flushCommands();
     }

@@ -65,6 +65,11 @@ public final class CommandQueue {
     return result;
   }
 
+  /** Returns whether a command has not been passed to the log yet. */
+  public boolean hasWaitingCommands() {
+    return !waiting.isEmpty();
+  }
+
   /** Replicates the waiting commands, after the entry in flight if there is one. */
   public void flushCommands() {
     flushRequested = !waiting.isEmpty();
