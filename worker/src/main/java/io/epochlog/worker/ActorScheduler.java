@@ -28,6 +28,11 @@ final class ActorScheduler {
   /** Wake-ups are rounded to about this part of their delay, so that actors share them. */
   private static final int WAKE_PRECISION = 8;
 
+  /** Polls that have waited without a break for n times this long run on 1 + n * n threads. */
+  private static final long THREAD_RAMP_NANOS = 4_000_000;
+
+  private static final long NO_BURST = -1;
+
   private final GuardedLoop loop;
   private final TaskExecutor executor;
   private final int threadCount;
@@ -52,6 +57,7 @@ final class ActorScheduler {
   private @Nullable Runnable onFlushed;
   private @Nullable ScheduledTask timer;
   private long timerNanos;
+  private long burstStartNanos = NO_BURST;
   private boolean closed;
 
   /** Creates a scheduler that owns {@code executor}. It handles barriers at once. */
@@ -114,7 +120,8 @@ final class ActorScheduler {
       return;
     }
     int pollCount = readyActors.isEmpty() ? 0 : Math.min(readyActors.size(), countAllowedPolls());
-    int requiredCount = Math.min(threadCount, runningTurnCount + urgentActors.size() + pollCount);
+    int requiredCount =
+        Math.min(threadCount, runningTurnCount + urgentActors.size() + limitNewPolls(pollCount));
     for (; taskCount < requiredCount; taskCount++) {
       executor.execute(() -> loop.runGuarded(this::runTurns));
     }
@@ -129,6 +136,28 @@ final class ActorScheduler {
       }
     }
     executor.close();
+  }
+
+  /**
+   * Returns how many of {@code pollCount} waiting polls get a thread of their own. A short burst is
+   * left to the thread that is running, because its buffers are in its core's cache.
+   */
+  private int limitNewPolls(int pollCount) {
+    long nowNanos = getElapsedNanos();
+    if (pollCount == 0) {
+      burstStartNanos = NO_BURST;
+      return 0;
+    }
+    if (burstStartNanos == NO_BURST) {
+      burstStartNanos = nowNanos;
+    }
+    long elapsedSteps = Math.min(threadCount, (nowNanos - burstStartNanos) / THREAD_RAMP_NANOS);
+    long newCount = Math.max(0, 1 + elapsedSteps * elapsedSteps - pollingTurnCount);
+    if (newCount < pollCount && 1 + elapsedSteps * elapsedSteps < threadCount) {
+      // The running turns may block.
+      scheduleWakeUp(burstStartNanos + (elapsedSteps + 1) * THREAD_RAMP_NANOS);
+    }
+    return (int) Math.min(pollCount, newCount);
   }
 
   private void runTurns() {
