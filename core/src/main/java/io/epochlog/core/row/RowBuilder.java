@@ -1,5 +1,6 @@
 package io.epochlog.core.row;
 
+import com.google.common.math.LongMath;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.ColumnType.Kind;
@@ -109,11 +110,30 @@ public final class RowBuilder {
     return setLane(column, type.getLaneCount() - 1, unscaled.longValue());
   }
 
+  /** Sets a decimal column to {@code unscaled} units of the column's last fractional digit. */
+  public RowBuilder setUnscaledDecimal(int column, long unscaled) {
+    checkKind(column, Kind.DECIMAL);
+    ColumnType type = types[column];
+    long limit = LongMath.saturatedPow(10, type.precision());
+    if (unscaled >= limit || unscaled <= -limit) {
+      return setDecimal(column, BigDecimal.valueOf(unscaled, type.scale()));
+    }
+    if (type.getLaneCount() == 2) {
+      setLane(column, 0, unscaled < 0 ? -1 : 0);
+    }
+    return setLane(column, type.getLaneCount() - 1, unscaled);
+  }
+
   /** Sets a uuid column. */
   public RowBuilder setUuid(int column, UUID value) {
+    return setUuid(column, value.getMostSignificantBits(), value.getLeastSignificantBits());
+  }
+
+  /** Sets a uuid column from its most and least significant 64 bits. */
+  public RowBuilder setUuid(int column, long highBits, long lowBits) {
     checkKind(column, Kind.UUID);
-    setLane(column, 0, value.getMostSignificantBits());
-    return setLane(column, 1, value.getLeastSignificantBits());
+    setLane(column, 0, highBits);
+    return setLane(column, 1, lowBits);
   }
 
   /** Sets a date column. */

@@ -65,7 +65,11 @@ final class CsvFields extends CsvCallbackHandler<CsvFields> {
   }
 
   boolean hasValue(int field, String value) {
-    return getLength(field) == value.length() && getString(field).equals(value);
+    boolean matches = getLength(field) == value.length();
+    for (int index = 0; matches && index < value.length(); index++) {
+      matches = text[offsets[field] + index] == value.charAt(index);
+    }
+    return matches;
   }
 
   /** Returns whether fields {@code [fromField, toField)} hold only whitespace. */

@@ -16,6 +16,7 @@ final class LineFeeder extends Reader {
   private final boolean replacesLoneCr;
   private final CharsetDecoder decoder = StandardCharsets.UTF_8.newDecoder();
 
+  private ByteBuffer bytes = ByteBuffer.allocate(0);
   private CharBuffer line = CharBuffer.allocate(0);
 
   /**
@@ -47,11 +48,11 @@ final class LineFeeder extends Reader {
   }
 
   private void decodeLine() {
-    ByteBuffer bytes =
-        ByteBuffer.wrap(
-            lines.getBuffer(),
-            lines.getLineStart(),
-            lines.getTerminatorEnd() - lines.getLineStart());
+    if (bytes.capacity() != lines.getBuffer().length) {
+      // The line reader replaces its buffer only with a larger one.
+      bytes = ByteBuffer.wrap(lines.getBuffer());
+    }
+    bytes.limit(lines.getTerminatorEnd()).position(lines.getLineStart());
     if (line.capacity() <= bytes.remaining()) {
       line = CharBuffer.allocate(Math.max(bytes.remaining() + 1, 2 * line.capacity()));
     }

@@ -3,11 +3,21 @@ package io.epochlog.connector.text;
 import java.math.BigDecimal;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.NumberInput;
 
 /** Parses numbers, with a decimal comma or grouped digits where they have only one reading. */
 public final class NumberParser {
+  /** The result of {@link #parseUnscaled} for text that needs {@link #parseDecimal}. */
+  static final long NOT_PLAIN = Long.MIN_VALUE;
+
+  /** Any number of this many digits fits a long. */
+  static final int MAX_FAST_DIGIT_COUNT = 18;
+
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> 10 * power).limit(MAX_FAST_DIGIT_COUNT + 1).toArray();
+
   private static final Pattern NON_FINITE_PATTERN = Pattern.compile("(?i)nan|[+-]?inf(inity)?");
   private static final Pattern POINT_PATTERN = compileNumberPattern('.', ',');
   private static final Pattern COMMA_PATTERN = compileNumberPattern(',', '.');
@@ -45,6 +55,29 @@ public final class NumberParser {
     } catch (ArithmeticException | NumberFormatException e) {
       throw InputException.createMismatch("an integer within 64 bits", number);
     }
+  }
+
+  /** Returns a short plain number times 10 to the {@code scale} if that is whole, or NOT_PLAIN. */
+  long parseUnscaled(char[] text, int start, int end, int scale) {
+    int digitStart = text[start] == '-' ? start + 1 : start;
+    int pointIndex = digitStart;
+    while (pointIndex < end && text[pointIndex] != '.') {
+      pointIndex++;
+    }
+    int fractionLength = Math.max(0, end - pointIndex - 1);
+    if (fractionLength > scale
+        || pointIndex - digitStart + scale > MAX_FAST_DIGIT_COUNT
+        || (pointIndex < end && suspectsDecimalComma)) {
+      return NOT_PLAIN;
+    }
+    long whole = ValueParser.parseDigits(text, digitStart, pointIndex);
+    long fraction = pointIndex == end ? 0 : ValueParser.parseDigits(text, pointIndex + 1, end);
+    if ((whole | fraction) < 0) {
+      return NOT_PLAIN;
+    }
+    long magnitude =
+        whole * POWERS_OF_TEN[scale] + fraction * POWERS_OF_TEN[scale - fractionLength];
+    return digitStart > start ? -magnitude : magnitude;
   }
 
   BigDecimal parseDecimal(char[] text, int start, int end) {

@@ -10,6 +10,7 @@ import java.time.Month;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -43,6 +44,11 @@ final class TimeParser {
           """);
 
   private final TimeOptions options;
+
+  /** The latest ISO date, since consecutive rows mostly share one. */
+  private final char[] previousDateText = "1970-01-01".toCharArray();
+
+  private long previousEpochDay;
 
   /** A parsed value. The offset is null if the text has none. */
   private record DateTime(LocalDateTime local, @Nullable ZoneOffset offset) {}
@@ -101,7 +107,16 @@ final class TimeParser {
     }
   }
 
-  private static long parseIsoDate(char[] text, int start) {
+  private long parseIsoDate(char[] text, int start) {
+    if (!Arrays.equals(
+        text, start, start + ISO_DATE_LENGTH, previousDateText, 0, ISO_DATE_LENGTH)) {
+      previousEpochDay = computeEpochDay(text, start);
+      System.arraycopy(text, start, previousDateText, 0, ISO_DATE_LENGTH);
+    }
+    return previousEpochDay;
+  }
+
+  private static long computeEpochDay(char[] text, int start) {
     int year = (int) ValueParser.parseDigits(text, start, start + 4);
     int month = (int) ValueParser.parseDigits(text, start + 5, start + 7);
     int day = (int) ValueParser.parseDigits(text, start + 8, start + 10);

@@ -1,12 +1,12 @@
 package io.epochlog.connector.text;
 
+import com.google.common.base.Ascii;
 import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
 import java.util.Base64;
 import java.util.HexFormat;
-import java.util.Locale;
 import java.util.UUID;
 
 /** Converts the text of a value to its column's type. It never rounds an exact type. */
@@ -14,14 +14,21 @@ public final class ValueParser {
   /** The limit for a value that is not a string, bytes or json. */
   private static final int MAX_SCALAR_LENGTH = 1000;
 
-  private static final int MAX_FAST_INTEGER_DIGITS = 18;
+  /** Longer text is converted through a string, so that no parser retains a large buffer. */
+  private static final int MAX_BUFFERED_TEXT_LENGTH = 64 << 10;
+
   private static final int UUID_DIGIT_COUNT = 32;
   private static final int UUID_LENGTH = 36;
+  private static final String[] TRUE_WORDS = {"true", "t", "1", "yes", "y", "on"};
+  private static final String[] FALSE_WORDS = {"false", "f", "0", "no", "n", "off"};
+
+  /** The value of each ASCII character as a hexadecimal digit, or -1. */
+  private static final byte[] HEX_VALUES = createHexValues();
 
   private final ColumnType[] types;
   private final NumberParser numbers;
   private final TimeParser times;
-  private final byte[] asciiBytes = new byte[1024];
+  private byte[] asciiBytes = new byte[1024];
 
   /** Creates a parser of the columns of {@code schema}. */
   public ValueParser(Schema schema, TimeOptions options, NumberParser numbers) {
@@ -65,7 +72,7 @@ public final class ValueParser {
       }
       value = value * 10 + digit;
     }
-    return start < end && end - start <= MAX_FAST_INTEGER_DIGITS ? value : -1;
+    return start < end && end - start <= NumberParser.MAX_FAST_DIGIT_COUNT ? value : -1;
   }
 
   /** Sets {@code column} of {@code row}, or throws {@link InputException}. */
@@ -91,11 +98,11 @@ public final class ValueParser {
 
   private void parseScalar(RowBuilder row, int column, char[] text, int start, int end) {
     switch (types[column].kind()) {
-      case BOOLEAN -> row.setBoolean(column, parseBoolean(new String(text, start, end - start)));
+      case BOOLEAN -> row.setBoolean(column, parseBoolean(text, start, end));
       case FLOAT32 -> row.setFloat(column, (float) numbers.parseFloating(text, start, end, true));
       case FLOAT64 -> row.setDouble(column, numbers.parseFloating(text, start, end, false));
-      case DECIMAL -> row.setDecimal(column, numbers.parseDecimal(text, start, end));
-      case UUID -> row.setUuid(column, parseUuid(text, start, end));
+      case DECIMAL -> setDecimal(row, column, text, start, end);
+      case UUID -> setUuid(row, column, text, start, end);
       case DATE -> row.setLong(column, times.parseEpochDay(text, start, end));
       case TIMESTAMP -> row.setLong(column, times.parseEpochMicros(text, start, end));
       default -> row.setLong(column, numbers.parseInteger(text, start, end));
@@ -103,6 +110,9 @@ public final class ValueParser {
   }
 
   private void setText(RowBuilder row, int column, char[] text, int offset, int length) {
+    if (length > asciiBytes.length && length <= MAX_BUFFERED_TEXT_LENGTH) {
+      asciiBytes = new byte[Math.max(length, 2 * asciiBytes.length)];
+    }
     if (length <= asciiBytes.length) {
       int allBits = 0;
       for (int index = 0; index < length; index++) {
@@ -117,12 +127,24 @@ public final class ValueParser {
     row.setString(column, new String(text, offset, length));
   }
 
-  private static boolean parseBoolean(String text) {
-    return switch (text.toLowerCase(Locale.ROOT)) {
-      case "true", "t", "yes", "y", "on", "1" -> true;
-      case "false", "f", "no", "n", "off", "0" -> false;
-      default -> throw InputException.createMismatch("true or false", text);
-    };
+  private static boolean parseBoolean(char[] text, int start, int end) {
+    for (int index = 0; index < TRUE_WORDS.length; index++) {
+      if (matchesWord(text, start, end, TRUE_WORDS[index])) {
+        return true;
+      }
+      if (matchesWord(text, start, end, FALSE_WORDS[index])) {
+        return false;
+      }
+    }
+    throw InputException.createMismatch("true or false", new String(text, start, end - start));
+  }
+
+  private static boolean matchesWord(char[] text, int start, int end, String lowercaseWord) {
+    boolean matches = end - start == lowercaseWord.length();
+    for (int index = start; matches && index < end; index++) {
+      matches = Ascii.toLowerCase(text[index]) == lowercaseWord.charAt(index - start);
+    }
+    return matches;
   }
 
   private static byte[] parseBytes(String text) {
@@ -135,27 +157,56 @@ public final class ValueParser {
     }
   }
 
+  private void setDecimal(RowBuilder row, int column, char[] text, int start, int end) {
+    long unscaled = numbers.parseUnscaled(text, start, end, types[column].scale());
+    if (unscaled == NumberParser.NOT_PLAIN) {
+      row.setDecimal(column, numbers.parseDecimal(text, start, end));
+    } else {
+      row.setUnscaledDecimal(column, unscaled);
+    }
+  }
+
   /** Accepts 32 hexadecimal digits, with or without the four hyphens and surrounding braces. */
-  private static UUID parseUuid(char[] text, int start, int end) {
+  private static void setUuid(RowBuilder row, int column, char[] text, int start, int end) {
     int braceCount = text[start] == '{' && text[end - 1] == '}' ? 1 : 0;
+    int first = start + braceCount;
     int length = end - start - 2 * braceCount;
-    boolean isValid = length == UUID_LENGTH || length == UUID_DIGIT_COUNT;
-    long high = 0;
-    long low = 0;
-    for (int index = 0; isValid && index < length; index++) {
-      char character = text[start + braceCount + index];
-      if (length == UUID_LENGTH && (index == 8 || index == 13 || index == 18 || index == 23)) {
-        isValid = character == '-';
-      } else if (HexFormat.isHexDigit(character)) {
-        high = (high << 4) | (low >>> 60);
-        low = (low << 4) | HexFormat.fromHexDigit(character);
-      } else {
-        isValid = false;
+    boolean hasHyphens =
+        length == UUID_LENGTH
+            && text[first + 8] == '-'
+            && text[first + 13] == '-'
+            && text[first + 18] == '-'
+            && text[first + 23] == '-';
+    if (hasHyphens || length == UUID_DIGIT_COUNT) {
+      int gap = hasHyphens ? 1 : 0;
+      long group1 = parseHexDigits(text, first, 8);
+      long group2 = parseHexDigits(text, first + 8 + gap, 4);
+      long group3 = parseHexDigits(text, first + 12 + 2 * gap, 4);
+      long group4 = parseHexDigits(text, first + 16 + 3 * gap, 4);
+      long group5 = parseHexDigits(text, first + 20 + 4 * gap, 12);
+      if ((group1 | group2 | group3 | group4 | group5) >= 0) {
+        row.setUuid(column, (group1 << 32) | (group2 << 16) | group3, (group4 << 48) | group5);
+        return;
       }
     }
-    if (!isValid) {
-      throw InputException.createMismatch("a UUID", new String(text, start, end - start));
+    throw InputException.createMismatch("a UUID", new String(text, start, end - start));
+  }
+
+  /** Returns the value of up to 15 hexadecimal digits, or below 0 if one is another character. */
+  private static long parseHexDigits(char[] text, int start, int digitCount) {
+    long value = 0;
+    for (int index = start; index < start + digitCount; index++) {
+      char character = text[index];
+      value = (value << 4) | (character < HEX_VALUES.length ? HEX_VALUES[character] : -1);
     }
-    return new UUID(high, low);
+    return value;
+  }
+
+  private static byte[] createHexValues() {
+    byte[] values = new byte[128];
+    for (int character = 0; character < values.length; character++) {
+      values[character] = (byte) Character.digit(character, 16);
+    }
+    return values;
   }
 }
