@@ -26,6 +26,10 @@ final class MergeWriter implements RowWriter {
   private static final TableName STAGING_TABLE = new TableName("pg_temp", "epochlog_staging");
   private static final String IS_RETRACTION = "_op IN ('delete', 'update_before')";
   private static final String NEWEST_FIRST = "_epoch DESC, _vnode DESC, _seq DESC";
+
+  /** TRUNCATE replaces the table's files, which costs more than scanning this many dead rows. */
+  private static final int MAX_DEAD_ROW_COUNT = 4096;
+
   private static final PostgresType INT64 = new PostgresType("int8recv", -1, "bigint");
   private static final PostgresType TEXT = new PostgresType("textrecv", -1, "text");
 
@@ -36,7 +40,9 @@ final class MergeWriter implements RowWriter {
   private final List<ColumnMapping> keyColumns;
   private final List<ColumnMapping> valueColumns;
   private final CopyWriter stagingWriter;
-  private final String mergeSql;
+  private final String insertionsSql;
+  private final String changesSql;
+  private long stagedRowCount;
 
   MergeWriter(
       Connection connection,
@@ -54,17 +60,31 @@ final class MergeWriter implements RowWriter {
     valueColumns = columns.stream().filter(column -> !keyColumns.contains(column)).toList();
     rejectFloatingPointSums(types);
     stagingWriter = createStagingTable(socketGuard, types);
-    mergeSql =
-        (options.mode() == WriteMode.UPSERT ? buildUpsertSql() : buildIncrementSql())
-            + "; TRUNCATE "
-            + STAGING_TABLE;
+    insertionsSql = buildMergeSql(/* hasRetractions= */ false);
+    changesSql = buildMergeSql(/* hasRetractions= */ true);
     verifyUniqueKey();
   }
 
   @Override
   public void writeRows(RowBuffer rows, int fromRow, int toRow) throws SQLException {
     stagingWriter.writeRows(rows, fromRow, toRow);
-    Statements.executeSql(connection, mergeSql);
+    stagedRowCount += toRow - fromRow;
+    boolean truncates = stagedRowCount > MAX_DEAD_ROW_COUNT;
+    boolean hasRetractions = IntStream.range(fromRow, toRow).anyMatch(rows::isRetraction);
+    Statements.executeSql(
+        connection,
+        (hasRetractions ? changesSql : insertionsSql)
+            + (truncates ? "; TRUNCATE " : "; DELETE FROM ")
+            + STAGING_TABLE);
+    if (truncates) {
+      stagedRowCount = 0;
+    }
+  }
+
+  private String buildMergeSql(boolean hasRetractions) {
+    return options.mode() == WriteMode.UPSERT
+        ? buildUpsertSql(hasRetractions)
+        : buildIncrementSql(hasRetractions);
   }
 
   private void rejectFloatingPointSums(List<PostgresType> types) throws SinkException {
@@ -106,7 +126,7 @@ final class MergeWriter implements RowWriter {
   /** Plans the merge on the empty staging table, so that a missing index fails the claim. */
   private void verifyUniqueKey() throws SQLException, SinkException {
     try {
-      Statements.executeSql(connection, mergeSql);
+      Statements.executeSql(connection, changesSql);
     } catch (SQLException e) {
       if (!"42P10".equals(e.getSQLState())) {
         throw e;
@@ -123,14 +143,17 @@ final class MergeWriter implements RowWriter {
    * Deletes every retracted key, even one that a later row inserts again, so that the table's other
    * columns end up the same wherever the batch boundaries fall.
    */
-  private String buildUpsertSql() {
+  private String buildUpsertSql(boolean hasRetractions) {
     String keyNames = ColumnMapping.joinNames(keyColumns);
     String action =
         valueColumns.isEmpty()
             ? "NOTHING"
             : "UPDATE SET " + ColumnMapping.joinColumns(valueColumns, "%1$s = excluded.%1$s", ", ");
+    String deletion =
+        "DELETE FROM %s target USING %s epochlog_change WHERE epochlog_change.%s AND %s;"
+            .formatted(table, STAGING_TABLE, IS_RETRACTION, buildKeyMatch());
     return """
-        DELETE FROM %1$s target USING %2$s epochlog_change WHERE epochlog_change.%3$s AND %4$s;
+        %4$s
         INSERT INTO %1$s (%5$s) SELECT %6$s
         FROM (SELECT DISTINCT ON (%7$s) * FROM %2$s ORDER BY %7$s, %8$s) change
         WHERE NOT %3$s ON CONFLICT (%7$s) DO %9$s
@@ -139,7 +162,7 @@ final class MergeWriter implements RowWriter {
             table,
             STAGING_TABLE,
             IS_RETRACTION,
-            buildKeyMatch(),
+            hasRetractions ? deletion : "",
             ColumnMapping.joinNames(columns),
             columns.stream().map(this::getStagedName).collect(joining(", ")),
             keyNames,
@@ -150,12 +173,14 @@ final class MergeWriter implements RowWriter {
   /**
    * Updates the existing keys first, because an insert would check the table's constraints against
    * the delta. The conflict clause covers a key that another reader inserts meanwhile. The join is
-   * FULL because that rules out a nested loop, which takes quadratic time.
+   * FULL because that rules out a nested loop, which takes quadratic time. The rows are sorted
+   * once, by the grouping key first, so that each aggregate receives the newest row first.
    */
-  private String buildIncrementSql() {
+  private String buildIncrementSql(boolean hasRetractions) {
     String keyNames = ColumnMapping.joinNames(keyColumns);
     return """
-        WITH epochlog_change AS (SELECT %3$s FROM %2$s GROUP BY %4$s),
+        WITH epochlog_change AS (
+          SELECT %3$s FROM (SELECT * FROM %2$s ORDER BY %4$s, %11$s) sorted GROUP BY %4$s),
         epochlog_updated AS (UPDATE %1$s target SET %5$s FROM epochlog_change WHERE %6$s RETURNING %7$s)
         INSERT INTO %1$s AS target (%8$s) SELECT epochlog_change.*
         FROM epochlog_change FULL JOIN epochlog_updated target ON %6$s
@@ -165,30 +190,36 @@ final class MergeWriter implements RowWriter {
         .formatted(
             table,
             STAGING_TABLE,
-            columns.stream().map(this::buildAggregate).collect(joining(", ")),
+            columns.stream()
+                .map(column -> buildAggregate(column, hasRetractions))
+                .collect(joining(", ")),
             keyNames,
             buildAssignments("epochlog_change"),
             buildKeyMatch(),
             ColumnMapping.joinColumns(keyColumns, "target.%s", ", "),
             ColumnMapping.joinNames(columns),
             buildAssignments("excluded"),
-            ColumnMapping.joinColumns(keyColumns, "epochlog_change.%s", ", "));
+            ColumnMapping.joinColumns(keyColumns, "epochlog_change.%s", ", "),
+            NEWEST_FIRST);
   }
 
-  private String buildAggregate(ColumnMapping column) {
+  private String buildAggregate(ColumnMapping column, boolean hasRetractions) {
     String name = getStagedName(column);
     String aggregate;
     if (keyColumns.contains(column)) {
       aggregate = name;
     } else if (options.isSummed(column.source())) {
       aggregate =
-          "sum(CASE WHEN %2$s THEN -%1$s::numeric ELSE %1$s END)".formatted(name, IS_RETRACTION);
+          hasRetractions
+              ? "sum(CASE WHEN %2$s THEN -%1$s::numeric ELSE %1$s END)"
+                  .formatted(name, IS_RETRACTION)
+              : "sum(" + name + ")";
     } else if (isMetadata(column)) {
-      aggregate = "(array_agg(%s ORDER BY %s))[1]".formatted(name, NEWEST_FIRST);
+      aggregate = "(array_agg(%s))[1]".formatted(name);
     } else {
       aggregate =
-          "(array_agg(%1$s ORDER BY %2$s) FILTER (WHERE %1$s IS NOT NULL AND NOT %3$s))[1]"
-              .formatted(name, NEWEST_FIRST, IS_RETRACTION);
+          "(array_agg(%1$s) FILTER (WHERE %1$s IS NOT NULL%2$s))[1]"
+              .formatted(name, hasRetractions ? " AND NOT " + IS_RETRACTION : "");
     }
     return aggregate + " AS " + column.getSqlName();
   }

@@ -13,11 +13,16 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Updates all vnodes of a commit in one statement; one statement per vnode costs as much as copying
- * tens of thousands of rows. Arrays indexed by vnode leave the planner no join to get wrong.
+ * Updates all vnodes and commits in one round trip; one statement per vnode costs as much as
+ * copying tens of thousands of rows. Arrays indexed by vnode leave the planner no join to get
+ * wrong.
+ *
+ * <p>The statement locks rows in the order of its scan. A claim terminates the older connections
+ * first, so it can deadlock with one only if that belongs to another role; both then retry.
  */
 final class PostgresProgressStore extends ProgressStore {
   private static final long NO_UPDATE = -1;
+  private static final String MISMATCH_TEXT = "epochlog is fenced; matching vnodes:";
 
   private final Connection connection;
   private final SinkClaim claim;
@@ -27,21 +32,25 @@ final class PostgresProgressStore extends ProgressStore {
     super(connection, table, claim);
     this.connection = connection;
     this.claim = claim;
-    String filter =
-        """
-        sink_id = ? AND vnode >= %1$d AND vnode < %2$d AND generation = ?
-        AND next_sequence = (?::bigint[])[vnode - %1$d + 1]
-        """
-            .formatted(claim.vnodes().start(), claim.vnodes().end());
-    // The subquery runs once, before any row is updated, and takes the locks in vnode order.
+    // A mismatch fails the cast. That aborts the transaction, so the COMMIT needs no round trip.
     updateSql =
         """
-        UPDATE %1$s SET epoch = (?::bigint[])[vnode - %2$d + 1],
-          next_sequence = (?::bigint[])[vnode - %2$d + 1]
-        WHERE %3$s
-          AND (SELECT count(*) FROM (SELECT FROM %1$s WHERE %3$s ORDER BY vnode FOR UPDATE) locked) > 0
+        WITH updated AS (
+          UPDATE %1$s SET epoch = (?::bigint[])[vnode - %2$d + 1],
+            next_sequence = (?::bigint[])[vnode - %2$d + 1]
+          WHERE sink_id = ? AND vnode >= %2$d AND vnode < %3$d AND generation = ?
+            AND next_sequence = (?::bigint[])[vnode - %2$d + 1]
+          RETURNING 1)
+        SELECT ('%4$s ' || count(*))::integer FROM updated HAVING count(*) <> ?;
+        COMMIT
         """
-            .formatted(table, claim.vnodes().start(), filter);
+            .formatted(table, claim.vnodes().start(), claim.vnodes().end(), MISMATCH_TEXT);
+  }
+
+  /** Free space in each page lets an update skip the index, and needs no vacuum. */
+  @Override
+  public String getCreateTableSql() {
+    return super.getCreateTableSql() + "WITH (fillfactor = 40)";
   }
 
   @Override
@@ -60,21 +69,14 @@ final class PostgresProgressStore extends ProgressStore {
     long generation = claim.generation().value();
     try (PreparedStatement statement = connection.prepareStatement(updateSql)) {
       Statements.bindParameters(
-          statement,
-          epochs,
-          nextSequences,
-          sinkId,
-          generation,
-          expectedSequences,
-          sinkId,
-          generation,
-          expectedSequences);
-      int mismatchCount = updates.size() - statement.executeUpdate();
-      if (mismatchCount != 0) {
-        throw createFencedError(
-            "%d of the vnodes %s have another generation or sequence"
-                .formatted(mismatchCount, claim.vnodes()));
+          statement, epochs, nextSequences, sinkId, generation, expectedSequences, updates.size());
+      statement.execute();
+    } catch (SQLException e) {
+      if (!String.valueOf(e.getMessage()).contains(MISMATCH_TEXT)) {
+        throw e;
       }
+      throw createFencedError(
+          "some of the vnodes %s have another generation or sequence".formatted(claim.vnodes()));
     }
   }
 }

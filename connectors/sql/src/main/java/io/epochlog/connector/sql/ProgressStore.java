@@ -16,7 +16,7 @@ import java.util.Optional;
  * The per-vnode progress of one claim, in a table that any number of sinks share. It works on
  * PostgreSQL and SQLite. The caller opens the transactions, and rolls back after an exception.
  *
- * <p>Rows are written in ascending vnode order, so two transactions cannot deadlock on them.
+ * <p>This class writes rows in ascending vnode order, so two transactions cannot deadlock on them.
  */
 public class ProgressStore {
   /** The name of the table unless the user chooses another. */
@@ -116,7 +116,8 @@ public class ProgressStore {
   }
 
   /**
-   * Applies {@code updates} by compare-and-set within the caller's transaction.
+   * Applies {@code updates} by compare-and-set as the last step of the caller's transaction. It may
+   * also commit that transaction.
    *
    * @throws SinkException of kind {@code FENCED} if a generation or a sequence does not match
    */
