@@ -59,6 +59,8 @@
         <configuration>
           <!-- Failsafe does not read -DskipTests by itself. -->
           <skipTests>${skipTests}</skipTests>
+          <!-- One test cluster for every 8 cores, and at least one. -->
+          <forkCount>0.125C</forkCount>
         </configuration>
         <executions>
           <execution>
