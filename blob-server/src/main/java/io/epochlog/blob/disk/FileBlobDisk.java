@@ -130,9 +130,10 @@ public final class FileBlobDisk implements BlobDisk {
     }
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
       Files.delete(file);
-      for (long size = channel.size(); size > DELETE_STEP_BYTES; size -= DELETE_STEP_BYTES) {
+      // A size inside a block would make the file system read that block and zero its end.
+      for (long step = (channel.size() - 1) / DELETE_STEP_BYTES; step > 0; step--) {
         LockSupport.parkNanos(deletionPause.getRemainingNanos(System.nanoTime()));
-        channel.truncate(size - DELETE_STEP_BYTES);
+        channel.truncate(step * DELETE_STEP_BYTES);
       }
     }
   }
