@@ -13,11 +13,11 @@ import javax.net.SocketFactory;
  */
 public final class AbortableSocketFactory extends SocketFactory {
   /** Receives each socket that the current thread creates. */
-  static final ScopedValue<Consumer<Socket>> SOCKET_LISTENER = ScopedValue.newInstance();
+  static final ScopedValue<Consumer<TrackedSocket>> SOCKET_LISTENER = ScopedValue.newInstance();
 
   @Override
   public Socket createSocket() {
-    Socket socket = new Socket();
+    TrackedSocket socket = new TrackedSocket();
     if (SOCKET_LISTENER.isBound()) {
       SOCKET_LISTENER.get().accept(socket);
     }

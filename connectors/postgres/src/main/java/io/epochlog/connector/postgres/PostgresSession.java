@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Properties;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -69,10 +70,17 @@ final class PostgresSession implements SqlSession {
   private final SinkClaim claim;
   private final AtomicBoolean hasDeadlocked;
   private final SocketGuard socketGuard;
+  private final ConnectionMonitor monitor;
   private final String url;
   private @Nullable Connection connection;
+  private boolean hasWrittenRows;
 
-  PostgresSession(PostgresOptions options, SinkClaim claim, AtomicBoolean hasDeadlocked) {
+  PostgresSession(
+      PostgresOptions options,
+      SinkClaim claim,
+      AtomicBoolean hasDeadlocked,
+      ConnectionMonitor monitor) {
+    this.monitor = monitor;
     this.options = options;
     this.claim = claim;
     this.hasDeadlocked = hasDeadlocked;
@@ -87,9 +95,15 @@ final class PostgresSession implements SqlSession {
 
   @Override
   public Connection openConnection() throws SQLException, SinkException {
-    Properties properties = buildProperties();
+    Properties credentials = loadCredentials();
+    Properties properties = buildProperties(credentials);
+    Consumer<TrackedSocket> listener =
+        socket -> {
+          socketGuard.setSocket(socket);
+          monitor.addSocket(socket, getApplicationName(), socketGuard, credentials);
+        };
     Connection opened =
-        ScopedValue.where(AbortableSocketFactory.SOCKET_LISTENER, socketGuard::setSocket)
+        ScopedValue.where(AbortableSocketFactory.SOCKET_LISTENER, listener)
             .call(() -> requireNonNull(new Driver().connect(url, properties)));
     try {
       opened.setNetworkTimeout(Runnable::run, (int) options.timeout().toMillis());
@@ -175,6 +189,14 @@ final class PostgresSession implements SqlSession {
                   claim.sinkId().value().getLeastSignificantBits());
     }
     Statements.executeSql(requireNonNull(connection), sql);
+    hasWrittenRows = true;
+  }
+
+  @Override
+  public void verifyCommit() {
+    if (hasWrittenRows) {
+      monitor.recordRowCommit();
+    }
   }
 
   @Override
@@ -200,7 +222,7 @@ final class PostgresSession implements SqlSession {
     socketGuard.closeSocket("the connection was aborted");
   }
 
-  private Properties buildProperties() throws SinkException {
+  private Properties loadCredentials() throws SinkException {
     Properties properties = new Properties();
     PGProperty.USER.set(properties, options.user());
     if (options.passwordVariable() != null) {
@@ -214,6 +236,12 @@ final class PostgresSession implements SqlSession {
       }
       PGProperty.PASSWORD.set(properties, password);
     }
+    return properties;
+  }
+
+  private Properties buildProperties(Properties credentials) {
+    Properties properties = new Properties();
+    properties.putAll(credentials);
     PGProperty.SOCKET_FACTORY.set(properties, AbortableSocketFactory.class.getName());
     PGProperty.CONNECT_TIMEOUT.set(properties, CONNECT_TIMEOUT_SECONDS);
     PGProperty.SOCKET_TIMEOUT.set(
@@ -229,23 +257,31 @@ final class PostgresSession implements SqlSession {
    * ones. No server-side timeout frees the locks of a client that froze inside COPY.
    */
   private void evictPredecessors(Connection opened) throws SQLException {
-    String prefix = "epochlog/" + claim.sinkId().toString().replace("-", "") + "/";
+
     Statements.queryRows(
         opened,
         CONFIGURE_SESSION_SQL,
         row -> row.getString(1),
-        prefix + claim.generation() + "/" + claim.vnodes().start(),
+        getApplicationName(),
         Long.toString(options.lockTimeout().toMillis()));
     List<String> evictedNames =
         Statements.queryRows(
             opened,
             EVICT_PREDECESSORS_SQL,
             row -> row.getString(1),
-            "^" + prefix + "([0-9]+)/",
+            "^" + getNamePrefix() + "([0-9]+)/",
             claim.generation().value());
     if (!evictedNames.isEmpty()) {
       LOG.info("terminated superseded connections to {}: {}", getLocation(), evictedNames);
     }
+  }
+
+  private String getNamePrefix() {
+    return "epochlog/" + claim.sinkId().toString().replace("-", "") + "/";
+  }
+
+  private String getApplicationName() {
+    return getNamePrefix() + claim.generation() + "/" + claim.vnodes().start();
   }
 
   private String describeError(SQLException error) {

@@ -7,6 +7,7 @@ import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkFactory;
 import io.epochlog.connector.sql.SqlSinkConnection;
 import io.epochlog.core.schema.Schema;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Creates sinks of type {@code postgres}. */
@@ -18,15 +19,19 @@ public final class PostgresSinkFactory implements SinkFactory {
 
   @Override
   public Sink createSink(ConnectorOptions options, Schema schema) {
-    return new PostgresSink(PostgresOptions.parse(options, schema), new AtomicBoolean());
+    PostgresOptions parsed = PostgresOptions.parse(options, schema);
+    return new PostgresSink(
+        parsed, new AtomicBoolean(), parsed.urls().stream().map(ConnectionMonitor::new).toList());
   }
 
   /**
    * A sink with one shard per URL.
    *
    * @param hasDeadlocked whether transactions of this sink have deadlocked on each other's keys
+   * @param monitors one per shard
    */
-  private record PostgresSink(PostgresOptions options, AtomicBoolean hasDeadlocked)
+  private record PostgresSink(
+      PostgresOptions options, AtomicBoolean hasDeadlocked, List<ConnectionMonitor> monitors)
       implements Sink {
     @Override
     public int getShardCount() {
@@ -46,7 +51,9 @@ public final class PostgresSinkFactory implements SinkFactory {
     @Override
     public SinkConnection createConnection(SinkClaim claim) {
       return new SqlSinkConnection(
-          new PostgresSession(options, claim, hasDeadlocked), options.sql(), claim);
+          new PostgresSession(options, claim, hasDeadlocked, monitors.get(claim.shardIndex())),
+          options.sql(),
+          claim);
     }
   }
 }

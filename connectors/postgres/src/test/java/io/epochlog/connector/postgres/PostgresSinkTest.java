@@ -225,6 +225,52 @@ final class PostgresSinkTest extends SqlSinkContract {
     executeSql("SET lock_timeout = '20s'; DROP TRIGGER stall ON events");
   }
 
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void endsCallOnBrokenConnectionOnceServerIsReachable(boolean endsBackend) throws Exception {
+    try (BlackHoleProxy proxy = new BlackHoleProxy(server.getPort())) {
+      SinkDriver driver = openDriver(SCHEMA, Map.of("url", proxy.getUrl(), "timeout", "2m"));
+      proxy.abandonConnections();
+      if (endsBackend) {
+        executeSql(
+            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name LIKE 'epochlog/%'");
+      }
+      driver.addRow(0, 1, "lost");
+      CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS).execute(proxy::resumeForwarding);
+
+      assertFailure(RETRYABLE, driver::commitRows).contains("the connection is broken");
+    }
+  }
+
+  @Test
+  void endsClaimOnBrokenConnectionOnceServerIsReachable() throws Exception {
+    try (BlackHoleProxy proxy = new BlackHoleProxy(server.getPort())) {
+      // Without this, the driver's own 5 s wait for the answer to its TLS request comes first.
+      String url = proxy.getUrl() + "?sslmode=disable";
+      Sink sink = createSink(SCHEMA, Map.of("url", url, "timeout", "2m"));
+      SinkDriver driver = createDriver(sink, SCHEMA, 1, new VnodeRange(0, 1));
+      proxy.abandonConnections();
+      CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS).execute(proxy::resumeForwarding);
+
+      assertFailure(RETRYABLE, driver::claimVnodes).contains("the connection is broken");
+    }
+  }
+
+  @Test
+  void letsSlowStatementFinish() throws Exception {
+    SinkDriver driver = openDriver(1);
+    executeSql(
+        """
+        CREATE FUNCTION delay() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN PERFORM pg_sleep(5); RETURN NEW; END';
+        CREATE TRIGGER delay BEFORE INSERT ON events FOR EACH ROW EXECUTE FUNCTION delay()
+        """);
+
+    driver.addRow(0, 1, "slow").commitRows();
+
+    assertThat(openDriver(2).getCommittedRowCount()).isOne();
+  }
+
   @Test
   void takesTurnsAfterIncrementsDeadlock() throws Exception {
     Schema schema = createSchema("id int64", "hits int64");
