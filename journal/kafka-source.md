@@ -50,3 +50,7 @@ One connection with 256 vnodes, 4 columns, an empty table at the start.
 | the same | 40 x 500 | 541 | 375 | | 69% |
 
 The bare clients record no progress and handle no retraction. The last two rows are an experiment that was not kept: a plain insert checks the table's constraints against the delta, so `CHECK (balance >= 0)` would reject a debit. It would be safe for a table without constraints, triggers or defaults, if that were checked in each transaction.
+
+## A way past a malformed record
+
+At first a rejected record stopped its partition for good, and the advice was a new job with `start_offsets`, which nobody can get exactly right for the other partitions. A `skip` option loses data silently. A dead-letter topic needs a producer, write rights and a decision before the job starts, and is not atomic with the checkpoint. I chose one file per record, read only after a rejection: it works on a running job, can repair the row in its position, and matches how the file source is corrected. The price is one file per record, so a producer that sends thousands of bad records needs a script. Nothing was measured.

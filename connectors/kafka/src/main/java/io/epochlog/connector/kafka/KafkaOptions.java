@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.connector.text.TimeOptions;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -29,6 +30,7 @@ record KafkaOptions(
     End end,
     List<Long> endOffsets,
     Tombstones tombstones,
+    Path correctionsDirectory,
     TimeOptions times,
     int consumerCount,
     long bufferBytes,
@@ -64,6 +66,10 @@ record KafkaOptions(
         options.getEnum("end", End.NEVER),
         parseOffsets(options, END_OFFSETS),
         options.getEnum("tombstones", Tombstones.ERROR),
+        options
+            .getBaseDirectory()
+            .resolve(options.getString("corrections_directory", "corrections"))
+            .normalize(),
         TimeOptions.parse(options),
         (int) options.getLong("consumers", 2, 1, 64),
         Math.max(1, options.getByteSize("buffer_size", 16 << 20)),

@@ -9,11 +9,17 @@ import io.epochlog.connector.text.InputException;
 import io.epochlog.core.row.RowBatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Turns one partition's fetched records into rows, and keeps the position that follows them. */
 final class PartitionReader {
-  /** A rejected record can only disappear, by compaction, so it is rarely worth another fetch. */
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionReader.class);
+
+  /** Without a correction a rejected record can only disappear, by compaction, which is rare. */
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private static final long CORRECTION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Bounds the time of a poll among skipped tombstones. */
   private static final int MAX_RECORDS_PER_POLL = 1 << 20;
@@ -30,6 +36,7 @@ final class PartitionReader {
   private int recordIndex;
   private @Nullable SplitError rejection;
   private long rejectionNanos;
+  private long rejectedOffset;
 
   PartitionReader(
       KafkaOptions options,
@@ -68,9 +75,7 @@ final class PartitionReader {
 
   /** Appends rows until {@code output} reaches a limit or no fetched record is left. */
   void readRows(RowBatch output, int rowCountLimit, long valueBytesLimit) {
-    if (queue == null
-        && !isFinished()
-        && (rejection == null || System.nanoTime() - rejectionNanos > RETRY_DELAY_NANOS)) {
+    if (queue == null && !isFinished() && (rejection == null || isRetryDue())) {
       queue = fetcher.openQueue(partition, position);
       recordIndex = 0;
     }
@@ -103,11 +108,12 @@ final class PartitionReader {
       while (hasRecord(chunk)
           && output.getRowCount() < rowCountLimit
           && output.getValueBytes() < valueBytesLimit) {
-        converter.appendRow(chunk, recordIndex, output, split.vnodes());
+        convertRecord(chunk, output);
         recordIndex++;
       }
     } catch (InputException e) {
-      String location = options.describePosition(partition, chunk.offsets()[recordIndex]);
+      rejectedOffset = chunk.offsets()[recordIndex];
+      String location = options.describePosition(partition, rejectedOffset);
       error = new SplitError(location + ": " + e.getMessage(), /* inputRejected= */ true);
     }
     if (recordIndex > firstIndex) {
@@ -119,6 +125,43 @@ final class PartitionReader {
       closeQueue();
     }
     return queue != null && !hasRecord(chunk);
+  }
+
+  private void convertRecord(RecordChunk chunk, RowBatch output) {
+    try {
+      converter.appendRow(chunk, recordIndex, output, split.vnodes());
+    } catch (InputException e) {
+      applyCorrection(chunk.offsets()[recordIndex], String.valueOf(e.getMessage()), output);
+    }
+  }
+
+  /** Only a rejected record gets here, so a stray file cannot change or drop a valid one. */
+  private void applyCorrection(long offset, String cause, RowBatch output) {
+    RecordCorrection correction = RecordCorrection.locateFiles(options, partition, offset);
+    String location = options.describePosition(partition, offset);
+    if (correction.hasReplacement()) {
+      try {
+        converter.appendReplacement(correction.readReplacement(), output, split.vnodes());
+      } catch (InputException e) {
+        throw new InputException(correction.replacementFile() + ": " + e.getMessage());
+      }
+      LOG.warn("{}: replaced the record with {}", location, correction.replacementFile());
+    } else if (correction.isSkipped()) {
+      LOG.warn("{}: skipped the record because {} exists", location, correction.skipFile());
+    } else {
+      throw new InputException(cause + "; " + correction.describeChoices());
+    }
+  }
+
+  private boolean isRetryDue() {
+    long elapsedNanos = System.nanoTime() - rejectionNanos;
+    if (elapsedNanos < CORRECTION_DELAY_NANOS) {
+      return false;
+    }
+    RecordCorrection correction = RecordCorrection.locateFiles(options, partition, rejectedOffset);
+    return elapsedNanos > RETRY_DELAY_NANOS
+        || correction.hasReplacement()
+        || correction.isSkipped();
   }
 
   private boolean hasRecord(RecordChunk chunk) {

@@ -47,9 +47,23 @@ final class RecordConverter {
     if (tombstone && options.tombstones() == KafkaOptions.Tombstones.ERROR) {
       throw new InputException("the record has no value; set tombstones to skip or delete");
     }
-    byte[] data = chunk.data();
-    int end = chunk.boundaries()[index + 1];
-    int start = skipPrefix(data, chunk.boundaries()[index], end);
+    int[] boundaries = chunk.boundaries();
+    appendText(chunk.data(), boundaries[index], boundaries[index + 1], tombstone, output, vnodes);
+  }
+
+  /** Appends the row of an operator's replacement for a rejected record. */
+  void appendReplacement(byte[] value, RowBatch output, VnodeRange vnodes) {
+    appendText(value, 0, value.length, /* tombstone= */ false, output, vnodes);
+  }
+
+  private void appendText(
+      byte[] data,
+      int prefixStart,
+      int end,
+      boolean tombstone,
+      RowBatch output,
+      VnodeRange vnodes) {
+    int start = skipPrefix(data, prefixStart, end);
     validateText(data, start, end);
     RowBuilder row = output.beginRow();
     try {

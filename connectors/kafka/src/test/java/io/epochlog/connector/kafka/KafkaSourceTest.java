@@ -14,6 +14,7 @@ import io.epochlog.testing.KafkaTopic;
 import io.epochlog.testing.SourceContract;
 import io.epochlog.testing.SourceDriver;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -270,6 +271,26 @@ class KafkaSourceTest extends SourceContract {
   }
 
   @Test
+  void operatorReplacesOrSkipsOnlyRejectedRecords(@TempDir Path directory) throws Exception {
+    SourceSetup setup = createTopic(1).setOption("corrections_directory", directory.toString());
+    topic.sendValues(0, List.of(formatRow(0), "{\"id\": 1", "not JSON", formatRow(3)));
+    String prefix = topic.getName() + "-0-";
+    Files.createFile(directory.resolve(prefix + "3.skip"));
+    SourceDriver driver = openReader(setup.createSource(SCHEMA));
+    assertThat(driver.pollUntilError().message()).contains(prefix + "1.json", prefix + "1.skip");
+
+    Files.createFile(directory.resolve(prefix + "1.json"));
+    waitForError(driver, prefix + "1.json: the value is empty");
+    Files.writeString(directory.resolve(prefix + "1.json"), formatRow(1) + "\n");
+    waitForError(driver, prefix + "2.skip");
+    Files.createFile(directory.resolve(prefix + "2.skip"));
+    driver.pollUntil("3 rows", 99, () -> driver.getLongs(0).size() == 3);
+
+    assertThat(driver.getLongs(0)).containsExactly(0L, 1L, 3L);
+    assertThat(driver.getReader().getErrors()).isEmpty();
+  }
+
+  @Test
   void submissionRefusesAMissingTopicAndOffsetsThatDoNotMatch() throws Exception {
     SourceSetup setup = createTopic(2);
 
@@ -277,6 +298,10 @@ class KafkaSourceTest extends SourceContract {
         .hasMessageContaining("expected 2 offsets");
     assertThatThrownBy(() -> setup.setOption("topic", "absent").resolveOptions())
         .hasMessageContainingAll("topic absent", "does not exist");
+  }
+
+  private static void waitForError(SourceDriver driver, String text) {
+    driver.pollUntil(text, 99, () -> driver.getReader().getErrors().toString().contains(text));
   }
 
   private SourceSetup createTopic(int partitionCount) throws Exception {
