@@ -48,10 +48,19 @@ final class InventoryParser {
 
   private static NodeDefinition parseNode(YamlValue entry) {
     entry.rejectUnknownKeys(
-        "id", "role", "host", "listen_host", "port", "failure_domain", "data_directory");
+        "id",
+        "role",
+        "host",
+        "listen_host",
+        "http_host",
+        "port",
+        "failure_domain",
+        "data_directory");
     String id = entry.getField("id").getName();
     Role role = entry.getField("role").parseText(InventoryParser::parseRole);
     String host = entry.getField("host").parseText(InventoryParser::parseHost);
+    boolean isLoopback =
+        InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isLoopbackAddress();
     int maxPort = NodeDefinition.MAX_PORT + 1 - NodeDefinition.PORT_COUNT;
     int defaultPort =
         FIRST_DEFAULT_PORT + NodeDefinition.NODE_ROLES.indexOf(role) * NodeDefinition.PORT_COUNT;
@@ -60,15 +69,20 @@ final class InventoryParser {
         role,
         entry.findField("failure_domain").map(YamlValue::getText).orElse(host),
         host,
-        entry
-            .findField("listen_host")
-            .map(value -> value.parseText(InventoryParser::parseHost))
-            .orElse(host),
+        getHost(entry, "listen_host", host),
+        getHost(entry, "http_host", isLoopback ? host : LocalPorts.HOST),
         entry.findField("port").map(value -> value.getInt(1, maxPort)).orElse(defaultPort),
         entry
             .findField("data_directory")
             .map(value -> value.parseText(InventoryParser::parseAbsolutePath))
             .orElse(DEFAULT_DATA_ROOT.resolve(id)));
+  }
+
+  private static String getHost(YamlValue entry, String key, String defaultHost) {
+    return entry
+        .findField(key)
+        .map(value -> value.parseText(InventoryParser::parseHost))
+        .orElse(defaultHost);
   }
 
   private static void checkNoConflict(YamlValue entry, NodeDefinition node, NodeDefinition other) {

@@ -95,6 +95,7 @@ record LocalLayout(int basePort, boolean isPlaintext, List<Role> nodeRoles) {
               id,
               LocalPorts.HOST,
               LocalPorts.HOST,
+              LocalPorts.HOST,
               basePort + nodes.size() * NodeDefinition.PORT_COUNT,
               clusterDirectory.resolve(id).resolve("data")));
     }

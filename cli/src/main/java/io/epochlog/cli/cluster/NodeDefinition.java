@@ -10,7 +10,8 @@ import java.util.List;
  * Where one node runs.
  *
  * @param host the name or address at which other nodes reach it
- * @param listenHost the address that it binds
+ * @param listenHost the address that it binds for RPC
+ * @param httpHost the address that it binds for HTTP, which has no authentication
  * @param firstPort the RPC port; the HTTP port follows it
  */
 record NodeDefinition(
@@ -19,6 +20,7 @@ record NodeDefinition(
     String failureDomain,
     String host,
     String listenHost,
+    String httpHost,
     int firstPort,
     Path dataDirectory) {
   static final List<Role> NODE_ROLES = List.of(Role.COORDINATOR, Role.BLOB, Role.WORKER);
@@ -34,7 +36,7 @@ record NodeDefinition(
   }
 
   String getHttpAddress() {
-    return formatAddress(listenHost, firstPort + 1);
+    return formatAddress(httpHost, firstPort + 1);
   }
 
   private static String formatAddress(String host, int port) {
