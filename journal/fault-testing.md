@@ -30,7 +30,9 @@ The eleven long runs that passed hold 1,370 injections, at least 36 of each of t
 
 **A, a fault of the system.** `node drain --cancel` failed with "there is no node named worker-0" after a change of leader. A new leader knows workers only from their polls, while the draining flag is replicated. A drained worker that was down could therefore never be returned to service or removed. The leader now lists such workers, and asks the client to retry until live workers have had time to poll. `DrainNodeTest` covers both.
 
-**B, a fault of the test.** It reported a blob deleted before the sink had its rows. The writer had switched away from blob 465 and resent the block to blob 471, so the copy in 465 lay beyond its committed length. A block now counts as deleted with its last copy in any blob. The early deletion of the committed copy still fails a run, because the sink can then never catch up. Nobody else has reviewed this change yet.
+**B, a fault of the test.** It reported a blob deleted before the sink had its rows. The writer had switched away from blob 465 and resent the block to blob 471, so the copy in 465 lay beyond its committed length. A block now counts as deleted with its last copy in any blob. The early deletion of the committed copy still fails a run, because the sink can then never catch up.
+
+**Review of B, by someone who did not write it.** The diagnosis is right: `BlobUploader.switchBlob` leaves an uncommitted copy behind. But the correction was less strict than the original. It excused the deletion of the *committed* copy while the abandoned one existed, and the progress timeout does not catch that if a lane has already fetched the block. The check now also counts a copy that precedes, in its blob, a saved block that has no other copy: the committed part of a blob is a prefix, so that copy is the committed one. One case stays weaker than the original, because the files cannot decide it: every block from the copy to the end of its blob was sent twice. There the last copy counts. Telling the copies apart by blob id, by time or by which blob starts with the block does not work: standbys are allocated ahead, appends arrive late, and a switch during a rotation abandons the start of a blob.
 
 ## Runs on 15 machines
 

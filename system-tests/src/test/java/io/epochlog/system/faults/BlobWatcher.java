@@ -1,6 +1,8 @@
 package io.epochlog.system.faults;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Multiset;
 import com.google.common.io.MoreFiles;
 import io.epochlog.core.block.BlockDecoder;
 import io.epochlog.core.frame.CorruptDataException;
@@ -14,10 +16,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,13 +34,17 @@ final class BlobWatcher {
   private record Block(long epoch, int checksum, BitSet vnodes) {}
 
   private static final class Contents {
-    private final Set<Block> blocks = new HashSet<>();
+    private final SequencedSet<Block> blocks = new LinkedHashSet<>();
     private long scannedBytes;
     private int absentCount;
   }
 
   private final List<Path> dataDirectories;
   private final Map<String, Contents> blobs = new TreeMap<>();
+
+  /** The number of blobs that have ever held each block. */
+  private final Multiset<Block> copyCounts = HashMultiset.create();
+
   private final BlockDecoder decoder = new BlockDecoder();
   private final RowBatch rows = new RowBatch(ChainedSourceFactory.SCHEMA);
 
@@ -68,21 +74,34 @@ final class BlobWatcher {
     for (Map.Entry<String, Contents> blob : ImmutableMap.copyOf(blobs).entrySet()) {
       if (blob.getValue().absentCount >= ABSENT_SCAN_COUNT) {
         blobs.remove(blob.getKey());
-        deletions.add(new Observation.Deletion(blob.getKey(), findLostRows(blob.getValue())));
+        deletions.addAll(findLostRows(blob.getKey(), blob.getValue()));
       }
     }
     return deletions;
   }
 
-  /** A block that its writer resent to a standby blob is lost only when both blobs are gone. */
-  private Map<Long, BitSet> findLostRows(Contents deleted) {
-    Map<Long, BitSet> vnodesByEpoch = new TreeMap<>();
-    for (Block block : deleted.blocks) {
+  /**
+   * A block that its writer resent has copies in several blobs, of which one is committed. The last
+   * copy always counts. So does a copy that precedes a saved block with no other copy, because the
+   * committed part of a blob is a prefix.
+   */
+  private List<Observation.Deletion> findLostRows(String blobName, Contents deleted) {
+    List<Observation.Deletion> deletions = new ArrayList<>();
+    Map<Long, BitSet> lastCopies = new TreeMap<>();
+    Long laterEpoch = null;
+    for (Block block : deleted.blocks.reversed()) {
       if (blobs.values().stream().noneMatch(other -> other.blocks.contains(block))) {
-        vnodesByEpoch.computeIfAbsent(block.epoch(), _ -> new BitSet()).or(block.vnodes());
+        lastCopies.computeIfAbsent(block.epoch(), _ -> new BitSet()).or(block.vnodes());
+      } else if (laterEpoch != null) {
+        deletions.add(
+            new Observation.Deletion(blobName, Map.of(block.epoch(), block.vnodes()), laterEpoch));
+      }
+      if (copyCounts.count(block) == 1) {
+        laterEpoch = block.epoch();
       }
     }
-    return vnodesByEpoch;
+    deletions.add(new Observation.Deletion(blobName, lastCopies));
+    return deletions;
   }
 
   private void scanNewFrames(Path file, Contents contents) {
@@ -97,7 +116,10 @@ final class BlobWatcher {
           long epoch = decoder.decodeBlock(bytes, offset, rows).tag().cutNumber();
           BitSet vnodes = new BitSet();
           IntStream.range(0, rows.getRowCount()).map(rows::getVnode).forEach(vnodes::set);
-          contents.blocks.add(new Block(epoch, frame.checksum(), vnodes));
+          Block block = new Block(epoch, frame.checksum(), vnodes);
+          if (contents.blocks.add(block)) {
+            copyCounts.add(block);
+          }
         }
         offset += frame.getFrameBytes();
         contents.scannedBytes += frame.getFrameBytes();

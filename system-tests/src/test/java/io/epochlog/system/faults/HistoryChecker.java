@@ -164,6 +164,10 @@ final class HistoryChecker {
 
   private void checkDeletion(
       Observation.Deletion deletion, Observation.@Nullable SinkProgress laterProgress) {
+    if (deletion.requiredEpoch() != null
+        && !checkpointRowCounts.containsKey(deletion.requiredEpoch())) {
+      return;
+    }
     for (Map.Entry<Long, BitSet> entry : deletion.vnodesByEpoch().entrySet()) {
       long epoch = entry.getKey();
       for (int vnode : entry.getValue().stream().toArray()) {

@@ -129,6 +129,15 @@ class HistoryCheckerTest {
     assertThat(findViolations()).containsExactly(Promise.DELETION_AFTER_COMMIT);
   }
 
+  @Test
+  void findsTheDeletionOfAResentBlockOnlyIfALaterBlockProvesItCommitted() {
+    Map<Long, BitSet> resentRows = Map.of(3L, BitSet.valueOf(new long[] {1}));
+    history.set(3, new Observation.Deletion("1.blob", resentRows, 5L));
+    assertThat(findViolations()).isEmpty();
+    history.set(3, new Observation.Deletion("1.blob", resentRows, 4L));
+    assertThat(findViolations()).containsExactly(Promise.DELETION_AFTER_COMMIT);
+  }
+
   private Set<Promise> findViolations() {
     HistoryChecker checker = new HistoryChecker(checkpoints);
     rows.forEach(checker::checkRow);

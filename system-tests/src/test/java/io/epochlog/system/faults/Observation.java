@@ -3,6 +3,7 @@ package io.epochlog.system.faults;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One entry of a history. One thread makes them, so each began after the previous one ended. */
 sealed interface Observation {
@@ -16,6 +17,15 @@ sealed interface Observation {
   /** What the sink had committed. A vnode is absent until its first claim. */
   record SinkProgress(Map<Integer, Position> committed) implements Observation {}
 
-  /** A blob that is on no disk any more, and by epoch the vnodes whose rows went with it. */
-  record Deletion(String blobName, Map<Long, BitSet> vnodesByEpoch) implements Observation {}
+  /**
+   * A blob that is on no disk any more, and by epoch the vnodes whose rows went with it.
+   *
+   * @param requiredEpoch if set, the rows are known to be the committed copy only if it was saved
+   */
+  record Deletion(String blobName, Map<Long, BitSet> vnodesByEpoch, @Nullable Long requiredEpoch)
+      implements Observation {
+    Deletion(String blobName, Map<Long, BitSet> vnodesByEpoch) {
+      this(blobName, vnodesByEpoch, null);
+    }
+  }
 }
