@@ -59,6 +59,9 @@
         <configuration>
           <!-- Failsafe does not read -DskipTests by itself. -->
           <skipTests>${skipTests}</skipTests>
+          <environmentVariables>
+            <EPOCHLOG_TEST_SECRET>hunter2-secret</EPOCHLOG_TEST_SECRET>
+          </environmentVariables>
           <!-- One test cluster for every 8 cores, and at least one. -->
           <forkCount>0.125C</forkCount>
         </configuration>

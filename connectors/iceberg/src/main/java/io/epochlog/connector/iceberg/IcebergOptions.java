@@ -27,9 +27,15 @@ record IcebergOptions(
   private static final int DEFAULT_MAX_CONNECTIONS = 16;
   private static final String SQLITE_PREFIX = "jdbc:sqlite:";
   private static final Pattern SECRET_KEY_PATTERN =
-      Pattern.compile("(?i)(password|token|credential|secret|secret-access-key|authorization)$");
+      Pattern.compile(
+          "(?i)(password|pwd|token|credential|secret|[.-]key|apikey|authorization|cookie)$"
+              + "|sas-token\\.|connection-string");
   private static final Pattern SECRET_URI_PATTERN =
-      Pattern.compile("(?i)(password|token|secret)\\s*=|//[^/]*@");
+      Pattern.compile("(?i)(password|pwd|token|secret)\\s*=|//[^/]*@");
+
+  /** Azure locations have a container name before "@", so only a password there is refused. */
+  private static final Pattern SECRET_VALUE_PATTERN = Pattern.compile("//[^/]*:[^/]*@");
+
   private static final Pattern VARIABLE_PATTERN = Pattern.compile("[A-Za-z_]\\w*");
   private static final Pattern SCHEME_PATTERN = Pattern.compile("^[A-Za-z][A-Za-z0-9+.-]*:");
   private static final String SECRET_ADVICE =
@@ -52,6 +58,14 @@ record IcebergOptions(
     // A REST server may interpret the warehouse as a name.
     (isJdbc ? Optional.of(parseWarehouse(options)) : options.findString("warehouse"))
         .ifPresent(value -> properties.put(CatalogProperties.WAREHOUSE_LOCATION, value));
+    properties.forEach(
+        (key, value) -> {
+          if (SECRET_VALUE_PATTERN.matcher(value).find()) {
+            throw new InvalidOptionException(
+                key.equals(CatalogProperties.WAREHOUSE_LOCATION) ? key : "properties",
+                key + " must not contain credentials: " + SECRET_ADVICE);
+          }
+        });
     Map<String, String> secretVariables = options.getMap("secrets_env");
     if (!secretVariables.values().stream().allMatch(VARIABLE_PATTERN.asMatchPredicate())) {
       throw new InvalidOptionException(
