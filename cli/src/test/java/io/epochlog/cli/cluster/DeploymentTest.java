@@ -55,6 +55,16 @@ class DeploymentTest {
   }
 
   @Test
+  void bindsHttpToLoopbackUnlessHttpHostIsSet() throws IOException {
+    configureCluster(
+        INVENTORY + "  - {id: worker-0, role: worker, host: a.example, http_host: 0.0.0.0}\n");
+
+    assertThat(readConfig("blob-0").httpAddress()).isEqualTo("127.0.0.1:7403");
+    assertThat(readConfig("blob-1").httpAddress()).isEqualTo("127.0.0.1:7403");
+    assertThat(readConfig("worker-0").httpAddress()).isEqualTo("0.0.0.0:7405");
+  }
+
+  @Test
   void refusesToChangeTheCoordinators() throws IOException {
     configureCluster(INVENTORY);
 
