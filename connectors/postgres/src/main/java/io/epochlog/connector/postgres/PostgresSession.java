@@ -154,13 +154,19 @@ final class PostgresSession implements SqlSession {
   public RowWriter createRowWriter(TableName table, List<ColumnMapping> columns)
       throws SQLException, SinkException {
     Connection opened = requireNonNull(connection);
-    String sql = "SELECT relpersistence = 'u' FROM pg_class WHERE oid = to_regclass(?)";
-    if (Statements.queryRows(opened, sql, row -> row.getBoolean(1), table.toString())
-        .contains(true)) {
+    String sql =
+        """
+        SELECT oid::regclass::text FROM pg_class WHERE relpersistence = 'u' AND (
+          oid = to_regclass(?) OR oid IN (SELECT relid FROM pg_partition_tree(to_regclass(?))))
+        """;
+    List<String> unloggedNames =
+        Statements.queryRows(
+            opened, sql, row -> row.getString(1), table.toString(), table.toString());
+    if (!unloggedNames.isEmpty()) {
       throw new SinkException(
           SinkException.Kind.REJECTED,
           "a crash would empty the unlogged table %1$s; run: ALTER TABLE %1$s SET LOGGED"
-              .formatted(table),
+              .formatted(unloggedNames.getFirst()),
           null);
     }
     List<PostgresType> types = PostgresType.readTypes(opened, table, columns);

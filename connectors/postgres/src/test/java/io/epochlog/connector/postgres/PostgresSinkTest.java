@@ -159,6 +159,13 @@ final class PostgresSinkTest extends SqlSinkContract {
   }
 
   @Test
+  void rejectsUnloggedPartition() throws Exception {
+    executeSql("CREATE TABLE events (id bigint, name text) PARTITION BY RANGE (id)");
+    executeSql("CREATE UNLOGGED TABLE events_rest PARTITION OF events DEFAULT");
+    assertFailure(REJECTED, () -> openDriver(1)).contains("ALTER TABLE events_rest SET LOGGED");
+  }
+
+  @Test
   void noticesColumnTypeChangedBetweenCommits() throws Exception {
     SinkDriver driver = openDriver(1);
     executeSql("ALTER TABLE events ALTER id TYPE float8");
