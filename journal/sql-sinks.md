@@ -37,3 +37,19 @@ Treating `UPDATE_BEFORE` as a delete resets the table's other columns and fires 
 - JDBC's socket timeout covers reads only. `SocketGuard` closes the TCP socket when a write stalls, and for `abort`.
 - The SQLite driver finalizes a statement after a non-constraint error, so the retry during bisection failed with "statement is not executing". Statements are now prepared per write.
 - SQLite keeps writing to a file that was deleted or replaced. The file's identity is checked around each commit.
+
+## Broken or slow?
+
+A call on a black-holed or half-open connection cost 15 s or more after the server was back, and a shorter timeout would kill slow commits. TCP keepalive does not help while bytes are unacknowledged or behind a proxy, and Java has no `TCP_USER_TIMEOUT`. So `ConnectionMonitor` asks the server: after 1.5 s in one socket operation, two probes 500 ms apart must find the backend gone or waiting for its client. One probe connection serves all of a worker's lanes of a shard. Behind a proxy that discarded everything for 3 s, a write failed 1.4 to 1.5 s after the server's return, as did a claim (one run of three cases; the reconnection is not included). A statement of 5 s was left alone. A very slow network can look the same, so the threshold doubles until rows commit. The reader's own 15 s timeout still ends the first statement that is slower than that.
+
+## Rows of 16 MiB
+
+`bench --shape wide --row-bytes 16MiB --rate 5`, 400 actors, 1 GiB of heap and 512 MiB of direct memory, one run each on a busy machine:
+
+| Workers | Sink | Outage | Peak worker memory |
+|---|---|---|---|
+| 3 | digest | none | 952 MiB |
+| 3 | digest | 20 s | 991 MiB |
+| 1 | digest | 20 s | 1.4 GiB |
+
+All rows were verified. Reading the code showed little slack with a SQL sink: each lane kept a 16 MiB row buffer and a 16 MiB `COPY` buffer for good, and the decoder's scratch during a blocked write. They are now freed. Decoded rows still have no budget across lanes: a write holds three copies of its row.

@@ -139,10 +139,14 @@ final class RowDelivery {
       return;
     }
     rows.setEpoch(new Epoch(epoch));
-    sink.writeRows(rows);
-    if (rows.getAllocatedBytes() > MAX_RETAINED_BATCH_BYTES) {
-      rows = new RowBatch(lane.schema);
+    boolean isLarge = rows.getAllocatedBytes() > MAX_RETAINED_BATCH_BYTES;
+    if (isLarge) {
+      // Before the write, which may block in every lane at once.
       decoder = new BlockDecoder();
+    }
+    sink.writeRows(rows);
+    if (isLarge) {
+      rows = new RowBatch(lane.schema);
     } else {
       rows.clear();
     }

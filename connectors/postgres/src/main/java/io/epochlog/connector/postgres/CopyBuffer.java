@@ -10,6 +10,7 @@ final class CopyBuffer {
   private static final byte[] SIGNATURE =
       "PGCOPY\n\377\r\n\0".getBytes(StandardCharsets.ISO_8859_1);
   private static final int INITIAL_CAPACITY_BYTES = 128 << 10;
+  private static final int MAX_RETAINED_BYTES = 2 << 20;
   private static final int NUMERIC_BASE = 10_000;
   private static final int NUMERIC_BASE_DIGITS = 4;
   private static final short NUMERIC_NEGATIVE = 0x4000;
@@ -28,8 +29,12 @@ final class CopyBuffer {
     return bytes.position();
   }
 
+  /** Memory that a large row needed is not kept, because every lane has a buffer. */
   void clear() {
-    bytes.clear();
+    bytes =
+        bytes.capacity() > MAX_RETAINED_BYTES
+            ? ByteBuffer.allocate(INITIAL_CAPACITY_BYTES)
+            : bytes.clear();
   }
 
   void putHeader() {

@@ -37,7 +37,10 @@ public final class RowBuffer {
           .map(operation -> getOperationName(operation).getBytes(StandardCharsets.US_ASCII))
           .toArray(byte[][]::new);
 
-  private final RowBatch rows;
+  /** Far above the default buffer size, so that only a large row reaches it. */
+  private static final long MAX_RETAINED_BYTES = 12 << 20;
+
+  private RowBatch rows;
   private final RowBatch metadata = new RowBatch(METADATA_SCHEMA);
   private final int[] keyIndexes;
 
@@ -136,6 +139,9 @@ public final class RowBuffer {
   }
 
   void clear() {
+    if (rows.getValueBytes() > MAX_RETAINED_BYTES) {
+      rows = new RowBatch(rows.getSchema());
+    }
     rows.clear();
     metadata.clear();
   }
