@@ -50,6 +50,11 @@ public final class ConnectorOptions {
             .build());
   }
 
+  /** Returns whether {@code text} can name an environment variable, as options for secrets must. */
+  public static boolean isVariableName(String text) {
+    return text.matches("[A-Za-z_]\\w*");
+  }
+
   /** Returns the wire form. */
   public ConnectorSpec toSpec() {
     return spec;

@@ -36,7 +36,6 @@ record IcebergOptions(
   /** Azure locations have a container name before "@", so only a password there is refused. */
   private static final Pattern SECRET_VALUE_PATTERN = Pattern.compile("//[^/]*:[^/]*@");
 
-  private static final Pattern VARIABLE_PATTERN = Pattern.compile("[A-Za-z_]\\w*");
   private static final Pattern SCHEME_PATTERN = Pattern.compile("^[A-Za-z][A-Za-z0-9+.-]*:");
   private static final String SECRET_ADVICE =
       "job options are replicated and shown; under \"secrets_env\", map the catalog property to"
@@ -67,7 +66,7 @@ record IcebergOptions(
           }
         });
     Map<String, String> secretVariables = options.getMap("secrets_env");
-    if (!secretVariables.values().stream().allMatch(VARIABLE_PATTERN.asMatchPredicate())) {
+    if (!secretVariables.values().stream().allMatch(ConnectorOptions::isVariableName)) {
       throw new InvalidOptionException(
           "secrets_env",
           "secrets_env: expected names of environment variables, such as CATALOG_TOKEN");

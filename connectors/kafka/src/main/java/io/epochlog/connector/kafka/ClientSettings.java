@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
-import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +30,6 @@ record ClientSettings(
   private static final String PROPERTIES = "properties";
   private static final String PROPERTIES_ENV = "properties_env";
   private static final String SERVERS = "bootstrap_servers";
-  private static final Pattern VARIABLE_NAME = Pattern.compile("[A-Za-z_]\\w*");
 
   /** A smaller fetch than Kafka's 50 MiB bounds the memory for each broker. */
   private static final Map<String, String> DEFAULTS =
@@ -113,7 +111,7 @@ record ClientSettings(
     variablesByProperty.forEach(
         (name, variable) -> {
           findDefinition(PROPERTIES_ENV, name, definitions);
-          if (!VARIABLE_NAME.matcher(variable).matches()) {
+          if (!ConnectorOptions.isVariableName(variable)) {
             throw new InvalidOptionException(
                 PROPERTIES_ENV + "." + name,
                 "expected the name of an environment variable, and not its value");

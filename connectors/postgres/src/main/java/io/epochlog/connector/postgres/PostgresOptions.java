@@ -32,7 +32,6 @@ record PostgresOptions(
   private static final int MAX_IDENTIFIER_BYTES = 63;
   private static final Pattern SECRET_PATTERN =
       Pattern.compile("(?i)password\\s*=|^[^?]*@|//[^/?]*:[^/]*[?][^=]*@");
-  private static final Pattern VARIABLE_PATTERN = Pattern.compile("[A-Za-z_]\\w*");
   private static final String PASSWORD_ADVICE =
       "job options are replicated and shown; put the user in \"user\", and the name of an"
           + " environment variable that holds the password in \"password_env\"";
@@ -72,7 +71,7 @@ record PostgresOptions(
   }
 
   private static String validateVariable(String name) {
-    if (!VARIABLE_PATTERN.matcher(name).matches()) {
+    if (!ConnectorOptions.isVariableName(name)) {
       throw new IllegalArgumentException(
           "expected the name of an environment variable, such as WAREHOUSE_PASSWORD");
     }
