@@ -1,6 +1,8 @@
 package io.epochlog.coordinator.blobs;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import io.epochlog.coordinator.proto.ReplicaSet;
 import io.epochlog.coordinator.state.BlobTable;
 import java.util.ArrayList;
@@ -20,6 +22,10 @@ final class BlobPlacer {
 
   private final RandomGenerator random;
   private final BlobTable blobs;
+
+  /** The replicas that were chosen and that {@code blobs} does not hold yet. */
+  private final Multiset<String> pendingNodeIds = HashMultiset.create();
+
   private List<StorageNode> ringSource = List.of();
   private List<StorageNode> ring = List.of();
 
@@ -28,7 +34,11 @@ final class BlobPlacer {
     this.blobs = blobs;
   }
 
-  /** Returns a replica set among {@code nodes} that has none of {@code avoidedNodeIds}. */
+  /**
+   * Returns a replica set among {@code nodes} that has none of {@code avoidedNodeIds}. It counts as
+   * load until {@link #releaseReplicas}: after a recovery all writers allocate at once, and would
+   * otherwise all prefer the same nodes.
+   */
   Optional<ReplicaSet> chooseReplicas(List<StorageNode> nodes, List<String> avoidedNodeIds) {
     if (!nodes.equals(ringSource)) {
       ringSource = nodes;
@@ -45,12 +55,17 @@ final class BlobPlacer {
         best = candidate;
       }
     }
-    return best.size() < BlobTable.REPLICA_COUNT
-        ? Optional.empty()
-        : Optional.of(
-            ReplicaSet.newBuilder()
-                .addAllNodeIds(Lists.transform(best, StorageNode::nodeId))
-                .build());
+    if (best.size() < BlobTable.REPLICA_COUNT) {
+      return Optional.empty();
+    }
+    List<String> nodeIds = Lists.transform(best, StorageNode::nodeId);
+    pendingNodeIds.addAll(nodeIds);
+    return Optional.of(ReplicaSet.newBuilder().addAllNodeIds(nodeIds).build());
+  }
+
+  /** Notes that the allocation of a chosen set has been applied or has failed. */
+  void releaseReplicas(ReplicaSet replicas) {
+    replicas.getNodeIdsList().forEach(pendingNodeIds::remove);
   }
 
   private List<StorageNode> collectNeighbours(int start, List<String> avoidedNodeIds) {
@@ -69,7 +84,10 @@ final class BlobPlacer {
   /** Open blobs stand for write load, which is spread in proportion to free space. */
   private double computeCost(List<StorageNode> replicas) {
     return replicas.stream()
-        .mapToDouble(node -> (blobs.countOpenReplicas(node.nodeId()) + 1.0) / node.freeBytes())
+        .mapToDouble(
+            node ->
+                (blobs.countOpenReplicas(node.nodeId()) + pendingNodeIds.count(node.nodeId()) + 1.0)
+                    / node.freeBytes())
         .sum();
   }
 }

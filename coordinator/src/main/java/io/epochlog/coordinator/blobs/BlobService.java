@@ -93,6 +93,7 @@ public final class BlobService {
     }
     return allocations
         .submitCommand(Command.newBuilder().setAllocateBlobs(command))
+        .whenComplete((_, _) -> command.getReplicaSetsList().forEach(placer::releaseReplicas))
         .thenApply(
             result -> {
               AllocateBlobsResponse.Builder response = AllocateBlobsResponse.newBuilder();
