@@ -53,6 +53,10 @@ public final class CoordinatorClient implements AutoCloseable {
   private static final Request PROBE =
       Request.newBuilder().setProbeLeader(Empty.getDefaultInstance()).build();
   private static final int NONE = -1;
+
+  /** How much longer than {@link Options#maxRetryDelay} a call waits once probes have started. */
+  private static final int PROBING_DELAY_FACTOR = 10;
+
   private static final long CONNECT_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Endpoint endpoint;
@@ -144,6 +148,11 @@ public final class CoordinatorClient implements AutoCloseable {
         call.sendAttempt();
       }
     }
+  }
+
+  private boolean isProbing() {
+    return coordinators.size() > 1
+        && loop.getNanoTime() - awaitingSinceNanos >= options.probeDelay().toNanos();
   }
 
   private void scheduleProbe(Duration delay) {
@@ -285,6 +294,11 @@ public final class CoordinatorClient implements AutoCloseable {
       NodeFailure last = new NodeFailure(coordinators.get(attemptIndex), failure);
       abandonAttempt();
       Duration delay = backoff.drawDelay();
+      if (leaderIndex == NONE && isProbing()) {
+        // A probe resends this call once there is a leader. Retries by every call of a large
+        // cluster would saturate the coordinators that are electing one.
+        delay = options.maxRetryDelay().multipliedBy(PROBING_DELAY_FACTOR);
+      }
       long remainingNanos = Math.max(0, deadlineNanos - loop.getNanoTime());
       retry =
           delay.toNanos() < remainingNanos
