@@ -1,0 +1,61 @@
+# Protecting checkpoints during a catch-up
+
+A catch-up should run as fast as disks allow, with a checkpoint p99 of at most twice the healthy one. The first version had only feedback: it started at 64 MiB/s for each blob node, rose 15% every 200 ms, and fell 30% after a slow checkpoint. A 30 s outage at 2M rows/s then took 8.2 and 13.2 s to clear, with checkpoints of up to 82 and 200 ms.
+
+Feedback acts after the damage, and a catch-up has so few checkpoints that one slow one is its p99.
+
+## Candidates
+
+- **Feedback** on the cluster-wide rate (`AdaptiveReadRate`).
+- **A pause** around each barrier (`BarrierPause`). A lane states how long its reads take, and gets no budget for one that would still run at the barrier. A fixed lead would be wrong for either loopback or a 130 MB/s link. A lane keeps little more than one grant in flight, so that queues can drain in time.
+- **Both**, which is kept.
+
+The variants were switches in a throwaway patch; both mechanisms are on main, so no code was removed.
+
+All runs: an otherwise idle 32-core virtual machine, TLS, 4 blob nodes on one disk with direct I/O, 400 actors, 2M rows/s.
+
+## First session: 30 s outage, 48 lanes, one run each
+
+The JVM options differed between these runs too.
+
+| | Catch-up, s | Checkpoints during it, ms |
+|---|---|---|
+| Neither | 6.1 | 14, 45, 39, 67, 31, 51, 93 |
+| Pause only, and 8 MiB of disk reads in flight on a node instead of 1 MiB | 4.1 | 12, 11, 35, 93, 114 |
+| Both | 24.5 | up to 1,008 |
+
+In the last run the disk took over 300 ms for an fsync before any historical read had started. Feedback blamed the reads and held the budget at its floor. The same happened in two more runs, which failed the gate; see [checkpoint-latency.md](checkpoint-latency.md). Now a checkpoint counts as slow only at 50 ms over the median, and only one of four times that limit takes the rate below half of its initial value. A disk that stalls for 300 ms still drives it to the floor.
+
+I had not expected the last checkpoints of a catch-up to be the slowest. Blobs are deleted then, and freeing blocks on a file system mounted with `discard` delays fsyncs. So blob nodes also pause deletions from 200 ms before each barrier until 50 ms after it (`DeletionPause`).
+
+## Second session: 18 s outage, 12 lanes, alternating
+
+The outage is short, to stay below the volume at which this disk stalls. A catch-up has only three checkpoints, and reads about 15M rows/s.
+
+| | Catch-up, s | Checkpoint in the midst of the reads, ms | Last checkpoint, ms | Longest before the catch-up, ms |
+|---|---|---|---|---|
+| Feedback only | 2.30, 2.42 | 43, 53 | 72, 118 | 55, 48 |
+| Feedback and the read pause | 2.65 | 21 | 103 | 54 |
+| **Feedback and both pauses** | 2.43, 2.44, 2.51 | 20, 34, 17 | 58, 93, 57 | 44, 35, 44 |
+
+- The read pause halves the checkpoint that overlaps the reads, and costs about 4% of the catch-up time.
+- The deletion pause appears to take about a third off the last checkpoint. The ranges overlap.
+- **The target of twice the healthy p99 was met in two runs of three**, and only against a healthy phase whose code was still cold. The outage's longest checkpoints were 35, 31 and 29 ms.
+
+Two things probably remain in the last checkpoint, and I did not separate them. The final 10 s of a backlog are tail reads, which need no budget and so do not pause; here they are 1.4 GB. And the disk may still be working on earlier discards. Pausing the tail reads of a lane that is several epochs behind is the next thing to try.
+
+Feedback stays, although the pause alone did as well here. The pause cannot protect a worker whose only core is busy decoding blocks that it has already fetched.
+
+A job that runs at its `historical_read_limit` is not paused. The first version paused it, and it then fell short of its limit, because the skipped budget cannot be granted later.
+
+## PostgreSQL
+
+`benchmarks/compare-postgres-copy 150000 45` compares a catch-up through 400 readers with plain binary `COPY` over the same 16 connections. PostgreSQL 15 with the default `max_connections` and 1 GB of shared buffers, on a loaded machine:
+
+| Load average | Catch-up, rows/s (a lower bound) | Plain `COPY`, rows/s | Ratio |
+|---|---|---|---|
+| 89 | 850k | 1,120k | 0.76 |
+| 26 | 1,209k | 1,391k | 0.87 |
+| 29 | 1,395k | 1,570k | 0.89 |
+
+In samples of `pg_stat_activity` from an earlier run, the connections in `COPY` mostly waited for the relation extension lock, buffer locks and the write-ahead log. Two attempts on the idle machine hit my timeout: one in the row check, and one at 600k rows/s, whose backlog had stopped at 2 GiB without shrinking. I suspect that machine's disk, and did not confirm it.
