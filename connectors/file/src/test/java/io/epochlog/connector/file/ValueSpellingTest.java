@@ -3,7 +3,12 @@ package io.epochlog.connector.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +67,8 @@ final class ValueSpellingTest {
           int32        ; 1.000                        ;                        ; decimal_separator
           decimal(9,2) ; 1,234                        ;                        ; decimal_separator
           decimal(9,2) ; 0.125                        ;                        ; fractional digits
+          decimal(4,2) ; -100                         ;                        ; out of range
+          uuid         ; 123e4567e89b12d3a45642661417400g ;                    ; a UUID
           float32      ; 1e39                         ;                        ; within range
           float64      ; 1e-400                       ;                        ; within range
           float64      ; 1d                           ;                        ; a number
@@ -134,5 +141,27 @@ final class ValueSpellingTest {
       files.setOption(parts[0], parts[1]);
     }
     return files.writeFile("a.csv", "id,value\n1,\"" + text.replace("\"", "\"\"") + "\"").readAll();
+  }
+
+  @Test
+  void parsesPlainValuesAsTheStandardLibraryDoes() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    StringBuilder text = new StringBuilder("id,narrow,wide,exact\n");
+    List<String> expectedRows = new ArrayList<>();
+    for (int row = 0; row < 20_000; row++) {
+      UUID id = new UUID(random.nextLong(), random.nextLong());
+      BigDecimal value =
+          BigDecimal.valueOf(random.nextLong() >> random.nextInt(64), random.nextInt(10));
+      String number = value.toPlainString();
+      text.append("%1$s,%2$s,%2$s,%2$s\n".formatted(id, number));
+      expectedRows.add(
+          "%s|%s|%s|%s"
+              .formatted(
+                  id, Float.parseFloat(number), Double.parseDouble(number), value.setScale(9)));
+    }
+    FileFixture files =
+        new FileFixture(
+            directory, "id uuid", "narrow float32", "wide float64", "exact decimal(28,9)");
+    assertThat(files.writeFile("a.csv", text.toString()).readAll().rows()).isEqualTo(expectedRows);
   }
 }

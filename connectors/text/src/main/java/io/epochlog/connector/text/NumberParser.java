@@ -15,6 +15,8 @@ public final class NumberParser {
   /** Any number of this many digits fits a long. */
   static final int MAX_FAST_DIGIT_COUNT = 18;
 
+  private static final long MAX_EXACT_FLOAT32 = 1L << 24;
+  private static final long MAX_EXACT_FLOAT64 = 1L << 53;
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> 10 * power).limit(MAX_FAST_DIGIT_COUNT + 1).toArray();
 
@@ -60,10 +62,7 @@ public final class NumberParser {
   /** Returns a short plain number times 10 to the {@code scale} if that is whole, or NOT_PLAIN. */
   long parseUnscaled(char[] text, int start, int end, int scale) {
     int digitStart = text[start] == '-' ? start + 1 : start;
-    int pointIndex = digitStart;
-    while (pointIndex < end && text[pointIndex] != '.') {
-      pointIndex++;
-    }
+    int pointIndex = findPoint(text, digitStart, end);
     int fractionLength = Math.max(0, end - pointIndex - 1);
     if (fractionLength > scale
         || pointIndex - digitStart + scale > MAX_FAST_DIGIT_COUNT
@@ -94,6 +93,16 @@ public final class NumberParser {
 
   /** Returns the nearest float32 or float64, and refuses overflow and underflow to zero. */
   double parseFloating(char[] text, int start, int end, boolean isFloat32) {
+    int pointIndex = findPoint(text, start, end);
+    int scale = Math.max(0, end - pointIndex - 1);
+    long unscaled = parseUnscaled(text, start, end, scale);
+    long limit = isFloat32 ? MAX_EXACT_FLOAT32 : MAX_EXACT_FLOAT64;
+    if (unscaled != 0 && unscaled > -limit && unscaled < limit && POWERS_OF_TEN[scale] < limit) {
+      // Both operands are exact, so the division rounds once.
+      return isFloat32
+          ? (float) unscaled / (float) POWERS_OF_TEN[scale]
+          : (double) unscaled / (double) POWERS_OF_TEN[scale];
+    }
     if (isPlainNumber(text, start, end)) {
       double value =
           isFloat32
@@ -114,6 +123,15 @@ public final class NumberParser {
       throw InputException.createMismatch("a number within range", number);
     }
     return value;
+  }
+
+  /** Returns the index of the first decimal point, or {@code end}. */
+  private static int findPoint(char[] text, int start, int end) {
+    int index = start;
+    while (index < end && text[index] != '.') {
+      index++;
+    }
+    return index;
   }
 
   /** Returns whether the text is digits with at most a minus sign and a decimal point. */
