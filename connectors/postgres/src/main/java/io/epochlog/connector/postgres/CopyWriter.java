@@ -16,6 +16,9 @@ import org.postgresql.copy.CopyManager;
 
 /** Appends rows with binary COPY. The server ingests one chunk while the next is encoded. */
 final class CopyWriter implements RowWriter {
+  /** The boolean column of a staging table that holds {@link RowBuffer#isSupersededByNext}. */
+  static final String SUPERSEDED_COLUMN = "epochlog_superseded";
+
   private static final int CHUNK_BYTES = 64 << 10;
 
   private final CopyManager copyManager;
@@ -23,6 +26,7 @@ final class CopyWriter implements RowWriter {
   private final String copySql;
   private final List<ColumnMapping> columns;
   private final FieldEncoder[] encoders;
+  private final boolean marksSuperseded;
   private final CopyBuffer buffer = new CopyBuffer();
 
   CopyWriter(
@@ -30,14 +34,19 @@ final class CopyWriter implements RowWriter {
       SocketGuard socketGuard,
       TableName table,
       List<ColumnMapping> columns,
-      List<PostgresType> types)
+      List<PostgresType> types,
+      boolean marksSuperseded)
       throws SQLException, SinkException {
     this.copyManager = connection.unwrap(PGConnection.class).getCopyAPI();
     this.socketGuard = socketGuard;
     this.columns = columns;
+    this.marksSuperseded = marksSuperseded;
     copySql =
-        "COPY %s (%s) FROM STDIN (FORMAT binary)"
-            .formatted(table, ColumnMapping.joinNames(columns));
+        "COPY %s (%s%s) FROM STDIN (FORMAT binary)"
+            .formatted(
+                table,
+                ColumnMapping.joinNames(columns),
+                marksSuperseded ? ", " + SUPERSEDED_COLUMN : "");
     encoders = new FieldEncoder[columns.size()];
     for (int index = 0; index < encoders.length; index++) {
       encoders[index] = new FieldEncoder(columns.get(index), types.get(index));
@@ -56,6 +65,10 @@ final class CopyWriter implements RowWriter {
     try {
       for (int row = fromRow; row < toRow; row++) {
         encodeRow(vectors, row);
+        if (marksSuperseded) {
+          boolean isSuperseded = row + 1 < toRow && rows.isSupersededByNext(row);
+          buffer.beginField(1).put((byte) (isSuperseded ? 1 : 0));
+        }
         if (buffer.getSize() >= CHUNK_BYTES) {
           sendChunk(copy);
         }
@@ -70,7 +83,7 @@ final class CopyWriter implements RowWriter {
   }
 
   private void encodeRow(ColumnVector[] vectors, int row) throws SQLException {
-    buffer.putFieldCount(encoders.length);
+    buffer.putFieldCount(encoders.length + (marksSuperseded ? 1 : 0));
     for (int index = 0; index < encoders.length; index++) {
       encoders[index].encodeField(vectors[index], row, buffer);
     }

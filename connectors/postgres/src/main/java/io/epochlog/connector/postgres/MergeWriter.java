@@ -20,7 +20,8 @@ import java.util.stream.IntStream;
 
 /**
  * Applies upserts and increments: it copies the rows to a temporary table, reduces them to one
- * change per key in log order, and merges those into the target.
+ * change per key in log order, and merges those into the target. Superseded rows are staged too, so
+ * that the server checks and sums their values, but they are not sorted by log position.
  */
 final class MergeWriter implements RowWriter {
   private static final TableName STAGING_TABLE = new TableName("pg_temp", "epochlog_staging");
@@ -118,9 +119,15 @@ final class MergeWriter implements RowWriter {
             .collect(joining(", "));
     Statements.executeSql(
         connection,
-        "SET work_mem = '32MB'; SET jit = off; CREATE TABLE %s (%s)"
-            .formatted(STAGING_TABLE, definitions));
-    return new CopyWriter(connection, socketGuard, STAGING_TABLE, stagedColumns, stagedTypes);
+        "SET work_mem = '32MB'; SET jit = off; CREATE TABLE %s (%s, %s boolean)"
+            .formatted(STAGING_TABLE, definitions, CopyWriter.SUPERSEDED_COLUMN));
+    return new CopyWriter(
+        connection,
+        socketGuard,
+        STAGING_TABLE,
+        stagedColumns,
+        stagedTypes,
+        /* marksSuperseded= */ true);
   }
 
   /** Plans the merge on the empty staging table, so that a missing index fails the claim. */
@@ -155,7 +162,7 @@ final class MergeWriter implements RowWriter {
     return """
         %4$s
         INSERT INTO %1$s (%5$s) SELECT %6$s
-        FROM (SELECT DISTINCT ON (%7$s) * FROM %2$s ORDER BY %7$s, %8$s) change
+        FROM (SELECT DISTINCT ON (%7$s) * FROM %2$s WHERE NOT %10$s ORDER BY %7$s, %8$s) change
         WHERE NOT %3$s ON CONFLICT (%7$s) DO %9$s
         """
         .formatted(
@@ -167,20 +174,19 @@ final class MergeWriter implements RowWriter {
             columns.stream().map(this::getStagedName).collect(joining(", ")),
             keyNames,
             NEWEST_FIRST,
-            action);
+            action,
+            CopyWriter.SUPERSEDED_COLUMN);
   }
 
   /**
    * Updates the existing keys first, because an insert would check the table's constraints against
    * the delta. The conflict clause covers a key that another reader inserts meanwhile. The join is
-   * FULL because that rules out a nested loop, which takes quadratic time. The rows are sorted
-   * once, by the grouping key first, so that each aggregate receives the newest row first.
+   * FULL because that rules out a nested loop, which takes quadratic time.
    */
   private String buildIncrementSql(boolean hasRetractions) {
     String keyNames = ColumnMapping.joinNames(keyColumns);
     return """
-        WITH epochlog_change AS (
-          SELECT %3$s FROM (SELECT * FROM %2$s ORDER BY %4$s, %11$s) sorted GROUP BY %4$s),
+        WITH epochlog_change AS (SELECT %3$s FROM %2$s GROUP BY %4$s),
         epochlog_updated AS (UPDATE %1$s target SET %5$s FROM epochlog_change WHERE %6$s RETURNING %7$s)
         INSERT INTO %1$s AS target (%8$s) SELECT epochlog_change.*
         FROM epochlog_change FULL JOIN epochlog_updated target ON %6$s
@@ -199,8 +205,7 @@ final class MergeWriter implements RowWriter {
             ColumnMapping.joinColumns(keyColumns, "target.%s", ", "),
             ColumnMapping.joinNames(columns),
             buildAssignments("excluded"),
-            ColumnMapping.joinColumns(keyColumns, "epochlog_change.%s", ", "),
-            NEWEST_FIRST);
+            ColumnMapping.joinColumns(keyColumns, "epochlog_change.%s", ", "));
   }
 
   private String buildAggregate(ColumnMapping column, boolean hasRetractions) {
@@ -214,12 +219,13 @@ final class MergeWriter implements RowWriter {
               ? "sum(CASE WHEN %2$s THEN -%1$s::numeric ELSE %1$s END)"
                   .formatted(name, IS_RETRACTION)
               : "sum(" + name + ")";
-    } else if (isMetadata(column)) {
-      aggregate = "(array_agg(%s))[1]".formatted(name);
     } else {
+      String filter = "%s IS NOT NULL AND NOT %s".formatted(name, CopyWriter.SUPERSEDED_COLUMN);
+      if (hasRetractions && !isMetadata(column)) {
+        filter += " AND NOT " + IS_RETRACTION;
+      }
       aggregate =
-          "(array_agg(%1$s) FILTER (WHERE %1$s IS NOT NULL%2$s))[1]"
-              .formatted(name, hasRetractions ? " AND NOT " + IS_RETRACTION : "");
+          "(array_agg(%s ORDER BY %s) FILTER (WHERE %s))[1]".formatted(name, NEWEST_FIRST, filter);
     }
     return aggregate + " AS " + column.getSqlName();
   }

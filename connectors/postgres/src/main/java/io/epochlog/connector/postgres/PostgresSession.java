@@ -171,7 +171,7 @@ final class PostgresSession implements SqlSession {
     }
     List<PostgresType> types = PostgresType.readTypes(opened, table, columns);
     return options.sql().mode() == WriteMode.APPEND
-        ? new CopyWriter(opened, socketGuard, table, columns, types)
+        ? new CopyWriter(opened, socketGuard, table, columns, types, /* marksSuperseded= */ false)
         : new MergeWriter(opened, socketGuard, table, columns, types, options.sql());
   }
 

@@ -339,4 +339,21 @@ final class PostgresSinkTest extends SqlSinkContract {
         .isInstanceOf(InvalidOptionException.class)
         .hasMessageNotContaining("s3cret");
   }
+
+  @Test
+  void sumsAndChecksRowsThatLaterOnesSupersede() throws Exception {
+    Schema schema = createSchema("id int64", "amount int64", "name string");
+    openDriver(schema, Map.of("mode", "increment", "dead_letter_table", "rejects"))
+        .addRow(0, 1, 1, "a")
+        .addRow(0, 1, 10, "invalid\0")
+        .addRow(0, 1, 100, "b")
+        .addRow(0, 1, 1000, null)
+        .addRow(0, 2, 1, "c")
+        .addRow(0, 2, 10, "d")
+        .addRow(0, 2, 100, "invalid\0")
+        .commitRows();
+    assertThat(queryText("SELECT id, amount, name FROM events ORDER BY id"))
+        .containsExactly("1|1101|b", "2|11|d");
+    assertThat(queryText("SELECT _seq FROM rejects ORDER BY _seq")).containsExactly("1", "6");
+  }
 }

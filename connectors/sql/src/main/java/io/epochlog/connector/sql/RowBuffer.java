@@ -12,7 +12,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /** Rows of any number of epochs that await one bulk write, with their log positions as columns. */
@@ -66,6 +65,26 @@ public final class RowBuffer {
   public boolean isRetraction(int row) {
     Operation operation = rows.getOperation(row);
     return operation == Operation.DELETE || operation == Operation.UPDATE_BEFORE;
+  }
+
+  /**
+   * Returns whether the row after {@code row}, which must exist, is a newer one of the same key
+   * that is no retraction and has a value in each column where {@code row} has one.
+   */
+  public boolean isSupersededByNext(int row) {
+    int nextRow = row + 1;
+    if (rows.getVnode(row) != rows.getVnode(nextRow)
+        || isRetraction(nextRow)
+        || !hasEqualKey(row, nextRow)) {
+      return false;
+    }
+    for (int index = 0; index < rows.getSchema().getColumnCount(); index++) {
+      ColumnVector column = rows.getColumn(index);
+      if (column.isNull(nextRow) && !column.isNull(row)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   RowBatch getRows() {
@@ -148,11 +167,30 @@ public final class RowBuffer {
 
   private boolean hasEqualKey(int firstRow, int secondRow) {
     for (int index : keyIndexes) {
-      ColumnVector column = rows.getColumn(index);
-      if (!Objects.deepEquals(column.getObject(firstRow), column.getObject(secondRow))) {
+      if (!hasEqualValue(index, firstRow, secondRow)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Compares two values that are not null. */
+  private boolean hasEqualValue(int index, int firstRow, int secondRow) {
+    ColumnVector column = rows.getColumn(index);
+    ColumnType type = rows.getSchema().getColumn(index).type();
+    if (type.isVariableWidth()) {
+      byte[] data = column.getData();
+      int[] offsets = column.getOffsets();
+      return Arrays.equals(
+          data,
+          offsets[firstRow],
+          offsets[firstRow + 1],
+          data,
+          offsets[secondRow],
+          offsets[secondRow + 1]);
+    }
+    long[] firstLane = column.getLane(0);
+    long[] lastLane = column.getLane(type.getLaneCount() - 1);
+    return firstLane[firstRow] == firstLane[secondRow] && lastLane[firstRow] == lastLane[secondRow];
   }
 }
