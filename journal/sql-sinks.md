@@ -51,5 +51,7 @@ A call on a black-holed or half-open connection cost 15 s or more after the serv
 | 3 | digest | none | 952 MiB |
 | 3 | digest | 20 s | 991 MiB |
 | 1 | digest | 20 s | 1.4 GiB |
+| 1 | PostgreSQL | 12 s | 1.5 GiB; 1.3 GiB after the change below |
+| 1, shape `incompressible`, after the change | digest | 8 s | 1.2 GiB |
 
-All rows were verified. Reading the code showed little slack with a SQL sink: each lane kept a 16 MiB row buffer and a 16 MiB `COPY` buffer for good, and the decoder's scratch during a blocked write. They are now freed. Decoded rows still have no budget across lanes: a write holds three copies of its row.
+The peak is that of the whole process. No run exceeded a limit. Reading the code showed little slack with a SQL sink: each lane kept a 16 MiB row buffer and a 16 MiB `COPY` buffer for good, and the decoder's scratch during a blocked write. They are now freed. Decoded rows still have no budget across lanes: a write holds three copies of its row.

@@ -41,6 +41,9 @@ final class ConnectionMonitor {
     /** The start of the operation during which the previous probe found no busy backend. */
     private @Nullable Long suspectStartNanos;
 
+    /** Inherited at creation, so that the closure of one connection delays none of its peers. */
+    private int doublingCount;
+
     Entry(TrackedSocket socket, String applicationName, SocketGuard guard) {
       this.socket = socket;
       this.applicationName = applicationName;
@@ -68,7 +71,9 @@ final class ConnectionMonitor {
    */
   synchronized void addSocket(
       TrackedSocket socket, String applicationName, SocketGuard guard, Properties credentials) {
-    entries.add(new Entry(socket, applicationName, guard));
+    Entry entry = new Entry(socket, applicationName, guard);
+    entry.doublingCount = doublingCount;
+    entries.add(entry);
     if (!running) {
       Thread.ofPlatform().daemon().name("postgres-monitor").start(() -> runChecks(credentials));
       running = true;
@@ -77,6 +82,7 @@ final class ConnectionMonitor {
 
   synchronized void recordRowCommit() {
     doublingCount = 0;
+    entries.forEach(entry -> entry.doublingCount = 0);
   }
 
   private void runChecks(Properties credentials) {
@@ -110,7 +116,7 @@ final class ConnectionMonitor {
   /** Two consecutive probes must agree, because a reply may be in flight during the first. */
   private synchronized void closeBrokenSockets(
       List<BlockedOperation> blocked, List<String> busyNames) {
-    boolean hasClosed = false;
+
     for (BlockedOperation operation : blocked) {
       Entry entry = operation.entry();
       Long startNanos = operation.startNanos();
@@ -121,11 +127,8 @@ final class ConnectionMonitor {
       } else if (startNanos.equals(entry.socket.getOperationStartNanos())) {
         entry.guard.closeSocket(
             "the connection is broken: the server is up, and has no request of it in progress");
-        hasClosed = true;
+        doublingCount = Math.clamp(entry.doublingCount + 1, doublingCount, MAX_DOUBLING_COUNT);
       }
-    }
-    if (hasClosed) {
-      doublingCount = Math.min(doublingCount + 1, MAX_DOUBLING_COUNT);
     }
   }
 
@@ -136,7 +139,7 @@ final class ConnectionMonitor {
       Long startNanos = entry.socket.getOperationStartNanos();
       if (startNanos != null
           && (startNanos.equals(entry.suspectStartNanos)
-              || System.nanoTime() - startNanos >= (MIN_BLOCKED_NANOS << doublingCount))) {
+              || System.nanoTime() - startNanos >= (MIN_BLOCKED_NANOS << entry.doublingCount))) {
         blocked.add(new BlockedOperation(entry, startNanos));
       }
     }
