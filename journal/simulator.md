@@ -57,3 +57,10 @@ Two failures were the simulator's own. Its disk did not sync the directory at a 
 Seeds 1 to 100,000 passed: 993 million events and 468 hours of simulated time, in about 5 minutes with 12 threads on a heavily shared machine. A seed took about 32 ms of CPU in a run of 10,000. The rarest branches were a commit fenced by the sink (1,249 seeds), a fenced claim (1,893) and a denied budget request (2,060).
 
 The clusters are small: at most 4 workers, 6 blob nodes, 8 actors and 24 vnodes. External checkpoints are not simulated.
+
+## A grant at the instant of a new ceiling
+
+Commit `748508b` stops checking a grant that is answered at the very instant at which a job's settings
+change: in seed 1899 the grant had been decided under the old ceiling. It was checked by a second model,
+which had not written it. The exemption covers one instant of simulated time for each update, such grants
+still count toward the bytes that may be read, and every later grant is checked as before.
