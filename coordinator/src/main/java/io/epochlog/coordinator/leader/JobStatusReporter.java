@@ -106,10 +106,10 @@ final class JobStatusReporter {
     JobSpec spec = log.getSpec();
     if (status.getIdleWriterCount() > 0) {
       status.addWarnings(
-          status.getIdleWriterCount()
-              + " writers are idle, because the source has "
-              + log.getSplits().getRangeCount()
-              + " split ranges");
+          "the source has splits for only %d of the %d writers; the rest are idle"
+              .formatted(
+                  log.getSplits().getRangeCount(),
+                  log.getSplits().getRangeCount() + status.getIdleWriterCount()));
     }
     if (spec.hasHistoricalReadLimit()
         && spec.getHistoricalReadLimit() < job.getSavedBytesPerSecond()) {
