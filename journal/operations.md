@@ -38,3 +38,19 @@ them. Each worker is now recorded once, with the background commands, until `nod
 
 `report` draws static SVG on the server. The dashboard needs a cursor, resizing and 32,768 points redrawn
 each second, so it uses uPlot from a jar and shares no plotting code with it.
+
+The sampler first fetched every job's per-vnode status each second. Each such reply describes all jobs, so
+the work was quadratic, which showed once a cluster had 105 of them. Only jobs that a page shows get those
+requests now.
+
+## Rates that jumped by 20%
+
+The first screenshot showed a steady 4,000 rows/s alternating with 4,800. Totals move once a checkpoint, and
+samples 1 s apart caught 4, 5 or 6 of those steps in their window. `RateMeter` now samples just after a step.
+
+## Rolling restart
+
+With 400 actors and 120,000 rows/s on a machine at a load of about 80, the longest checkpoint over the restart
+of all ten nodes was 2.6 s, and the median 75 ms. A stopping leader does not hand over, so its restart costs
+an election and a recovery. Ratis's leadership transfer was not tried: it skips the pre-vote, whose replies
+carry the tokens that `VoteGuard` needs.

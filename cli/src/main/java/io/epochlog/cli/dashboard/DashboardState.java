@@ -36,10 +36,12 @@ final class DashboardState {
       GetStatusResponse cluster = admin.getStatus();
       for (JobStatus job : cluster.getJobsList()) {
         JobSeries series = getSeries(job);
-        series.addSample(
-            System.currentTimeMillis(),
-            admin.getDetailedJobStatus(job.getName()),
-            admin.getHistory(job.getName(), series.getLastEpoch()));
+        series.addSample(System.currentTimeMillis(), job);
+        if (series.isViewed()) {
+          series.addDetails(
+              admin.getDetailedJobStatus(job.getName()),
+              admin.getHistory(job.getName(), series.getLastEpoch()));
+        }
       }
       recordStatus(cluster);
     } catch (RuntimeException e) {

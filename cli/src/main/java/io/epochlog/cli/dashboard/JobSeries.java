@@ -13,6 +13,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** One job's samples and checkpoints of the last 15 minutes, and its lag by vnode. Thread-safe. */
 final class JobSeries {
   private static final Duration WINDOW = Duration.ofMinutes(15);
+  private static final Duration VIEW_TIMEOUT = Duration.ofSeconds(10);
 
   private record SinkSample(String name, long backlogRows, long rowsPerSecond) {}
 
@@ -22,16 +23,19 @@ final class JobSeries {
   private final Deque<CheckpointRecord> checkpoints = new ArrayDeque<>();
   private JobStatus lastStatus = JobStatus.getDefaultInstance();
   private long lastEpoch;
+  private long lastViewMillis;
 
   /** Returns the epoch of the last checkpoint that was added. */
   synchronized long getLastEpoch() {
     return lastEpoch;
   }
 
-  /** Adds a status with per-vnode lists, and the checkpoints after {@link #getLastEpoch}. */
-  synchronized void addSample(
-      long timeMillis, JobStatus job, List<CheckpointRecord> newCheckpoints) {
-    lastStatus = job;
+  /** Returns whether a page shows this job, so that its details are worth two more requests. */
+  synchronized boolean isViewed() {
+    return System.currentTimeMillis() - lastViewMillis < VIEW_TIMEOUT.toMillis();
+  }
+
+  synchronized void addSample(long timeMillis, JobStatus job) {
     samples.add(
         new JobSample(
             timeMillis,
@@ -44,18 +48,24 @@ final class JobSeries {
                             sink.getBacklogRows(),
                             Math.round(sink.getCommittedRowsPerSecond())))
                 .toList()));
+    samples.removeIf(sample -> sample.timeMillis() < timeMillis - WINDOW.toMillis());
+  }
+
+  /** Adds a status with per-vnode lists, and the checkpoints after {@link #getLastEpoch}. */
+  synchronized void addDetails(JobStatus job, List<CheckpointRecord> newCheckpoints) {
+    lastStatus = job;
     for (CheckpointRecord checkpoint : newCheckpoints) {
       lastEpoch = checkpoint.getEpoch();
       if (checkpoint.hasCompletedAtMs()) {
         checkpoints.add(checkpoint);
       }
     }
-    long startMillis = timeMillis - WINDOW.toMillis();
-    samples.removeIf(sample -> sample.timeMillis() < startMillis);
+    long startMillis = System.currentTimeMillis() - WINDOW.toMillis();
     checkpoints.removeIf(checkpoint -> checkpoint.getCompletedAtMs() < startMillis);
   }
 
   synchronized void writeSeries(ObjectNode state) {
+    lastViewMillis = System.currentTimeMillis();
     ArrayNode checkpointNodes = state.putArray("checkpoints");
     for (CheckpointRecord checkpoint : checkpoints) {
       checkpointNodes
