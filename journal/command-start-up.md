@@ -29,3 +29,18 @@ The target is missed by about 0.1 s on that machine. An idle machine was not mea
 **What is left,** from timestamps in a class loading log taken before the subcommand change: picocli
 about 330 ms (its classes were loaded from the jar, not from the archive), the YAML configuration and
 Logback about 150 ms, the in-memory key store about 100 ms, and the TLS handshakes about 200 ms.
+
+## Initializing the libraries in parallel
+
+Those costs are serial on the main thread and independent of each other. `status` now starts four threads
+that initialize Netty, TLS, protobuf and YAML while picocli works, and joins them before it connects. Five
+alternating runs from the archive, with a job of 400 actors, at a load average of about 50:
+
+| Variant | Range, s | Median, s |
+|---|---|---|
+| Before | 1.21-1.66 | 1.48 |
+| Parallel initialization (chosen) | 0.81-1.70 | 0.89 |
+| The same without Netty's native libraries | 1.01-2.22 | 1.14 |
+
+The guess that unpacking BoringSSL and epoll costs more than it saves in a short command was wrong. With 105
+jobs and a load of 70, the first two rows had medians of 1.70 s and 1.33 s. One core gains nothing.

@@ -9,6 +9,7 @@ import io.epochlog.cli.admin.SinkCommand;
 import io.epochlog.cli.bench.BenchCommand;
 import io.epochlog.cli.cluster.ClusterCommand;
 import io.epochlog.cli.cluster.ServerCommand;
+import io.epochlog.cli.common.ClientWarmUp;
 import io.epochlog.cli.common.ErrorMessages;
 import io.epochlog.cli.dashboard.DashboardCommand;
 import io.epochlog.cli.demo.DemoCommand;
@@ -81,6 +82,9 @@ public final class Main implements IVersionProvider {
 
   /** Runs a command and exits. */
   public static void main(String[] arguments) {
+    if (arguments.length > 0 && arguments[0].equals("status")) {
+      ClientWarmUp.startThreads();
+    }
     System.exit(
         runCommand(
             new PrintWriter(System.out, true, UTF_8),

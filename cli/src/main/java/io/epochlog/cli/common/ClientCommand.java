@@ -16,6 +16,7 @@ public abstract class ClientCommand extends BaseCommand {
 
   /** Creates a client whose calls each last at most {@code timeout}. */
   protected final AdminClient createAdminClient(Duration timeout) {
+    ClientWarmUp.joinThreads();
     return AdminClient.create(ClusterConfig.readFile(getConfigFile()), timeout);
   }
 

@@ -138,17 +138,12 @@ public final class StatusText {
     for (SinkStatus sink : job.getSinksList()) {
       addProblems(facts, sink.getName() + " ", sink.getWaitingForList(), sink.getLastError());
     }
-    String idleWriters =
-        job.getIdleWriterCount() == 0
-            ? ""
-            : " (%s writers have no split and are idle)".formatted(job.getIdleWriterCount());
-    return "Job %s: %s, generation %s, parallelism %s%s\n%s\n%s"
+    return "Job %s: %s, generation %s, parallelism %s\n%s\n%s"
         .formatted(
             formatSingleLine(job.getName()),
             job.getState(),
             job.getGeneration(),
             job.getParallelism(),
-            idleWriters,
             facts.formatRows(INDENT),
             createSinkTable(job.getSinksList()).formatRows(INDENT));
   }

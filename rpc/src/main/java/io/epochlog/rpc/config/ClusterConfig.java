@@ -97,4 +97,9 @@ public record ClusterConfig(
         "id", coordinator.id().value(),
         "rpc_address", coordinator.rpcAddress());
   }
+
+  /** Initializes the YAML parser, so that a later {@link #readFile} is faster. */
+  public static void loadParser() {
+    ConfigSection.loadParser();
+  }
 }

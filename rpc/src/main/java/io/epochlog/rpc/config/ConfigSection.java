@@ -34,6 +34,10 @@ final class ConfigSection {
     this.node = node;
   }
 
+  static void loadParser() {
+    MAPPER.readTree("{list: [text, 1, true]}");
+  }
+
   static ConfigSection readFile(Path file) {
     JsonNode node;
     try {

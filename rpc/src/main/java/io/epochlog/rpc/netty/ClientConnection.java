@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
 
 /**
@@ -25,6 +26,10 @@ import javax.net.ssl.SSLException;
  * that the next call replaces a half-open connection.
  */
 final class ClientConnection extends Connection {
+  /** What Netty puts before a system error, such as "Connection refused". */
+  private static final Pattern NATIVE_CALL_PREFIX =
+      Pattern.compile("^\\w+\\(\\.\\.\\) failed[^:]*: ");
+
   private static final int HANDSHAKE_TICKS = 20;
   private static final int BUSY_PING_TICKS = 2;
   private static final int IDLE_PING_TICKS = 10;
@@ -173,7 +178,10 @@ final class ClientConnection extends Connection {
 
   private RpcException convertCloseCause(Throwable cause) {
     Throwable rootCause = Throwables.getRootCause(cause);
-    String reason = Objects.toString(rootCause.getMessage(), "the peer closed the connection");
+    String reason =
+        NATIVE_CALL_PREFIX
+            .matcher(Objects.toString(rootCause.getMessage(), "the peer closed the connection"))
+            .replaceFirst("");
     if (cause instanceof RpcException refusal) {
       return new RpcException(refusal.getCode(), address + ": " + reason);
     }
