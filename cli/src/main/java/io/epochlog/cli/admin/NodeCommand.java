@@ -61,8 +61,12 @@ public final class NodeCommand extends AdminCommand {
         node.getRole().equals("blob")
             ? Formats.formatBytes(node.getUsedBytes()) + " on disk"
             : node.getActorCount() + " actors";
-    String description = "%s is %s, with %s".formatted(nodeId, node.getState(), load);
-    return new Progress(node.getState().equals("drained"), description, findObstacle(status, node));
+    boolean isDrained = node.getState().equals("drained");
+    String description =
+        isDrained
+            ? nodeId + " is drained. Once it is stopped, node remove forgets it."
+            : "%s is %s, with %s".formatted(nodeId, node.getState(), load);
+    return new Progress(isDrained, description, findObstacle(status, node));
   }
 
   /** Returns why the node's load has nowhere to go, if that is so. */
