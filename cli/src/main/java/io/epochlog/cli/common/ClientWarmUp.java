@@ -69,10 +69,15 @@ public final class ClientWarmUp {
   }
 
   private static void loadMessages() {
-    Request.newBuilder().setGetStatus(GetStatusRequest.getDefaultInstance()).build().toByteArray();
-    Response.newBuilder()
-        .setGetStatus(GetStatusResponse.newBuilder().addJobs(JobStatus.getDefaultInstance()))
-        .build()
-        .toByteArray();
+    byte[] _ =
+        Request.newBuilder()
+            .setGetStatus(GetStatusRequest.getDefaultInstance())
+            .build()
+            .toByteArray();
+    byte[] _ =
+        Response.newBuilder()
+            .setGetStatus(GetStatusResponse.newBuilder().addJobs(JobStatus.getDefaultInstance()))
+            .build()
+            .toByteArray();
   }
 }
