@@ -51,6 +51,7 @@ samples 1 s apart caught 4, 5 or 6 of those steps in their window. `RateMeter` n
 ## Rolling restart
 
 With 400 actors and 120,000 rows/s on a machine at a load of about 80, the longest checkpoint over the restart
-of all ten nodes was 2.6 s, and the median 75 ms. A stopping leader does not hand over, so its restart costs
+of all ten nodes was 2.6 s, and the median 75 ms. A second run, on later code at a load of about 40, had 0.85 s
+and 50 ms. A stopping leader does not hand over, so its restart costs
 an election and a recovery. Ratis's leadership transfer was not tried: it skips the pre-vote, whose replies
 carry the tokens that `VoteGuard` needs.
