@@ -25,6 +25,11 @@ Tests on real processes reach a few interleavings a minute. The races in this de
 
 Two failures were the simulator's own. Its disk did not sync the directory at a node's start, which the real one does. And `HistoricalReadsObeyBudget` assumed that grants of one instant are answered in the order in which they are made.
 
+Someone who wrote neither correction reviewed both, and changed neither.
+
+- **Directory sync: as strict as before.** `FileBlobDisk.loadBlobs` ends with `syncDirectory`, so the model now does what the real disk does and no more. It makes directory entries durable, not file contents, and a power loss still drops unsynced changes before the start. `skip-directory-sync` is still caught, by seed 2.
+- **Simultaneous grants: as strict for every amount of bytes.** With one grant in an instant the condition is unchanged. With several, it accepts a set exactly if the old check accepts it in some order, so the overshoot is still at most one grant. It no longer judges the order within an instant, which replies do not show. A bucket that keeps granting in debt (`overdraw-read-budget`) is caught.
+
 ## Planted faults
 
 `simulation/check-planted-faults` applies each patch alone. All were caught. The seed is the first failure that one of three threads reported, counting from 1.
@@ -42,12 +47,15 @@ Two failures were the simulator's own. Its disk did not sync the directory at a 
 | `ignore-backlog-in-credit` | Credit is granted up to the cap, whatever the backlog. | 2447 | `BacklogStaysWithinCap` |
 | `ignore-generation` | A phase counts a report of any generation. | 85 | `PhasesNeedPlannedActors` |
 | `leak-prefetched-frames` | A lane keeps its prefetched frames when its connection closes. | 1 | `DroppedJobsLeakNothing` |
+| `overdraw-read-budget` | The read budget keeps granting while it is up to 2,000 bytes in debt. | 215 | `HistoricalReadsObeyBudget` |
 | `read-uncommitted-epoch` | The leader shows a cut to readers when it is reported, before its checkpoint commits. | 2 | `SinksSeeOnlySavedRows` |
 | `read-without-budget` | A lane reads history without asking for budget. | 67 | `HistoricalReadsObeyBudget` |
 | `reclaim-behind-fastest-lane` | A blob is deleted once the first of its vnodes is truncated past it. | 1 | `ReclamationFollowsCommit` |
 | `replace-replica-early` | A replica is moved in the metadata before its copy exists. | 48 | `SavedRowsAreDurable` |
+| `restage-committed-range` | The leader commits a range again when the table is ahead of the truncation point. | 230 | `SimulatedTable` |
 | `skip-directory-sync` | A blob node acknowledges the first append without syncing the directory. | 2 | `SavedRowsAreDurable` |
 | `truncate-before-commit` | A lane reports its truncation points before the sink has committed. | 20 | `ReclamationFollowsCommit` |
+| `truncate-before-table-commit` | The leader truncates when a coordinated sink's rows are staged. | 5 | `ReclamationFollowsCommit` |
 | `wait-for-two-replicas` | A writer treats frames as durable after two acknowledgements. | 2 | `SavedRowsAreDurable` |
 
 `drop-compare-and-set` shows that the simulator produces the races that need the check. It says nothing about the real connectors. `close-blob-early` (seed 1,337 in an earlier run) and `ignore-backlog-in-credit` can escape the 600 seeds of CI. The cap's invariant is loose: it allows the largest row for each of 8 actors, 25 KB, against caps of 0.5 to 50 KB.

@@ -80,6 +80,11 @@ final class ScriptedCoordinator implements ReplicatedLog {
 
   /** Submits a job with 8 vnodes and 4 actors, and starts its writers. */
   ScriptedCoordinator(UnaryOperator<JobSpec.Builder> customizeJob) {
+    this(customizeJob, sink -> sink);
+  }
+
+  ScriptedCoordinator(
+      UnaryOperator<JobSpec.Builder> customizeJob, UnaryOperator<SinkSpec.Builder> customizeSink) {
     for (int i = 0; i < 4; i++) {
       String nodeId = "blob-" + i;
       liveBlobNodes.put(
@@ -112,10 +117,11 @@ final class ScriptedCoordinator implements ReplicatedLog {
                         NewSink.newBuilder()
                             .setSinkId(SINK_ID)
                             .setSpec(
-                                SinkSpec.newBuilder()
-                                    .setName("sink")
-                                    .setShardCount(1)
-                                    .setMaxConnections(4)))));
+                                customizeSink.apply(
+                                    SinkSpec.newBuilder()
+                                        .setName("sink")
+                                        .setShardCount(1)
+                                        .setMaxConnections(4))))));
     runFor(Duration.ofMillis(200));
     if (getJob().getSpec().hasSource()) {
       reportStart();

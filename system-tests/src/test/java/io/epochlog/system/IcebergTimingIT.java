@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.Record;
@@ -30,7 +31,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  */
 @EnabledIfSystemProperty(named = "epochlog.timing", matches = "true")
 class IcebergTimingIT {
-  private static final int REPEAT_COUNT = 4;
+  private static final int REPEAT_COUNT = 3;
   private static final int CHUNK_ROW_COUNT = 50_000;
 
   @RegisterExtension final TestCluster cluster = new TestCluster();
@@ -43,8 +44,7 @@ class IcebergTimingIT {
   @Test
   void timesSmallCommits() throws Exception {
     Table bareTable = startJob(20_000);
-    for (int repeat = 0; repeat < 10 * REPEAT_COUNT; repeat++) {
-      job.waitForCommit();
+    for (int repeat = 0; repeat < 5 * REPEAT_COUNT; repeat++) {
       long epoch = cluster.getJob().getCommittedEpoch();
       JobStatus saved = pollJob(status -> status.getCommittedEpoch() > epoch);
       long startNanos = System.nanoTime();
@@ -57,17 +57,23 @@ class IcebergTimingIT {
   /** A backlog, from the command that resumes the sink to the last truncation. */
   @Test
   void timesLargeBacklogs() throws Exception {
-    Table bareTable = startJob(500_000);
+    Table bareTable = startJob(80_000);
+    cluster.runCommand("sink", "pause", TestCluster.JOB_NAME, "lake");
     for (int repeat = 0; repeat < REPEAT_COUNT; repeat++) {
-      cluster.runCommand("sink", "pause", TestCluster.JOB_NAME, "lake");
-      cluster.runCommand("job", "resume", TestCluster.JOB_NAME);
-      cluster.waitForJob("a backlog", status -> status.getBacklogRows() > 3_000_000);
-      cluster.runCommand("job", "pause", TestCluster.JOB_NAME);
-      long rowCount = cluster.waitForCheckpoints(3).getBacklogRows();
+      JobStatus before =
+          cluster.waitForJob("a backlog", status -> status.getBacklogRows() > 1_500_000);
       long startNanos = System.nanoTime();
       cluster.runCommand("sink", "resume", TestCluster.JOB_NAME, "lake");
-      cluster.waitForJob("an empty backlog", status -> status.getBacklogRows() == 0);
-      printResult(rowCount, System.nanoTime() - startNanos, bareTable);
+      JobStatus after =
+          cluster.waitForJob(
+              "the commit of the backlog",
+              status -> status.getSinks(0).getTruncatedEpoch() >= before.getCommittedEpoch());
+      long sinkNanos = System.nanoTime() - startNanos;
+      cluster.runCommand("sink", "pause", TestCluster.JOB_NAME, "lake");
+      printResult(
+          after.getSinks(0).getCommittedRows() - before.getSinks(0).getCommittedRows(),
+          sinkNanos,
+          bareTable);
     }
   }
 
@@ -92,20 +98,24 @@ class IcebergTimingIT {
   }
 
   private void printResult(long rowCount, long sinkNanos, Table bareTable) throws IOException {
-    long bareNanos = timeBareWriter(bareTable, rowCount);
     System.out.printf(
-        "%d rows: sink %d ms, bare writer %d ms, %d%%%n",
-        rowCount, sinkNanos / 1_000_000, bareNanos / 1_000_000, 100 * bareNanos / sinkNanos);
+        "%d rows: sink %d ms, bare writer %d ms, bare writer with the sink's dictionary size %d ms%n",
+        rowCount,
+        sinkNanos / 1_000_000,
+        timeBareWriter(bareTable, rowCount, TableProperties.PARQUET_DICT_SIZE_BYTES_DEFAULT)
+            / 1_000_000,
+        timeBareWriter(bareTable, rowCount, 64 << 10) / 1_000_000);
   }
 
   /** Creating the records is not timed. */
-  private long timeBareWriter(Table table, long rowCount) throws IOException {
+  private long timeBareWriter(Table table, long rowCount, int dictionaryBytes) throws IOException {
     long startNanos = System.nanoTime();
     long untimedNanos = 0;
     String location = table.locationProvider().newDataLocation(UUID.randomUUID() + ".parquet");
     DataWriter<Record> writer =
         Parquet.writeData(table.io().newOutputFile(location))
             .forTable(table)
+            .set(TableProperties.PARQUET_DICT_SIZE_BYTES, Integer.toString(dictionaryBytes))
             .createWriterFunc(GenericParquetWriter::create)
             .build();
     try (writer) {

@@ -67,6 +67,7 @@ final class JobController {
             (checkpointed, latency) -> {
               readBudget.recordCheckpoint(checkpointed, latency);
               logLocator.announceCheckpoint();
+              sinksById.values().forEach(entry -> entry.readers().advanceCommits());
             });
   }
 

@@ -91,10 +91,7 @@ public final class ReaderController {
    * Starts a new generation if the current one has failed or no longer fits. Called on each tick.
    */
   public void advance() {
-    followGeneration();
-    if (commits != null) {
-      commits.advance();
-    }
+    advanceCommits();
     if (!delivered && log.isDelivered(sink)) {
       delivered = true;
       term.invalidateAssignments();
@@ -116,6 +113,14 @@ public final class ReaderController {
         || workers.needsRebalance(
             plan, planner.countReaderWorkers(sink.getParallelism(), sink.getSpec()))) {
       startGeneration(planner, PhaseKind.RESCALE);
+    }
+  }
+
+  /** Starts a coordinated sink's next range if it is due. Also called after each checkpoint. */
+  public void advanceCommits() {
+    followGeneration();
+    if (commits != null) {
+      commits.advance();
     }
   }
 

@@ -36,6 +36,12 @@ final class FileStager {
   /** Iceberg's default of 128 MiB for each lane would exceed a worker's heap. */
   private static final long DEFAULT_ROW_GROUP_BYTES = 16L << 20;
 
+  /**
+   * Each row group hashes a column's values until its dictionary is this large. Iceberg's default
+   * of 2 MiB took 60% more CPU for the same file size; see journal/coordinated-commit.md.
+   */
+  private static final long DEFAULT_DICTIONARY_BYTES = 64L << 10;
+
   /** With more partitions in a range than these limits allow, the largest file is closed early. */
   private static final int MAX_OPEN_FILE_COUNT = 32;
 
@@ -124,6 +130,7 @@ final class FileStager {
     locations.add(file.location());
     return Parquet.writeData(file)
         .set(TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES, Long.toString(DEFAULT_ROW_GROUP_BYTES))
+        .set(TableProperties.PARQUET_DICT_SIZE_BYTES, Long.toString(DEFAULT_DICTIONARY_BYTES))
         .forTable(table)
         .withPartition(key)
         .createWriterFunc(InternalWriter::createWriter)

@@ -1,0 +1,118 @@
+package io.epochlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.rpc.proto.CommitTask;
+import io.epochlog.rpc.proto.PollCommitTaskRequest;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.SinkStatus;
+import io.epochlog.rpc.proto.StagedRows;
+import io.epochlog.rpc.proto.TableProgressMessage;
+import io.epochlog.rpc.proto.TruncationPoints;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The leader's choice of ranges for a coordinated sink, and its reaction to the table's progress.
+ */
+class SinkCommitTest {
+  private static final int EPOCH_BYTES = 400;
+
+  private final ScriptedCoordinator coordinator =
+      new ScriptedCoordinator(
+          job -> job.setBacklogCapBytes(10 * EPOCH_BYTES),
+          sink -> sink.setCoordinated(true).setMaxConnections(1).setCommitIntervalMs(60_000));
+
+  @Test
+  void commitsBacklogInBoundedRangesAndWaitsForTheIntervalAtTheHead() {
+    commitEpochs(7);
+    CommitTask task = finishTask(pollTask(), 0, 0);
+    for (long lastEpoch : List.of(3L, 6L)) {
+      assertThat(task.getStage().getPhase().getEpoch()).isEqualTo(lastEpoch);
+      CommitTask commit = reportStagedRows(task);
+      assertThat(commit.getCommit().getExpected().getRowCount()).isEqualTo(lastEpoch - 3);
+      assertThat(getSink().getTruncatedEpoch()).isEqualTo(lastEpoch - 3);
+      task = finishTask(commit, lastEpoch, lastEpoch);
+    }
+
+    assertThat(task.getTaskId()).isZero();
+    assertThat(getSink().getBacklogRows()).isEqualTo(1);
+  }
+
+  @Test
+  void truncatesToTheProgressOfAnUnrecordedCommit() {
+    commitEpochs(3);
+    CommitTask count = finishTask(pollTask(), 2, 2);
+    assertThat(count.getStage().getCountOnly()).isTrue();
+
+    CommitTask next = reportStagedRows(count);
+
+    assertThat(getSink().getTruncatedEpoch()).isEqualTo(2);
+    assertThat(next.getStage().getCountOnly()).isFalse();
+    assertThat(next.getStage().getPhase().getEpoch()).isEqualTo(3);
+  }
+
+  @Test
+  void stopsWhenTheTableHoldsRowsThatTheLogLacks() {
+    commitEpochs(2);
+
+    reportStagedRows(finishTask(pollTask(), 2, 5));
+
+    assertThat(getSink().getState()).isEqualTo("stopped");
+    assertThat(getSink().getLastError()).contains("holds 5 rows up to epoch 2, and the log has 2");
+    assertThat(getSink().getTruncatedEpoch()).isZero();
+  }
+
+  /** Each epoch has one row, in the same vnode. */
+  private void commitEpochs(int count) {
+    for (int index = 0; index < count; index++) {
+      coordinator.commitBlob(EPOCH_BYTES);
+    }
+  }
+
+  private CommitTask reportStagedRows(CommitTask task) {
+    long epoch = task.getStage().getPhase().getEpoch();
+    int writtenVnode = coordinator.getAssignments("worker-0").getWriters(0).getVnodes().getStart();
+    TruncationPoints.Builder end = task.getStage().getStart().toBuilder();
+    for (int vnode = 0; vnode < end.getEpochsCount(); vnode++) {
+      end.setEpochs(vnode, epoch);
+    }
+    end.setNextSequences(writtenVnode, epoch).setStoredBytes(writtenVnode, epoch * EPOCH_BYTES);
+    String nodeId = getLaneNodeId();
+    assertThat(
+            coordinator.sendReport(
+                ReportPhaseRequest.newBuilder()
+                    .setPhase(task.getStage().getPhase())
+                    .setWorker(ScriptedCoordinator.getWorker(nodeId))
+                    .addAllActors(coordinator.getAssignments(nodeId).getReaders(0).getActorsList())
+                    .setStaged(StagedRows.newBuilder().setTaskId(task.getTaskId()).setEnd(end))))
+        .isEmpty();
+    return pollTask();
+  }
+
+  private CommitTask pollTask() {
+    return finishTask(CommitTask.getDefaultInstance(), 0, 0);
+  }
+
+  /** Reports the table's progress as the result of {@code task}, and returns the next task. */
+  private CommitTask finishTask(CommitTask task, long epoch, long rowCount) {
+    String nodeId = getLaneNodeId();
+    PollCommitTaskRequest.Builder poll =
+        PollCommitTaskRequest.newBuilder()
+            .setLane(
+                ScriptedCoordinator.getLaneId(
+                    nodeId, coordinator.getAssignments(nodeId).getReaders(0)))
+            .setFinishedTaskId(task.getTaskId())
+            .setProgress(TableProgressMessage.newBuilder().setEpoch(epoch).setRowCount(rowCount));
+    return coordinator.call(Request.newBuilder().setPollCommitTask(poll)).getPollCommitTask();
+  }
+
+  private String getLaneNodeId() {
+    return coordinator.getAssignments("worker-0").getReadersCount() > 0 ? "worker-0" : "worker-1";
+  }
+
+  private SinkStatus getSink() {
+    return coordinator.getJob().getSinks(0);
+  }
+}
