@@ -11,10 +11,14 @@ import io.epochlog.connector.sql.WriteMode;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.List;
 
-/** Applies rows one by one, in log order. */
+/** Applies rows in log order. */
 final class SqliteRowWriter implements RowWriter {
+  /** The values in one statement of mode append. More take longer to prepare and are no faster. */
+  private static final int APPEND_PARAMETER_COUNT = 512;
+
   private final Connection connection;
   private final TableName table;
   private final List<ColumnMapping> columns;
@@ -49,6 +53,7 @@ final class SqliteRowWriter implements RowWriter {
   @Override
   public void writeRows(RowBuffer rows, int fromRow, int toRow) throws SQLException {
     WriteMode mode = options.mode();
+    int firstSingleRow = mode == WriteMode.APPEND ? appendGroups(rows, fromRow, toRow) : fromRow;
     try (RowStatement insertion = prepareStatement(buildInsertSql());
         RowStatement update =
             mode == WriteMode.INCREMENT ? prepareStatement(buildUpdateSql()) : null;
@@ -56,25 +61,40 @@ final class SqliteRowWriter implements RowWriter {
             mode == WriteMode.UPSERT
                 ? prepareStatement("DELETE FROM " + table + buildKeyFilter())
                 : null) {
-      for (int row = fromRow; row < toRow; row++) {
+      for (int row = firstSingleRow; row < toRow; row++) {
         if (deletion != null && rows.isRetraction(row)) {
           executeRow(deletion, rows, row);
-        } else if (mode == WriteMode.APPEND) {
-          bindRow(insertion, rows, row).addBatch();
         } else if (update == null || executeRow(update, rows, row) == 0) {
           executeRow(insertion, rows, row);
         }
       }
-      insertion.statement().executeBatch();
     }
   }
 
-  private int executeRow(RowStatement prepared, RowBuffer rows, int row) throws SQLException {
-    return bindRow(prepared, rows, row).executeUpdate();
+  /** Inserts whole groups of rows with one statement each, and returns the first remaining row. */
+  private int appendGroups(RowBuffer rows, int fromRow, int toRow) throws SQLException {
+    int groupRowCount = Math.max(1, APPEND_PARAMETER_COUNT / converters.length);
+    if (toRow - fromRow < groupRowCount) {
+      return fromRow;
+    }
+    String tuple = "(" + String.join(", ", Collections.nCopies(converters.length, "?")) + ")";
+    String sql = buildInsertSql(String.join(", ", Collections.nCopies(groupRowCount, tuple)));
+    int row = fromRow;
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      while (toRow - row >= groupRowCount) {
+        int parameterIndex = 1;
+        for (int groupEnd = row + groupRowCount; row < groupEnd; row++) {
+          for (SqliteValues converter : converters) {
+            statement.setObject(parameterIndex++, converter.convertValue(rows, row));
+          }
+        }
+        statement.executeUpdate();
+      }
+    }
+    return row;
   }
 
-  private PreparedStatement bindRow(RowStatement prepared, RowBuffer rows, int row)
-      throws SQLException {
+  private int executeRow(RowStatement prepared, RowBuffer rows, int row) throws SQLException {
     PreparedStatement statement = prepared.statement();
     for (int index = 0; index < prepared.parameterCount(); index++) {
       if (index < converters.length) {
@@ -83,7 +103,7 @@ final class SqliteRowWriter implements RowWriter {
         statement.setInt(index + 1, rows.isRetraction(row) ? -1 : 1);
       }
     }
-    return statement;
+    return statement.executeUpdate();
   }
 
   private RowStatement prepareStatement(String sql) throws SQLException {
@@ -95,9 +115,7 @@ final class SqliteRowWriter implements RowWriter {
   private String buildInsertSql() {
     String values =
         columns.stream().map(column -> buildNewValue(column, "NULL")).collect(joining(", "));
-    String sql =
-        "INSERT INTO %s (%s) VALUES (%s)"
-            .formatted(table, ColumnMapping.joinNames(columns), values);
+    String sql = buildInsertSql("(" + values + ")");
     if (options.mode() == WriteMode.APPEND) {
       return sql;
     }
@@ -108,6 +126,11 @@ final class SqliteRowWriter implements RowWriter {
             ? "NOTHING"
             : "UPDATE SET " + ColumnMapping.joinColumns(valueColumns, "%1$s = excluded.%1$s", ", ");
     return "%s ON CONFLICT (%s) DO %s".formatted(sql, ColumnMapping.joinNames(keyColumns), action);
+  }
+
+  private String buildInsertSql(String tuples) {
+    return "INSERT INTO %s (%s) VALUES %s"
+        .formatted(table, ColumnMapping.joinNames(columns), tuples);
   }
 
   /** An upsert would check the table's constraints against the delta and not only the sum. */
@@ -144,7 +167,15 @@ final class SqliteRowWriter implements RowWriter {
                       sign,
                       converters[index].hasTextAffinity());
         };
-    return "CASE WHEN %s IS NULL THEN %s ELSE %s END".formatted(value, storedValue, sum);
+    // A sum that SQLite keeps an integer is exact, and needs no call into Java.
+    String integerCase =
+        """
+        WHEN typeof(%1$s) = 'integer' AND typeof(%2$s) = 'integer'
+          AND typeof(%1$s + %2$s * %3$s) = 'integer' THEN %1$s + %2$s * %3$s
+        """
+            .formatted(storedValue, value, sign);
+    return "CASE WHEN %s IS NULL THEN %s %s ELSE %s END"
+        .formatted(value, storedValue, integerCase, sum);
   }
 
   private String buildKeyFilter() {

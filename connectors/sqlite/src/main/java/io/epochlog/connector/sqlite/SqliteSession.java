@@ -68,6 +68,10 @@ final class SqliteSession implements SqlSession {
     Connection opened = config.createConnection("jdbc:sqlite:" + file);
     try {
       BusyHandler.setHandler(opened, new LockWaiter());
+      // The page size applies only to a new file. Larger pages need fewer system calls.
+      Statements.executeSql(opened, "PRAGMA page_size = 16384");
+      // 16 MiB, which holds the hot pages of a keyed table.
+      Statements.executeSql(opened, "PRAGMA cache_size = -16384");
       Statements.executeSql(opened, "PRAGMA journal_mode = WAL");
       Statements.executeSql(opened, "PRAGMA synchronous = FULL");
       Statements.executeSql(opened, "PRAGMA fullfsync = ON");

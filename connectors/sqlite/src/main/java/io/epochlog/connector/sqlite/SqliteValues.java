@@ -5,8 +5,6 @@ import io.epochlog.connector.sql.RowBuffer;
 import io.epochlog.core.row.ColumnVector;
 import java.math.BigDecimal;
 import java.sql.SQLException;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -21,10 +19,7 @@ final class SqliteValues {
       Pattern.compile("\\s*+[+-]?(\\d++\\.?+\\d*+|\\.\\d++)([eE][+-]?\\d++)?\\s*+");
   private static final Pattern CANONICAL_INTEGER_PATTERN = Pattern.compile("0|-?[1-9]\\d{0,14}");
 
-  /** A fixed width makes text order equal time order. */
-  private static final DateTimeFormatter TIMESTAMP_FORMAT =
-      new DateTimeFormatterBuilder().appendInstant(6).toFormatter(Locale.ROOT);
-
+  private final TimestampFormatter timestamps = new TimestampFormatter();
   private final ColumnMapping column;
   private final Affinity affinity;
 
@@ -64,7 +59,7 @@ final class SqliteValues {
       case BYTES -> values.getBytes(row);
       case UUID -> values.getUuid(row).toString();
       case DATE -> values.getDate(row).toString();
-      case TIMESTAMP -> TIMESTAMP_FORMAT.format(values.getTimestamp(row));
+      case TIMESTAMP -> timestamps.formatTimestamp(values.getLong(row));
     };
   }
 

@@ -22,6 +22,7 @@ import java.sql.SQLException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,5 +102,17 @@ final class SqliteSinkTest extends SqlSinkContract {
   void refusesUrlThatIsNotDurable(String url) {
     assertThatThrownBy(() -> createSink(SCHEMA, Map.of("url", url)))
         .isInstanceOf(InvalidOptionException.class);
+  }
+
+  @Test
+  void keepsOrderAndFindsRejectedRowInLargeCommit() throws Exception {
+    executeSql("CREATE TABLE events (id bigint CHECK (id <> 300), name text)");
+    SinkDriver driver = openDriver(SCHEMA, Map.of("dead_letter_table", "rejects"));
+    IntStream.range(0, 1000).forEach(id -> driver.addRow(0, id, "a"));
+    driver.commitRows();
+    assertThat(queryText("SELECT id FROM events ORDER BY rowid"))
+        .isEqualTo(
+            IntStream.range(0, 1000).filter(id -> id != 300).mapToObj(String::valueOf).toList());
+    assertThat(queryText("SELECT _seq FROM rejects")).containsExactly("300");
   }
 }
