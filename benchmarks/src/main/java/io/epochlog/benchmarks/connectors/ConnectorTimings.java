@@ -40,10 +40,12 @@ public final class ConnectorTimings {
   /** Prints the timings of the connector that the only argument names. */
   public static void main(String[] arguments) throws Exception {
     switch (String.join(" ", arguments)) {
+      case "file" -> FileSourceTiming.printTimings();
       case "kafka" -> KafkaSourceTiming.printTimings();
-      case "postgres" -> KeyedSinkTiming.printTimings();
+      case "postgres" -> PostgresSinkTiming.printTimings();
+      case "sqlite" -> SqliteSinkTiming.printTimings();
       default -> {
-        System.err.println("Usage: run-connectors kafka|postgres");
+        System.err.println("Usage: run-connectors file|kafka|postgres|sqlite");
         System.exit(2);
       }
     }

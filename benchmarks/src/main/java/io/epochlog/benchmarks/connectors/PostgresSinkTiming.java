@@ -5,7 +5,6 @@ import static io.epochlog.benchmarks.connectors.ConnectorTimings.SCHEMA;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import io.epochlog.benchmarks.connectors.ConnectorTimings.Payment;
 import io.epochlog.client.connector.ConnectorOptions;
@@ -26,57 +25,68 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /**
  * One connection that applies the same commits to an empty table: the PostgreSQL sink, batched JDBC
- * statements, and {@code COPY} of encoded rows to a temporary table followed by one merge.
+ * statements, and {@code COPY} of encoded rows, in a keyed mode to a temporary table followed by
+ * one merge.
  */
-final class KeyedSinkTiming {
+final class PostgresSinkTiming {
   /** One connection's share with the defaults of 4,096 vnodes and 16 connections. */
   private static final VnodeRange VNODES = new VnodeRange(0, 256);
 
   private final PostgresServer server;
+  private final String mode;
   private final boolean increment;
   private final List<List<Payment>> commits;
   private final String conflictClause;
   private @Nullable String expectedChecksum;
 
-  private KeyedSinkTiming(PostgresServer server, boolean increment, List<List<Payment>> commits) {
+  private PostgresSinkTiming(PostgresServer server, String mode, List<List<Payment>> commits) {
     this.server = server;
-    this.increment = increment;
+    this.mode = mode;
+    increment = mode.equals("increment");
     this.commits = commits;
     conflictClause =
-        " ON CONFLICT (card_id) DO UPDATE SET merchant = excluded.merchant, "
-            + (increment
-                ? "payments = totals.payments + excluded.payments, amount = totals.amount + excluded.amount"
-                : "payments = excluded.payments, amount = excluded.amount");
+        mode.equals("append")
+            ? ""
+            : " ON CONFLICT (card_id) DO UPDATE SET merchant = excluded.merchant, "
+                + (increment
+                    ? "payments = totals.payments + excluded.payments, amount = totals.amount + excluded.amount"
+                    : "payments = excluded.payments, amount = excluded.amount");
   }
 
   static void printTimings() throws Exception {
     SplittableRandom random = new SplittableRandom();
     try (PostgresServer server = PostgresServer.startNew("max_wal_size = 4GB")) {
-      for (String mode : List.of("increment", "upsert")) {
-        for (int commitRowCount : new int[] {100_000, 500}) {
+      for (String mode : List.of("append", "increment", "upsert")) {
+        for (int commitRowCount : new int[] {100_000, 2000, 500}) {
           List<Payment> payments =
               Stream.generate(() -> Payment.draw(random))
                   .limit(Math.max(2 * commitRowCount, 20_000))
                   .toList();
-          KeyedSinkTiming timing =
-              new KeyedSinkTiming(
-                  server, mode.equals("increment"), Lists.partition(payments, commitRowCount));
+          PostgresSinkTiming timing =
+              new PostgresSinkTiming(server, mode, Lists.partition(payments, commitRowCount));
+          Map<String, Callable<Duration>> candidates = new LinkedHashMap<>();
+          candidates.put("sink", () -> timing.runOnNewTable(timing::writeWithSink));
+          candidates.put("COPY", () -> timing.runOnNewTable(timing::writeWithCopy));
+          // In larger commits, JDBC batches take several times as long as COPY.
+          if (commitRowCount == 500) {
+            candidates.put("JDBC batch", () -> timing.runOnNewTable(timing::writeWithBatches));
+          }
           ConnectorTimings.compareCandidates(
               "%s, %d commits of %d rows".formatted(mode, timing.commits.size(), commitRowCount),
-              ImmutableMap.of(
-                  "sink", () -> timing.runOnNewTable(() -> timing.writeWithSink(mode)),
-                  "JDBC batch", () -> timing.runOnNewTable(timing::writeWithBatches),
-                  "COPY and merge", () -> timing.runOnNewTable(timing::writeWithCopy)));
+              candidates);
         }
       }
     }
@@ -86,8 +96,9 @@ final class KeyedSinkTiming {
     server.executeSql(
         """
         DROP TABLE IF EXISTS totals, epochlog_progress;
-        CREATE TABLE totals (card_id text PRIMARY KEY, payments bigint, amount bigint, merchant text)
-        """);
+        CREATE TABLE totals (card_id text %s, payments bigint, amount bigint, merchant text)
+        """
+            .formatted(mode.equals("append") ? "" : "PRIMARY KEY"));
     Duration elapsed = candidate.call();
     try (Connection connection = server.openConnection()) {
       String query = "SELECT sum(hashtext(totals::text)) FROM totals";
@@ -98,7 +109,7 @@ final class KeyedSinkTiming {
     return elapsed;
   }
 
-  private Duration writeWithSink(String mode) throws SinkException {
+  private Duration writeWithSink() throws SinkException {
     ConnectorOptions options =
         ConnectorOptions.create("postgres", Path.of("."))
             .withOption("url", server.getUrl())
@@ -149,7 +160,7 @@ final class KeyedSinkTiming {
         increment
             ? "SELECT card_id, sum(payments), sum(amount), (array_agg(merchant ORDER BY n DESC))[1] FROM staging GROUP BY card_id"
             : "SELECT DISTINCT ON (card_id) card_id, payments, amount, merchant FROM staging ORDER BY card_id, n DESC";
-    List<byte[]> encodedCommits = commits.stream().map(KeyedSinkTiming::encodeRows).toList();
+    List<byte[]> encodedCommits = commits.stream().map(this::encodeRows).toList();
     try (Connection connection = server.openConnection()) {
       Statements.executeSql(
           connection,
@@ -157,25 +168,31 @@ final class KeyedSinkTiming {
       connection.setAutoCommit(false);
       Stopwatch stopwatch = Stopwatch.createStarted();
       for (byte[] encoded : encodedCommits) {
-        connection
-            .unwrap(PGConnection.class)
-            .getCopyAPI()
-            .copyIn("COPY staging FROM STDIN", new ByteArrayInputStream(encoded));
-        Statements.executeSql(
-            connection, "INSERT INTO totals " + changes + conflictClause + "; TRUNCATE staging");
+        CopyManager copyManager = connection.unwrap(PGConnection.class).getCopyAPI();
+        if (mode.equals("append")) {
+          copyManager.copyIn("COPY totals FROM STDIN", new ByteArrayInputStream(encoded));
+        } else {
+          copyManager.copyIn("COPY staging FROM STDIN", new ByteArrayInputStream(encoded));
+          Statements.executeSql(
+              connection, "INSERT INTO totals " + changes + conflictClause + "; TRUNCATE staging");
+        }
         connection.commit();
       }
       return stopwatch.elapsed();
     }
   }
 
-  private static byte[] encodeRows(List<Payment> payments) {
+  private byte[] encodeRows(List<Payment> payments) {
     StringBuilder text = new StringBuilder();
     for (int index = 0; index < payments.size(); index++) {
       Payment payment = payments.get(index);
       text.append(
-          "%s\t1\t%d\t%s\t%d\n"
-              .formatted(payment.cardId(), payment.amount(), payment.merchant(), index));
+          "%s\t1\t%d\t%s%s\n"
+              .formatted(
+                  payment.cardId(),
+                  payment.amount(),
+                  payment.merchant(),
+                  mode.equals("append") ? "" : "\t" + index));
     }
     return text.toString().getBytes(UTF_8);
   }
