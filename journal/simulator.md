@@ -72,3 +72,14 @@ Commit `748508b` stops checking a grant that is answered at the very instant at 
 change: in seed 1899 the grant had been decided under the old ceiling. It was checked by a second model,
 which had not written it. The exemption covers one instant of simulated time for each update, such grants
 still count toward the bytes that may be read, and every later grant is checked as before.
+
+## Two failures in 40,000 seeds, after the tuning
+
+- **Seed 33304, a product fault.** A node never returned, and its replicas were not all repaired after
+  75 s. Repair tasks listed the dead node among their sources, and a copy that started there waited out a
+  10 s read timeout. Readers probe and fail over within 500 ms, but repair reads one source at a time.
+  Tasks now list only nodes that are up.
+- **Seed 8378, a fault of the simulated disk.** A repaired replica was synced and renamed, and the power
+  failed before the directory sync. The disk drew that the rename survived, so the replica was durable,
+  but it recorded durable lengths only at a directory sync. It now records the file's synced length for a
+  rename that survives too.

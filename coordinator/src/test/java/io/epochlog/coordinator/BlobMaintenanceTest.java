@@ -34,6 +34,9 @@ class BlobMaintenanceTest {
     assertThat(coordinator.getBlobReply(spareNodeId).getRepairsList())
         .map(RepairTask::getLength)
         .containsExactly(100L);
+    assertThat(coordinator.getBlobReply(spareNodeId).getRepairs(0).getSourcesList())
+        .map(Replica::getNodeId)
+        .containsExactlyInAnyOrderElementsOf(holders.subList(1, 3));
     coordinator
         .getHeartbeat(spareNodeId)
         .addReplicasBuilder()

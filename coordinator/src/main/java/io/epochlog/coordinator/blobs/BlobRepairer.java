@@ -102,6 +102,8 @@ final class BlobRepairer {
                 .addAllSources(
                     nodes.getReplicas(blob).stream()
                         .filter(source -> !source.getNodeId().equals(nodeId))
+                        // A copy would wait out a read timeout for each source that is down.
+                        .filter(source -> nodes.isUp(source.getNodeId()))
                         .toList())
                 .build());
       }

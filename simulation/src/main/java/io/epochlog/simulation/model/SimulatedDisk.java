@@ -96,6 +96,7 @@ public final class SimulatedDisk implements BlobDisk {
     for (DirectoryChange change : unsyncedChanges) {
       if (change.madeAtNanos <= nowNanos && draws.drawChance(0.5)) {
         applyChange(change, durableFiles);
+        recordDurableLength(change.blobId);
       }
     }
     for (SimulatedFile file : durableFiles.values()) {
