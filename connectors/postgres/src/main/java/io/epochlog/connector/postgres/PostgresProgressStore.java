@@ -13,16 +13,14 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Updates all vnodes and commits in one round trip; one statement per vnode costs as much as
- * copying tens of thousands of rows. Arrays indexed by vnode leave the planner no join to get
- * wrong.
+ * Updates all vnodes of a commit in one statement; one statement per vnode costs as much as copying
+ * tens of thousands of rows. Arrays indexed by vnode leave the planner no join to get wrong.
  *
  * <p>The statement locks rows in the order of its scan. A claim terminates the older connections
  * first, so it can deadlock with one only if that belongs to another role; both then retry.
  */
 final class PostgresProgressStore extends ProgressStore {
   private static final long NO_UPDATE = -1;
-  private static final String MISMATCH_TEXT = "epochlog is fenced; matching vnodes:";
 
   private final Connection connection;
   private final SinkClaim claim;
@@ -32,19 +30,14 @@ final class PostgresProgressStore extends ProgressStore {
     super(connection, table, claim);
     this.connection = connection;
     this.claim = claim;
-    // A mismatch fails the cast. That aborts the transaction, so the COMMIT needs no round trip.
     updateSql =
         """
-        WITH updated AS (
-          UPDATE %1$s SET epoch = (?::bigint[])[vnode - %2$d + 1],
-            next_sequence = (?::bigint[])[vnode - %2$d + 1]
-          WHERE sink_id = ? AND vnode >= %2$d AND vnode < %3$d AND generation = ?
-            AND next_sequence = (?::bigint[])[vnode - %2$d + 1]
-          RETURNING 1)
-        SELECT ('%4$s ' || count(*))::integer FROM updated HAVING count(*) <> ?;
-        COMMIT
+        UPDATE %1$s SET epoch = (?::bigint[])[vnode - %2$d + 1],
+          next_sequence = (?::bigint[])[vnode - %2$d + 1]
+        WHERE sink_id = ? AND vnode >= %2$d AND vnode < %3$d AND generation = ?
+          AND next_sequence = (?::bigint[])[vnode - %2$d + 1]
         """
-            .formatted(table, claim.vnodes().start(), claim.vnodes().end(), MISMATCH_TEXT);
+            .formatted(table, claim.vnodes().start(), claim.vnodes().end());
   }
 
   /** Free space in each page lets an update skip the index, and needs no vacuum. */
@@ -69,14 +62,13 @@ final class PostgresProgressStore extends ProgressStore {
     long generation = claim.generation().value();
     try (PreparedStatement statement = connection.prepareStatement(updateSql)) {
       Statements.bindParameters(
-          statement, epochs, nextSequences, sinkId, generation, expectedSequences, updates.size());
-      statement.execute();
-    } catch (SQLException e) {
-      if (!String.valueOf(e.getMessage()).contains(MISMATCH_TEXT)) {
-        throw e;
+          statement, epochs, nextSequences, sinkId, generation, expectedSequences);
+      int mismatchCount = updates.size() - statement.executeUpdate();
+      if (mismatchCount != 0) {
+        throw createFencedError(
+            "%d of the vnodes %s have another generation or sequence"
+                .formatted(mismatchCount, claim.vnodes()));
       }
-      throw createFencedError(
-          "some of the vnodes %s have another generation or sequence".formatted(claim.vnodes()));
     }
   }
 }

@@ -116,8 +116,7 @@ public class ProgressStore {
   }
 
   /**
-   * Applies {@code updates} by compare-and-set as the last step of the caller's transaction. It may
-   * also commit that transaction.
+   * Applies {@code updates} by compare-and-set within the caller's transaction.
    *
    * @throws SinkException of kind {@code FENCED} if a generation or a sequence does not match
    */
