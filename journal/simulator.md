@@ -83,3 +83,11 @@ still count toward the bytes that may be read, and every later grant is checked 
   failed before the directory sync. The disk drew that the rename survived, so the replica was durable,
   but it recorded durable lengths only at a directory sync. It now records the file's synced length for a
   rename that survives too.
+
+## One more in 100,000
+
+**Seed 25214, a product fault.** A deposed leader handed a worker a lane with old truncation points. The
+lane asked for an epoch whose blob was already deleted, got an empty list, and stopped with "the sink is
+ahead of the log". No row was wrong, but the lane would have needed an operator. The coordinator now refuses
+a poll for truncated epochs, and replaces the readers' generation after six in a row, since one such poll
+may only be a delayed request.

@@ -1,17 +1,24 @@
 package io.epochlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.rpc.proto.Empty;
 import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.PhaseKind;
+import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.PollWriterResponse;
+import io.epochlog.rpc.proto.ReaderAssignment;
+import io.epochlog.rpc.proto.ReportLaneRequest;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.UpdateJobRequest;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -72,6 +79,32 @@ class CheckpointTest {
     assertThat(coordinator.getJob().getSinks(0).getGeneration()).isEqualTo(1);
     assertThat(coordinator.getAssignments("worker-0").getWriters(0).getNextSequencesList())
         .contains(1L);
+  }
+
+  @Test
+  void replacesALaneThatKeepsAskingForTruncatedEpochs() {
+    coordinator.sendReport(coordinator.awaitBarrier("worker-0"));
+    coordinator.sendReport(coordinator.awaitBarrier("worker-1"));
+    ReaderAssignment assignment = coordinator.getAssignments("worker-0").getReaders(0);
+    LaneId lane = ScriptedCoordinator.getLaneId("worker-0", assignment);
+    TruncationPoints.Builder points =
+        assignment.getTruncation().toBuilder()
+            .clearEpochs()
+            .addAllEpochs(Collections.nCopies(assignment.getTruncation().getEpochsCount(), 1L));
+    coordinator.call(
+        Request.newBuilder()
+            .setReportLane(ReportLaneRequest.newBuilder().setLane(lane).setTruncation(points)));
+    coordinator.runFor(Duration.ofMillis(600));
+    Request.Builder stalePoll =
+        Request.newBuilder().setPollLog(PollLogRequest.newBuilder().setLane(lane));
+
+    for (int i = 0; i < 6; i++) {
+      assertThat(coordinator.getJob().getSinks(0).getGeneration()).isEqualTo(1);
+      assertThatThrownBy(() -> coordinator.call(stalePoll))
+          .hasMessageContaining("truncated at epoch 1");
+      coordinator.runFor(Duration.ofMillis(100));
+    }
+    assertThat(coordinator.getJob().getSinks(0).getGeneration()).isEqualTo(2);
   }
 
   @Test

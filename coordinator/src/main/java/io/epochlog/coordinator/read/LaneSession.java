@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What one lane last said, and its truncation on the way into the replicated state. */
 final class LaneSession {
+  /** A few stale polls may be delayed ones. A lane with a stale position sends no others. */
+  private static final int MAX_STALE_POLL_COUNT = 5;
+
   private final ActorGroup group;
   private LaneState state = LaneState.LANE_STARTING;
   private String error = "";
@@ -26,6 +29,7 @@ final class LaneSession {
   private long lastReportActiveNanos;
   private @Nullable Truncate waitingTruncation;
   private boolean truncationInFlight;
+  private int stalePollCount;
 
   LaneSession(ActorGroup group, long activeNanos) {
     this.group = group;
@@ -46,6 +50,14 @@ final class LaneSession {
 
   String getError() {
     return truncationError.isEmpty() ? error : truncationError;
+  }
+
+  void recordPoll(boolean stale) {
+    stalePollCount = stale ? stalePollCount + 1 : 0;
+  }
+
+  boolean hasStalePosition() {
+    return stalePollCount > MAX_STALE_POLL_COUNT;
   }
 
   long getLastReportActiveNanos() {

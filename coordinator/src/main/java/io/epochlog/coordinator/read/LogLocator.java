@@ -62,7 +62,7 @@ public final class LogLocator {
 
   /** Answers the poll of a lane of {@code sink}. */
   public CompletableFuture<PollLogResponse> pollLog(PollLogRequest poll, ReaderController sink) {
-    sink.getLaneRange(poll.getLane());
+    sink.checkPosition(poll);
     // The lane is checked again at the answer, since a schema change may have fenced it meanwhile.
     return polls.answerPoll(
         log.getCommittedEpoch().value() > poll.getAfterEpoch(),

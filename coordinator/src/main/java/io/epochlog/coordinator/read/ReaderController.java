@@ -1,6 +1,7 @@
 package io.epochlog.coordinator.read;
 
 import static io.epochlog.coordinator.state.Refusals.createError;
+import static io.epochlog.coordinator.state.Refusals.require;
 
 import io.epochlog.coordinator.phase.PhaseTracker;
 import io.epochlog.coordinator.phase.RejectionReason;
@@ -16,6 +17,7 @@ import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.PhaseReports;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
+import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.CommitTask;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -24,6 +26,7 @@ import io.epochlog.rpc.proto.LaneState;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollCommitTaskRequest;
+import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.ReportLaneRequest;
 import io.epochlog.rpc.proto.ReportLaneResponse;
@@ -107,7 +110,10 @@ public final class ReaderController {
     Planner planner =
         new Planner(
             workers.getAvailableWorkers(), log.getSpec().getVnodeCount(), sink.getId().toString());
-    if (lanes.isEmpty() || workers.findFailedWorker(plan).isPresent() || hasSilentLane()) {
+    if (lanes.isEmpty()
+        || workers.findFailedWorker(plan).isPresent()
+        || hasSilentLane()
+        || lanes.stream().anyMatch(LaneSession::hasStalePosition)) {
       startGeneration(planner, PhaseKind.RECOVERY);
     } else if (plan.getParallelism() != sink.getParallelism()
         || workers.needsRebalance(
@@ -195,6 +201,23 @@ public final class ReaderController {
   /** Returns the vnodes of a running lane, and refuses any other caller. */
   public VnodeRange getLaneRange(LaneId lane) {
     return getLane(lane).getRange();
+  }
+
+  /**
+   * Refuses a poll for truncated epochs, whose blobs may be deleted. It is a delayed request, or
+   * comes from a lane that was started with a deposed leader's truncation points.
+   */
+  void checkPosition(PollLogRequest poll) {
+    LaneSession lane = getLane(poll.getLane());
+    Epoch truncated = sink.getTruncatedEpoch(lane.getRange());
+    boolean stale = poll.getAfterEpoch() < truncated.value();
+    lane.recordPoll(stale);
+    require(
+        !stale,
+        ErrorCode.FAILED_PRECONDITION,
+        "the lane asks for epochs after %d, but its vnodes are truncated at epoch %s",
+        poll.getAfterEpoch(),
+        truncated);
   }
 
   /** Adds the state of the lanes to {@code status}. */
