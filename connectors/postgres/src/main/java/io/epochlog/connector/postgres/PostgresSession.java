@@ -47,10 +47,12 @@ final class PostgresSession implements SqlSession {
   /** Missing objects and privileges, and unsupported features. */
   private static final Pattern TABLE_ERROR_STATES = Pattern.compile("(42|3F|0A|54|P0)...|55000");
 
+  /** Notices are off: the driver reads none during a COPY, so they would block the server. */
   private static final String CONFIGURE_SESSION_SQL =
       """
       SELECT set_config('application_name', ?, false),
         set_config('lock_timeout', ?, false),
+        set_config('client_min_messages', 'error', false),
         set_config('default_transaction_isolation', 'read committed', false),
         CASE WHEN current_setting('synchronous_commit') = 'off'
           THEN set_config('synchronous_commit', 'on', false) END

@@ -209,6 +209,23 @@ final class PostgresSinkTest extends SqlSinkContract {
     }
   }
 
+  /** The driver reads nothing while it writes a COPY, so notices would fill both socket buffers. */
+  @Test
+  void copiesThroughTriggerThatRaisesNotices() throws Exception {
+    SinkDriver driver = openDriver(SCHEMA, Map.of("timeout", "10s"));
+    executeSql(
+        """
+        CREATE FUNCTION report() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN RAISE NOTICE ''%'', NEW; RETURN NEW; END';
+        CREATE TRIGGER report BEFORE INSERT ON events FOR EACH ROW EXECUTE FUNCTION report()
+        """);
+    for (int id = 0; id < 40; id++) {
+      driver.addRow(0, id, "x".repeat(1 << 20));
+    }
+    driver.commitRows();
+    assertThat(readIds()).hasSize(40);
+  }
+
   /** A sleeping trigger stops the server from reading, so that a large COPY blocks in a write. */
   @ParameterizedTest
   @CsvSource({"1,false", "40,false", "40,true"})
