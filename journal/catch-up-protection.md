@@ -14,7 +14,7 @@ The variants were switches in a throwaway patch; both mechanisms are on main, so
 
 All runs: an otherwise idle 32-core virtual machine, TLS, 4 blob nodes on one disk with direct I/O, 400 actors, 2M rows/s.
 
-## First session: 30 s outage, 48 lanes, one run each
+## First series: 30 s outage, 48 lanes, one run each
 
 The JVM options differed between these runs too.
 
@@ -28,7 +28,7 @@ In the last run the disk took over 300 ms for an fsync before any historical rea
 
 I had not expected the last checkpoints of a catch-up to be the slowest. Blobs are deleted then, and freeing blocks on a file system mounted with `discard` delays fsyncs. So blob nodes also pause deletions from 200 ms before each barrier until 50 ms after it (`DeletionPause`).
 
-## Second session: 18 s outage, 12 lanes, alternating
+## Second series: 18 s outage, 12 lanes, alternating
 
 The outage is short, to stay below the volume at which this disk stalls. A catch-up has only three checkpoints, and reads about 15M rows/s.
 

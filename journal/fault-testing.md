@@ -32,7 +32,9 @@ The eleven long runs that passed hold 1,370 injections, at least 36 of each of t
 
 **B, a fault of the test.** It reported a blob deleted before the sink had its rows. The writer had switched away from blob 465 and resent the block to blob 471, so the copy in 465 lay beyond its committed length. A block now counts as deleted with its last copy in any blob. The early deletion of the committed copy still fails a run, because the sink can then never catch up.
 
-**Review of B, by someone who did not write it.** The diagnosis is right: `BlobUploader.switchBlob` leaves an uncommitted copy behind. But the correction was less strict than the original. It excused the deletion of the *committed* copy while the abandoned one existed, and the progress timeout does not catch that if a lane has already fetched the block. The check now also counts a copy that precedes, in its blob, a saved block that has no other copy: the committed part of a blob is a prefix, so that copy is the committed one. One case stays weaker than the original, because the files cannot decide it: every block from the copy to the end of its blob was sent twice. There the last copy counts. Telling the copies apart by blob id, by time or by which blob starts with the block does not work: standbys are allocated ahead, appends arrive late, and a switch during a rotation abandons the start of a blob. Seed 3 passed with the stricter check (200 s, 86 faults, 1.4M rows). No planted fault has exercised the new rule on real files, and nobody else has reviewed it.
+**Review of B, by someone who did not write it.** The diagnosis is right: `BlobUploader.switchBlob` leaves an uncommitted copy behind. But the correction was less strict than the original. It excused the deletion of the *committed* copy while the abandoned one existed, and the progress timeout does not catch that if a lane has already fetched the block. The check now also counts a copy that precedes, in its blob, a saved block that has no other copy: the committed part of a blob is a prefix, so that copy is the committed one. One case stays weaker than the original, because the files cannot decide it: every block from the copy to the end of its blob was sent twice. There the last copy counts. Telling the copies apart by blob id, by time or by which blob starts with the block does not work: standbys are allocated ahead, appends arrive late, and a switch during a rotation abandons the start of a blob. Seed 3 passed with the stricter check (200 s, 86 faults, 1.4M rows). No planted fault has exercised the new rule on real files.
+
+**Review of the stricter check (cbcaaeb), by a third person, from the code.** Accepted, but it is not quite as strict as the original. It reports everything that the first correction did. Its inference holds: blocks are recorded in file order, an aborted epoch's number is never reused, and the checker knows every saved epoch and not only the sampled ones. The nearest later block is the right witness, because it is the most likely to be saved. The original's extra reports were either false, as in seed 3, or fall in the case named above. So an early deletion escapes this check only if all undelivered blocks of the blob were sent twice, their abandoned copies still exist, and no saved block that was sent once follows them. If a lane has yet to fetch those blocks, the progress timeout fails the run. The simulator's `ReclamationFollowsCommit` is not affected.
 
 ## Runs on 15 machines
 

@@ -19,7 +19,7 @@ Commit 7d9b4ab (removed in 59318e3) keeps the last 128 MiB of durable frames in 
 | Freshness p50, ms | 712 | 692 |
 | A worker's peak memory, MiB | 743 | 1,011 |
 
-The trials of [slow-replica.md](slow-replica.md) in the same session, which read from blob nodes, reached 562k and 574k rows per core-second and a freshness of 688 and 716 ms. So the clear gain is the blob nodes' 5 s, about a tenth of all CPU time.
+The trials of [slow-replica.md](slow-replica.md) in the same series, which read from blob nodes, reached 562k and 574k rows per core-second and a freshness of 688 and 716 ms. So the clear gain is the blob nodes' 5 s, about a tenth of all CPU time.
 
 Removed all the same:
 
@@ -33,4 +33,4 @@ A cache on the blob node lost too; see [blob-disk-path.md](blob-disk-path.md).
 
 In one cold catch-up the median read of 4 MiB took 128 ms. A blob node reads the roughly 40 ranges of a request in sequence, and ran two such requests at a time. A lane now splits each chunk into reads of 1 MiB, of which a node runs eight.
 
-With 1 MiB the median read took 16 to 37 ms and the catch-up 2.43, 2.44 and 2.51 s. One run with 4 MiB in the same session gave 38 ms and 2.64 s. So the gain is small, and the 128 ms were mostly that session's slow disk.
+With 1 MiB the median read took 16 to 37 ms and the catch-up 2.43, 2.44 and 2.51 s. One run with 4 MiB in the same series gave 38 ms and 2.64 s. So the gain is small, and the 128 ms were mostly the slow disk of that earlier series.

@@ -11,7 +11,7 @@ costing at most 20%.
 Two kinds of 32-core virtual machine, which are not comparable:
 
 - **Quiet**: Zen 3 without AVX-512, running nothing else. Runs have 15 s of warm-up and a window of
-  20 s. Each session got a new machine. The rate stops at 6 to 7 million rows/s with about 7 cores
+  20 s. Each series of runs got a new machine. The rate stops at 6 to 7 million rows/s with about 7 cores
   busy, presumably at the one disk (1.4 GB/s written and 0.5 read).
 - **Shared**: Zen 5 with AVX-512, at a load of 20 to 160. Only CPU time per row means anything there,
   and it varies by 50% with what the other hardware thread does.
@@ -22,7 +22,7 @@ and the transport with two loops in one process. **Unless a range is given, a fi
 
 ## Result
 
-Quiet machine, in ns a row. The `baseline` run and the others are from different sessions.
+Quiet machine, in ns a row. The `baseline` run and the others are from different series.
 
 | | Rows per core-second | Actors | Lanes | Blob loop | Writer and reader loops | Disk threads | Coordinators | Compilers |
 |---|---|---|---|---|---|---|---|---|

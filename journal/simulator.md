@@ -64,13 +64,13 @@ Someone who wrote neither correction reviewed both, and changed neither.
 
 Seeds 1 to 100,000 passed: 993 million events and 468 hours of simulated time, in about 5 minutes with 12 threads on a heavily shared machine. A seed took about 32 ms of CPU in a run of 10,000. The rarest branches were a commit fenced by the sink (1,249 seeds), a fenced claim (1,893) and a denied budget request (2,060).
 
-The clusters are small: at most 4 workers, 6 blob nodes, 8 actors and 24 vnodes. External checkpoints are not simulated.
+The clusters are small: at most 4 workers, 6 blob nodes, 8 actors and 24 vnodes. That run did not simulate external checkpoints; the negative seeds were added later.
 
 ## A grant at the instant of a new ceiling
 
 Commit `748508b` stops checking a grant that is answered at the very instant at which a job's settings
-change: in seed 1899 the grant had been decided under the old ceiling. It was checked by a second model,
-which had not written it. The exemption covers one instant of simulated time for each update, such grants
+change: in seed 1899 the grant had been decided under the old ceiling. It was checked by someone
+who had not written it. The exemption covers one instant of simulated time for each update, such grants
 still count toward the bytes that may be read, and every later grant is checked as before.
 
 ## Two failures in 40,000 seeds, after the tuning
@@ -91,3 +91,10 @@ lane asked for an epoch whose blob was already deleted, got an empty list, and s
 ahead of the log". No row was wrong, but the lane would have needed an operator. The coordinator now refuses
 a poll for truncated epochs, and replaces the readers' generation after six in a row, since one such poll
 may only be a delayed request.
+
+**Review of the disk's correction, by someone who did not write it: as strict as the original.**
+`SavedRowsAreDurable` asks whether the bytes were ever durable under the blob's name, and a directory entry
+that has survived a power loss is durable. `losePower` records the length before `loseUnsyncedBytes` raises
+it, so only bytes that an fsync covered count. It makes no new draw, so every seed injects the same faults.
+At f479e98 the invariant still catches `acknowledge-before-sync`, `skip-directory-sync`,
+`replace-replica-early` and `wait-for-two-replicas`, each within 13 seeds.

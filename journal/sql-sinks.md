@@ -35,6 +35,7 @@ Treating `UPDATE_BEFORE` as a delete resets the table's other columns and fires 
 
 - Binary `COPY` does not check types: after `ALTER ... TYPE float8`, a `bigint`'s bytes would be stored as a float. Each transaction locks the table and compares its columns.
 - JDBC's socket timeout covers reads only. `SocketGuard` closes the TCP socket when a write stalls, and for `abort`.
+- pgjdbc reads nothing between the start and the end of a `COPY`. A row trigger with `RAISE NOTICE` filled the socket buffers in both directions, and a 40 MiB transaction failed as a broken connection. Connections now set `client_min_messages` to `error`. That does not stop `RAISE INFO`.
 - The SQLite driver finalizes a statement after a non-constraint error, so the retry during bisection failed with "statement is not executing". Statements are now prepared per write.
 - SQLite keeps writing to a file that was deleted or replaced. The file's identity is checked around each commit.
 

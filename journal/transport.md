@@ -32,3 +32,14 @@ I expected the pooled allocator to win on large buffers. The differences are wit
 ## Failover, measured
 
 On a local cluster with 100 ms checkpoints, the leader was frozen with SIGSTOP three times. The longest checkpoints took 1,196, 916 and 983 ms. In the last two, the first checkpoint completed 82 and 143 ms after the new leader's log line, so the election is most of the time.
+
+## `BulkTlsHandler` against Netty 4.2.21
+
+Read against the library's decompiled classes; nothing was run for this review.
+
+- The engine of `newHandler` accepts partial records only once the handshake has finished. Until then they stay in `SslHandler`'s buffer, and the handler takes over only when that buffer is empty.
+- `unwrap` keeps plaintext only if the target is full, and returns it for an empty source. The read loop ends on that condition.
+- A `wrap` that meets pending handshake messages can produce bytes and consume none. The write loop continues, and repeats once with more room.
+- `SslHandler` encrypts its queued writes when the handshake completes. Connections write from a later task, so none overtakes them.
+- The handler in the pipeline releases the engine. The discarded one was never added, and releases nothing. Its resumption controller is lost too, which matters only to a resumable trust manager.
+- One difference remains. If a corrupt record ends a read while an alert is pending, `unwrap` returns `NEED_WRAP` and holds the exception. The handler ignores that status, so the connection closes at its next read or write and not at once. The record yields no plaintext.
