@@ -11,19 +11,19 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BlobPlacerTest {
-  private static final int NODE_COUNT = 110;
+  private static final int RING_SIZE = 110;
 
   @Test
   void spreadsSimultaneousAllocationsAlthoughSomeNodesHaveMoreFreeSpace() {
     List<StorageNode> nodes =
-        IntStream.range(0, NODE_COUNT)
+        IntStream.range(0, RING_SIZE)
             .mapToObj(index -> new StorageNode("blob-" + index, "rack-" + index, 1000L + index, 0))
             .toList();
     BlobPlacer placer =
         new BlobPlacer(new SplittableRandom(1), new MetadataStateMachine().getState().getBlobs());
     Multiset<String> replicas = HashMultiset.create();
 
-    for (int writer = 0; writer < NODE_COUNT; writer++) {
+    for (int writer = 0; writer < RING_SIZE; writer++) {
       replicas.addAll(placer.chooseReplicas(nodes, List.of()).orElseThrow().getNodeIdsList());
     }
 
