@@ -161,7 +161,10 @@ final class StandbyBlobs {
     Request request =
         Request.newBuilder()
             .setAllocateBlobs(
-                AllocateBlobsRequest.newBuilder().setWriter(writer).addAllConstraints(constraints))
+                AllocateBlobsRequest.newBuilder()
+                    .setWriter(writer)
+                    .addAllConstraints(constraints)
+                    .addAllSuspectedNodeIds(suspicionNanosByNode.keySet()))
             .build();
     loop.handleOutcome(
         context.coordinator.call(request, ALLOCATION_TIMEOUT),
