@@ -48,6 +48,18 @@ public final class CoordinatorClient implements AutoCloseable {
             Duration.ofMillis(75),
             Duration.ofMillis(4),
             Duration.ofMillis(100));
+
+    /**
+     * For callers that no checkpoint waits for. They find a new leader later, so that it serves the
+     * workers' heartbeats and the writers first.
+     */
+    public static final Options BACKGROUND =
+        new Options(
+            DEFAULT.attemptTimeout(),
+            DEFAULT.probeDelay(),
+            Duration.ofMillis(750),
+            Duration.ofMillis(50),
+            Duration.ofMillis(250));
   }
 
   private static final Request PROBE =

@@ -62,7 +62,16 @@ public final class Worker {
     readers =
         new ReaderHost(
             new ReaderContext(
-                runtime, clientFactory, identity, options.readers(), this::handleFailure),
+                runtime,
+                endpoint ->
+                    new CoordinatorClient(
+                        endpoint,
+                        config.cluster(),
+                        runtime.createRandom(),
+                        CoordinatorClient.Options.BACKGROUND),
+                identity,
+                options.readers(),
+                this::handleFailure),
             connectors);
     PollAssignmentsRequest registration =
         PollAssignmentsRequest.newBuilder()

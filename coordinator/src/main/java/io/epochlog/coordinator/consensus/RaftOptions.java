@@ -14,7 +14,7 @@ import java.time.Duration;
 public record RaftOptions(Duration electionTimeout, long snapshotThresholdBytes, int segmentBytes) {
   /** See journal/coordinator-consensus.md for the measurements behind these values. */
   public static final RaftOptions DEFAULTS =
-      new RaftOptions(Duration.ofMillis(500), 16 << 20, 4 << 20);
+      new RaftOptions(Duration.ofMillis(350), 16 << 20, 4 << 20);
 
   /** The largest command that {@link ReplicatedLog#appendCommand} accepts. */
   public static final int MAX_COMMAND_BYTES = 8 << 20;
