@@ -161,10 +161,7 @@ final class StandbyBlobs {
     Request request =
         Request.newBuilder()
             .setAllocateBlobs(
-                AllocateBlobsRequest.newBuilder()
-                    .setWriter(writer)
-                    .addAllConstraints(constraints)
-                    .addAllSuspectedNodeIds(suspicionNanosByNode.keySet()))
+                AllocateBlobsRequest.newBuilder().setWriter(writer).addAllConstraints(constraints))
             .build();
     loop.handleOutcome(
         context.coordinator.call(request, ALLOCATION_TIMEOUT),

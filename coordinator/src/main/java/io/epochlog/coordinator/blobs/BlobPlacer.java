@@ -5,12 +5,9 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import io.epochlog.coordinator.proto.ReplicaSet;
 import io.epochlog.coordinator.state.BlobTable;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 
@@ -23,19 +20,11 @@ final class BlobPlacer {
   /** The best of a few random sets balances load without sending every writer to the same one. */
   private static final int CANDIDATE_COUNT = 6;
 
-  /** Bounds the penalty of a slow node, so that its space is still used when others are full. */
-  private static final double MAX_SUSPICION = 16;
-
-  private static final Duration SUSPICION_HALF_LIFE = Duration.ofSeconds(60);
-
   private final RandomGenerator random;
   private final BlobTable blobs;
 
   /** The replicas that were chosen and that {@code blobs} does not hold yet. */
   private final Multiset<String> pendingNodeIds = HashMultiset.create();
-
-  /** The decayed count of the reports that a node was slow. */
-  private final Map<String, Double> suspicionByNodeId = new HashMap<>();
 
   private List<StorageNode> ringSource = List.of();
   private List<StorageNode> ring = List.of();
@@ -79,19 +68,6 @@ final class BlobPlacer {
     replicas.getNodeIdsList().forEach(pendingNodeIds::remove);
   }
 
-  /**
-   * Makes a node less likely to be chosen. Writers leave a slow node early, so without this it has
-   * the fewest open blobs and the most free space, and is preferred.
-   */
-  void recordSuspicion(String nodeId) {
-    suspicionByNodeId.merge(nodeId, 1.0, (count, added) -> Math.min(MAX_SUSPICION, count + added));
-  }
-
-  void decaySuspicion(Duration elapsed) {
-    double factor = Math.pow(0.5, (double) elapsed.toNanos() / SUSPICION_HALF_LIFE.toNanos());
-    suspicionByNodeId.replaceAll((_, count) -> count * factor);
-  }
-
   private List<StorageNode> collectNeighbours(int start, List<String> avoidedNodeIds) {
     List<StorageNode> replicas = new ArrayList<>();
     for (int i = 0; i < ring.size() && replicas.size() < BlobTable.REPLICA_COUNT; i++) {
@@ -107,12 +83,11 @@ final class BlobPlacer {
 
   /** Open blobs stand for write load, which is spread in proportion to free space. */
   private double computeCost(List<StorageNode> replicas) {
-    double cost = 0;
-    for (StorageNode node : replicas) {
-      int openCount = blobs.countOpenReplicas(node.nodeId()) + pendingNodeIds.count(node.nodeId());
-      double penalty = 1 + suspicionByNodeId.getOrDefault(node.nodeId(), 0.0);
-      cost += penalty * (openCount + 1) / node.freeBytes();
-    }
-    return cost;
+    return replicas.stream()
+        .mapToDouble(
+            node ->
+                (blobs.countOpenReplicas(node.nodeId()) + pendingNodeIds.count(node.nodeId()) + 1.0)
+                    / node.freeBytes())
+        .sum();
   }
 }

@@ -55,7 +55,6 @@ public final class BlobService {
   public void advance() {
     nodes.updateNodes();
     if (term.hasElapsed(lastMaintenanceActiveNanos, MAINTENANCE_INTERVAL)) {
-      placer.decaySuspicion(Duration.ofNanos(term.getActiveNanos() - lastMaintenanceActiveNanos));
       lastMaintenanceActiveNanos = term.getActiveNanos();
       repairer.advanceRepairs();
       reclaimBlobs();
@@ -79,10 +78,6 @@ public final class BlobService {
         "%d blobs were requested at once; the limit is %d",
         request.getConstraintsCount(),
         MAX_BLOBS_PER_REQUEST);
-    nodes.getPlaceableNodes().stream()
-        .map(StorageNode::nodeId)
-        .filter(request.getSuspectedNodeIdsList()::contains)
-        .forEach(placer::recordSuspicion);
     AllocateBlobs.Builder command =
         AllocateBlobs.newBuilder()
             .setLogId(request.getWriter().getLogId())
