@@ -98,3 +98,10 @@ that has survived a power loss is durable. `losePower` records the length before
 it, so only bytes that an fsync covered count. It makes no new draw, so every seed injects the same faults.
 At f479e98 the invariant still catches `acknowledge-before-sync`, `skip-directory-sync`,
 `replace-replica-early` and `wait-for-two-replicas`, each within 13 seeds.
+
+**Seed -15686 still fails** (1 of 19,999 external seeds), on the deadline and not on safety: 2,770 of 3,020
+rows were saved after 75 s, at a steady 37 rows a second. The seed adds about 90 columns and many bursts,
+and the simulated engine writes one small batch every 40 ms, which appears to be the limit. That was not
+confirmed, and neither the deadline nor the workload was changed.
+
+After these fixes, seeds 1 to 100,000 passed at `fd2f82e`: 986 million events and 470 simulated hours.
