@@ -36,6 +36,21 @@ The eleven long runs that passed hold 1,370 injections, at least 36 of each of t
 
 **Review of the stricter check (cbcaaeb), by a third person, from the code.** Accepted, but it is not quite as strict as the original. It reports everything that the first correction did. Its inference holds: blocks are recorded in file order, an aborted epoch's number is never reused, and the checker knows every saved epoch and not only the sampled ones. The nearest later block is the right witness, because it is the most likely to be saved. The original's extra reports were either false, as in seed 3, or fall in the case named above. So an early deletion escapes this check only if all undelivered blocks of the blob were sent twice, their abandoned copies still exist, and no saved block that was sent once follows them. If a lane has yet to fetch those blocks, the progress timeout fails the run. The simulator's `ReclamationFollowsCommit` is not affected.
 
+## Repeat after the last fixes
+
+Run by someone who wrote neither the system nor the test, with new seeds and the stricter deletion check. Three ran at a time, at 10,000 rows/s, on the same shared machine. Each seed ran once.
+
+| Seed | Commit | Duration | Interval | Faults | Rows | Result |
+|---|---|---|---|---|---|---|
+| 7101 | f479e98 | 400 s | 1 s | 189 | 2,421,433 | passed |
+| 7102 | f479e98 | 400 s | 1 s | 185 | 2,847,594 | passed |
+| 7103 | f479e98 | 400 s | 50 ms | 170 | 2,873,999 | passed |
+| 7104 | c87b8e7 | 300 s | 1 s | 136 | 2,235,368 | passed |
+| 7105 | c87b8e7 | 300 s | 1 s | 142 | 2,293,516 | passed |
+| 7106 | c87b8e7 | 300 s | 50 ms | 138 | 1,724,779 | passed |
+
+That is 960 injections, with all 26 kinds at each commit. `fault-test failover` was not part of this repeat.
+
 ## Runs on 15 machines
 
 At cad1d53, with TLS: 3 coordinators and 6 blob nodes with one core each, 4 workers with two, PostgreSQL, and the observer. A power loss drops unsynced writes. The three runs took 6.6 core-hours.
