@@ -4,6 +4,9 @@ import io.epochlog.cli.common.CommandException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -17,13 +20,29 @@ public final class LocalPorts {
   private static final int MAX_PORT = 32_000;
   private static final int MAX_ATTEMPT_COUNT = 100;
 
+  private static final int PORTS_PER_SLOT = 32;
+
+  /** The lowest ports stand for the slots, which follow them. */
+  private static final int SLOT_COUNT = (MAX_PORT - MIN_PORT) / (PORTS_PER_SLOT + 1);
+
+  /**
+   * Bound and never listening. Each reserves its slot against other processes until this one exits.
+   */
+  private static final List<Socket> RESERVATIONS = new ArrayList<>();
+
   private LocalPorts() {}
 
-  /** Returns the first of {@code portCount} consecutive free ports. */
-  public static int findFreeRange(int portCount) {
+  /**
+   * Returns the first of {@code portCount} consecutive free ports, which no other call returns, in
+   * this process or another, even while they are unbound.
+   */
+  public static synchronized int findFreeRange(int portCount) {
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-      int firstPort = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT - portCount);
-      if (findUsedPort(firstPort, portCount).isEmpty()) {
+      int slotCount = Math.ceilDiv(portCount, PORTS_PER_SLOT);
+      int firstSlot = ThreadLocalRandom.current().nextInt(SLOT_COUNT - slotCount);
+      int firstPort = MIN_PORT + SLOT_COUNT + firstSlot * PORTS_PER_SLOT;
+      if (IntStream.range(firstSlot, firstSlot + slotCount).allMatch(LocalPorts::reserveSlot)
+          && findUsedPort(firstPort, portCount).isEmpty()) {
         return firstPort;
       }
     }
@@ -36,6 +55,17 @@ public final class LocalPorts {
     return IntStream.range(firstPort, firstPort + portCount)
         .filter(port -> !canBind(port))
         .findFirst();
+  }
+
+  private static boolean reserveSlot(int slot) {
+    Socket socket = new Socket();
+    RESERVATIONS.add(socket);
+    try {
+      socket.bind(new InetSocketAddress(HOST, MIN_PORT + slot));
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   private static boolean canBind(int port) {
