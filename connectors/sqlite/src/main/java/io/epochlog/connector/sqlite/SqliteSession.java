@@ -72,7 +72,7 @@ final class SqliteSession implements SqlSession {
       Statements.executeSql(opened, "PRAGMA page_size = 16384");
       // 16 MiB, which holds the hot pages of a keyed table.
       Statements.executeSql(opened, "PRAGMA cache_size = -16384");
-      Statements.executeSql(opened, "PRAGMA journal_mode = WAL");
+      enableWriteAheadLog(opened);
       Statements.executeSql(opened, "PRAGMA synchronous = FULL");
       Statements.executeSql(opened, "PRAGMA fullfsync = ON");
       fileKey = readFileKey();
@@ -82,6 +82,34 @@ final class SqliteSession implements SqlSession {
     }
     connection = opened;
     return opened;
+  }
+
+  /**
+   * The change of mode upgrades a read lock. If two connections do that at once, SQLite fails one
+   * without calling its busy handler, because waiting would deadlock.
+   */
+  private void enableWriteAheadLog(Connection opened) throws SQLException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        Statements.executeSql(opened, "PRAGMA journal_mode = WAL");
+        return;
+      } catch (SQLException e) {
+        if (getPrimaryCode(e) != SQLiteErrorCode.SQLITE_BUSY
+            || !waitForLock(System.nanoTime() - startNanos)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Pauses before another attempt at a lock; returns false after the timeout or an abort. */
+  private boolean waitForLock(long elapsedNanos) {
+    if (aborted || elapsedNanos >= lockTimeout.toNanos()) {
+      return false;
+    }
+    LockSupport.parkNanos(LOCK_POLL_NANOS);
+    return true;
   }
 
   @Override
@@ -188,11 +216,7 @@ final class SqliteSession implements SqlSession {
   private final class LockWaiter extends BusyHandler {
     @Override
     protected int callback(int attemptCount) {
-      if (aborted || attemptCount * LOCK_POLL_NANOS >= lockTimeout.toNanos()) {
-        return 0;
-      }
-      LockSupport.parkNanos(LOCK_POLL_NANOS);
-      return 1;
+      return waitForLock(attemptCount * LOCK_POLL_NANOS) ? 1 : 0;
     }
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.client.connector.Sink;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.SinkDriver;
@@ -19,9 +20,14 @@ import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,6 +70,25 @@ final class SqliteSinkTest extends SqlSinkContract {
           .execute(driver.getConnection()::abort);
       assertFailure(RETRYABLE, driver.addRow(0, 1, "a")::commitRows);
     }
+  }
+
+  /** SQLite reports this conflict without calling the busy handler. */
+  @Test
+  void waitsForWriterBeforeChangingTheJournalMode() throws Exception {
+    Sink sink = createSink(SCHEMA, Map.of("lock_timeout", "1m"));
+    SinkDriver driver = createDriver(sink, SCHEMA, 1, ALL_VNODES);
+    try (Connection holder = openConnection();
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Statements.executeSql(holder, "CREATE TABLE other (id integer)");
+      Statements.executeSql(holder, "BEGIN IMMEDIATE");
+      Future<?> claim = executor.submit(driver::claimVnodes);
+      assertThat(claim)
+          .failsWithin(Duration.ofMillis(500))
+          .withThrowableOfType(TimeoutException.class);
+      Statements.executeSql(holder, "COMMIT");
+      claim.get();
+    }
+    assertThat(queryText("PRAGMA journal_mode")).containsExactly("wal");
   }
 
   @Test
