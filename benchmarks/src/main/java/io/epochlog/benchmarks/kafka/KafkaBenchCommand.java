@@ -67,11 +67,7 @@ public final class KafkaBenchCommand extends BaseCommand implements Callable<Int
     kafka.validateOptions(load.vnodeCount);
     Workload.createSource(load.createGeneratorOptions(0), load.vnodeCount);
     BenchReport report = runBenchmark();
-    if (report.problems().isEmpty() && !report.listFailures().isEmpty()) {
-      printNotice(
-          "The rows are correct, but the gate failed: %s, checkpoints %s, catch-up seconds %s"
-              .formatted(report.window(), report.checkpoints(), report.catchUpSeconds()));
-    }
+    report.findGateDiagnosis().ifPresent(this::printNotice);
     printText(load.json ? report.formatJson() + "\n" : report.formatText());
     return report.listFailures().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
   }

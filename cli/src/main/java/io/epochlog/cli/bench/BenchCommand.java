@@ -89,6 +89,7 @@ public final class BenchCommand extends BaseCommand implements Callable<Integer>
     try (TemporaryCluster temporary =
         new TemporaryCluster(load.parentDirectory, "epochlog-bench-", this::printNotice)) {
       BenchReport report = runBenchmark(temporary);
+      report.findGateDiagnosis().ifPresent(this::printNotice);
       List<String> failures = report.listFailures();
       if (failures.isEmpty()) {
         temporary.markSucceeded();

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -65,6 +66,15 @@ public record BenchReport(
               .formatted(maxSaveDelayMillis, MAX_SAVE_DELAY_MILLIS));
     }
     return failures;
+  }
+
+  /** Returns what helps to explain a run that had correct rows and failed the gate. */
+  public Optional<String> findGateDiagnosis() {
+    return problems.isEmpty() && !listFailures().isEmpty()
+        ? Optional.of(
+            "The rows are correct, but the gate failed: %s, checkpoints %s, catch-up seconds %s"
+                .formatted(window, checkpoints, catchUpSeconds))
+        : Optional.empty();
   }
 
   /** Returns the report as one line of JSON. */

@@ -99,14 +99,14 @@ final class BenchRun {
     if (!load.hasOutage()) {
       return;
     }
-    try (SinkDatabase.Outage _ = sink.database().startOutage(sink.getProgressTable())) {
+    try (SinkDatabase.Outage _ =
+        monitor.callWhilePolling(
+            "outage", STEP_TIMEOUT, () -> sink.database().startOutage(sink.getProgressTable()))) {
       long outageMillis = System.currentTimeMillis();
       phaseStartMillis.put(Phase.OUTAGE, outageMillis);
       monitor.waitUntilTime("outage", outageMillis + load.outage.toMillis());
       if (load.dropPageCache) {
-        for (LocalNode node : cluster.getNodes(Role.BLOB)) {
-          PageCache.evictFiles(node.getDataDirectory());
-        }
+        monitor.callWhilePolling("outage", STEP_TIMEOUT, this::evictBlobs);
       }
     }
     long returnMillis = System.currentTimeMillis();
@@ -146,6 +146,13 @@ final class BenchRun {
         monitor.getStatus().getSavedRows(),
         commits.getRowCount(),
         meter.readCpuSeconds());
+  }
+
+  private @Nullable Void evictBlobs() throws IOException {
+    for (LocalNode node : cluster.getNodes(Role.BLOB)) {
+      PageCache.evictFiles(node.getDataDirectory());
+    }
+    return null;
   }
 
   private void waitForCheckpointAfter(long timeMillis) {

@@ -9,6 +9,9 @@ import io.epochlog.client.admin.AdminClient;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.SinkStatus;
 import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -100,6 +103,20 @@ final class JobMonitor {
           "%s did not end within %s: %s"
               .formatted(activity, Formats.formatDuration(timeout), describeStatus()));
     }
+  }
+
+  /**
+   * Keeps polling during a blocking step, because an unobserved checkpoint counts as a late save.
+   */
+  <T> T callWhilePolling(String activity, Duration timeout, Callable<T> step) {
+    FutureTask<T> task = new FutureTask<>(step);
+    Thread.ofPlatform().daemon().start(task);
+    waitUntil(activity, timeout, FAST_POLL, task::isDone);
+    if (task.state() == Future.State.FAILED) {
+      throw new CommandException(
+          activity + " failed: " + task.exceptionNow().getMessage(), task.exceptionNow());
+    }
+    return task.resultNow();
   }
 
   private void pollStatus(String activity) {
