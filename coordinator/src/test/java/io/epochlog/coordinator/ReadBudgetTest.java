@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
 import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class ReadBudgetTest {
@@ -66,6 +68,29 @@ class ReadBudgetTest {
 
     coordinator.sendReport(coordinator.awaitBarrier("worker-1"));
     assertThat(sumGrantedBytes()).isPositive();
+  }
+
+  @Test
+  void pausesTailReadsDuringACheckpointAndIgnoresTheCeilingForThem() {
+    ScriptedCoordinator coordinator = new ScriptedCoordinator(job -> job.setHistoricalReadLimit(0));
+    coordinator.sendReport(coordinator.awaitBarrier("worker-0"));
+    LaneId lane =
+        ScriptedCoordinator.getLaneId(
+            "worker-0", coordinator.getAssignments("worker-0").getReaders(0));
+    CompletableFuture<Response> grant =
+        coordinator.send(
+            Request.newBuilder()
+                .setAcquireReadBudget(
+                    AcquireReadBudgetRequest.newBuilder()
+                        .setLane(lane)
+                        .setBytes(READ_BYTES)
+                        .setTail(true)));
+    coordinator.runFor(Duration.ofMillis(100));
+    assertThat(grant).isNotDone();
+
+    coordinator.sendReport(coordinator.awaitBarrier("worker-1"));
+    assertThat(grant).isDone();
+    assertThat(grant.join().getAcquireReadBudget().getGrantedBytes()).isEqualTo(READ_BYTES);
   }
 
   @Test

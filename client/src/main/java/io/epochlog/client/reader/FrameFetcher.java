@@ -22,7 +22,8 @@ final class FrameFetcher {
 
   private final ReaderContext context;
   private final LaneClient client;
-  private final ReadBudget budget;
+  private final ReadBudget historicalBudget;
+  private final ReadBudget tailBudget;
   private final ArrayDeque<Read> queuedReads = new ArrayDeque<>();
   private final List<Read> activeReads = new ArrayList<>();
   private @Nullable CompletableFuture<?> tailPoll;
@@ -32,7 +33,9 @@ final class FrameFetcher {
   FrameFetcher(ReaderContext context, LaneClient client) {
     this.context = context;
     this.client = client;
-    this.budget = new ReadBudget(context, client, this::recordProgress);
+    this.historicalBudget =
+        new ReadBudget(context, client, ReadPriority.HISTORICAL, this::recordProgress);
+    this.tailBudget = new ReadBudget(context, client, ReadPriority.TAIL, this::recordProgress);
     this.lastProgressNanos = context.getLoop().getNanoTime();
   }
 
@@ -65,7 +68,8 @@ final class FrameFetcher {
   void close() {
     closed = true;
     queuedReads.clear();
-    budget.cancelReads();
+    historicalBudget.cancelReads();
+    tailBudget.cancelReads();
   }
 
   private void recordProgress() {
@@ -102,13 +106,15 @@ final class FrameFetcher {
       if (closed) {
         return;
       }
+      long byteCount = ranges.stream().mapToLong(FrameRange::length).sum();
       if (client.isHistorical(firstEpoch)) {
-        long byteCount = ranges.stream().mapToLong(FrameRange::length).sum();
-        budget.enqueueRead(byteCount, firstEpoch, () -> sendRead(ReadPriority.HISTORICAL));
-      } else if (client.isLastPollRecent()) {
+        historicalBudget.enqueueRead(byteCount, firstEpoch, this::sendRead);
+      } else if (!client.isLastPollRecent()) {
+        restartAfterTailPoll();
+      } else if (client.isCurrent(firstEpoch)) {
         sendRead(ReadPriority.TAIL);
       } else {
-        restartAfterTailPoll();
+        tailBudget.enqueueRead(byteCount, firstEpoch, this::sendRead);
       }
     }
 

@@ -7,6 +7,7 @@ import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PollCommitTaskRequest;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.PollLogResponse;
+import io.epochlog.rpc.proto.ReadPriority;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.ReportLaneRequest;
 import io.epochlog.rpc.proto.ReportLaneResponse;
@@ -24,10 +25,13 @@ final class LaneClient {
   /** Shorter than the 10 s for which an epoch counts as the tail. */
   private static final long TAIL_VALIDITY_NANOS = Duration.ofSeconds(2).toNanos();
 
+  private static final long MAX_PAUSED_TAIL_READ_BYTES = 4 << 20;
+
   private final ReaderContext context;
   private final ReaderAssignment assignment;
   private final LaneId laneId;
   private long firstTailEpoch;
+  private long firstCurrentEpoch;
   private long lastPollNanos;
   private long maxHistoricalReadBytes;
 
@@ -71,6 +75,7 @@ final class LaneClient {
         .thenApply(
             response -> {
               firstTailEpoch = Math.max(firstTailEpoch, response.getPollLog().getFirstTailEpoch());
+              firstCurrentEpoch = response.getPollLog().getFirstCurrentEpoch();
               maxHistoricalReadBytes = response.getPollLog().getMaxHistoricalReadBytes();
               lastPollNanos = context.getLoop().getNanoTime();
               return response.getPollLog();
@@ -78,12 +83,14 @@ final class LaneClient {
   }
 
   /** Returns the granted bytes, which may be fewer than {@code byteCount}. */
-  CompletableFuture<Long> acquireReadBudget(long byteCount, long epoch, Duration expectedLatency) {
+  CompletableFuture<Long> acquireReadBudget(
+      ReadPriority priority, long byteCount, long epoch, Duration expectedLatency) {
     return sendRequest(
             Request.newBuilder()
                 .setAcquireReadBudget(
                     AcquireReadBudgetRequest.newBuilder()
                         .setLane(laneId)
+                        .setTail(priority == ReadPriority.TAIL)
                         .setBytes(byteCount)
                         .setEpoch(epoch)
                         .setExpectedLatencyMs(expectedLatency.toMillis())))
@@ -95,11 +102,17 @@ final class LaneClient {
     return epoch < firstTailEpoch;
   }
 
+  /** Returns whether {@code epoch} was so recent at the last poll that its reads never wait. */
+  boolean isCurrent(long epoch) {
+    return epoch >= firstCurrentEpoch;
+  }
+
   /** Returns the coordinator's limit on a read of several frames that starts in {@code epoch}. */
   long getMaxReadBytes(long epoch) {
-    return isHistorical(epoch) && maxHistoricalReadBytes > 0
-        ? maxHistoricalReadBytes
-        : Long.MAX_VALUE;
+    if (isHistorical(epoch) && maxHistoricalReadBytes > 0) {
+      return maxHistoricalReadBytes;
+    }
+    return isCurrent(epoch) ? Long.MAX_VALUE : MAX_PAUSED_TAIL_READ_BYTES;
   }
 
   /** Returns whether the last poll is recent enough to classify a read as a tail read. */

@@ -1,24 +1,27 @@
 package io.epochlog.client.reader;
 
 import io.epochlog.rpc.Backoff;
+import io.epochlog.rpc.proto.ReadPriority;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /**
- * Starts historical reads in order as the coordinator grants budget. It asks only for reads that
- * have their memory and can start at once, so no grant is held while the lane waits for its sink.
- * Little more than one grant is in flight, which keeps the queues of blob nodes short enough to
- * drain ahead of a barrier.
+ * Starts the reads of one priority in order as the coordinator grants budget. It asks only for
+ * reads that have their memory and can start at once, so no grant is held while the lane waits for
+ * its sink. Little more than one grant is in flight, which keeps the queues of blob nodes short
+ * enough to drain ahead of a barrier.
  */
 final class ReadBudget {
   private static final long INITIAL_LATENCY_NANOS = Duration.ofMillis(100).toNanos();
 
-  private record WaitingRead(long byteCount, long epoch, Supplier<CompletableFuture<?>> start) {}
+  private record WaitingRead(
+      long byteCount, long epoch, Function<ReadPriority, CompletableFuture<?>> start) {}
 
   private final ReaderContext context;
   private final LaneClient client;
+  private final ReadPriority priority;
   private final Runnable onGrant;
   private final ArrayDeque<WaitingRead> waitingReads = new ArrayDeque<>();
   private final Backoff backoff;
@@ -27,7 +30,8 @@ final class ReadBudget {
   private long latencyNanos = INITIAL_LATENCY_NANOS;
   private boolean requesting;
 
-  ReadBudget(ReaderContext context, LaneClient client, Runnable onGrant) {
+  ReadBudget(ReaderContext context, LaneClient client, ReadPriority priority, Runnable onGrant) {
+    this.priority = priority;
     this.context = context;
     this.client = client;
     this.onGrant = onGrant;
@@ -35,7 +39,7 @@ final class ReadBudget {
   }
 
   /** Queues a read. {@code start} sends it, and returns a future that completes when it ends. */
-  void enqueueRead(long byteCount, long epoch, Supplier<CompletableFuture<?>> start) {
+  void enqueueRead(long byteCount, long epoch, Function<ReadPriority, CompletableFuture<?>> start) {
     waitingReads.add(new WaitingRead(byteCount, epoch, start));
     scheduleRequest();
   }
@@ -60,6 +64,7 @@ final class ReadBudget {
     }
     client
         .acquireReadBudget(
+            priority,
             computeRequestBytes(),
             waitingReads.element().epoch(),
             Duration.ofNanos(latencyNanos + latencyNanos / 4))
@@ -105,7 +110,7 @@ final class ReadBudget {
     long startNanos = context.getLoop().getNanoTime();
     inFlightBytes += read.byteCount();
     read.start()
-        .get()
+        .apply(priority)
         .whenComplete(
             context.guardCallback(
                 (result, failure) -> {

@@ -32,6 +32,7 @@ final class ScriptedServer {
   final ReportLaneResponse.Builder laneResponse = ReportLaneResponse.newBuilder();
   String replicaAddress = ADDRESS;
   long firstTailEpoch;
+  long firstCurrentEpoch;
   long remainingBudgetBytes = Long.MAX_VALUE;
   long maxGrantBytes = Long.MAX_VALUE;
   long maxEpochsPerPoll = Integer.MAX_VALUE;
@@ -105,7 +106,8 @@ final class ScriptedServer {
         PollLogResponse.newBuilder()
             .setHeadEpoch(log.headEpoch)
             .setThroughEpoch(Math.min(log.headEpoch, afterEpoch + maxEpochsPerPoll))
-            .setFirstTailEpoch(firstTailEpoch);
+            .setFirstTailEpoch(firstTailEpoch)
+            .setFirstCurrentEpoch(firstCurrentEpoch);
     Replica replica = Replica.newBuilder().setNodeId("blob-1").setAddress(replicaAddress).build();
     for (ScriptedLog.Blob blob : log.blobs) {
       if (blob.lastEpoch > afterEpoch && !unlistedBlobIds.contains(blob.location.getBlobId())) {

@@ -12,6 +12,7 @@ import io.epochlog.rpc.proto.BlobLocation;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.PollLogResponse;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Tells lanes where the committed rows of one log are. It never mentions an open epoch. */
@@ -19,11 +20,15 @@ public final class LogLocator {
   /** A reply covers at most this many epochs past the end of its first blob. */
   private static final int EPOCHS_PER_REPLY = 64;
 
+  /** The newest part of the tail, 2 s by default, is read without any request for budget. */
+  private static final int CURRENT_WINDOWS_PER_TAIL = 5;
+
   private final Term term;
   private final LogState log;
   private final BlobNodeRegistry blobNodes;
   private final LongPolls polls;
   private long firstTailEpoch;
+  private long firstCurrentEpoch;
 
   /** Creates the locator of {@code log}. */
   public LogLocator(Term term, LogState log, BlobNodeRegistry blobNodes) {
@@ -36,18 +41,23 @@ public final class LogLocator {
 
   /** Moves the start of the tail and answers polls that have timed out. Called on each tick. */
   public void advance() {
-    long tailStartMillis =
-        term.getLoop().getWallTimeMillis() - term.getOptions().tailWindow().toMillis();
+    Duration tailWindow = term.getOptions().tailWindow();
+    firstTailEpoch = findFirstEpochWithin(tailWindow);
+    firstCurrentEpoch = findFirstEpochWithin(tailWindow.dividedBy(CURRENT_WINDOWS_PER_TAIL));
+    polls.releaseExpired();
+  }
+
+  private long findFirstEpochWithin(Duration maxAge) {
+    long startMillis = term.getLoop().getWallTimeMillis() - maxAge.toMillis();
     long first = log.getCommittedEpoch().value() + 1;
     for (CheckpointRecord checkpoint :
         log.getHistory().getRecordsAfter(new Epoch(firstTailEpoch - 1)).reversed()) {
-      if (checkpoint.hasCompletedAtMs() && checkpoint.getCompletedAtMs() < tailStartMillis) {
+      if (checkpoint.hasCompletedAtMs() && checkpoint.getCompletedAtMs() < startMillis) {
         break;
       }
       first = checkpoint.getEpoch();
     }
-    firstTailEpoch = first;
-    polls.releaseExpired();
+    return first;
   }
 
   /** Wakes the lanes that wait for a new epoch. */
@@ -85,6 +95,7 @@ public final class LogLocator {
             .setHeadEpoch(head)
             .setThroughEpoch(through)
             .setFirstTailEpoch(firstTailEpoch)
+            .setFirstCurrentEpoch(firstCurrentEpoch)
             .setMaxHistoricalReadBytes(ReadBudgetScheduler.getMaxReadBytes(log));
     for (BlobRecord blob : blobs.findBlobs(vnodes, after, new Epoch(through))) {
       BlobLocation.Builder location =

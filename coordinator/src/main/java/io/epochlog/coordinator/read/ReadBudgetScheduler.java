@@ -9,9 +9,11 @@ import io.epochlog.core.id.LogId;
 import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
 import io.epochlog.rpc.proto.ErrorCode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +46,7 @@ public final class ReadBudgetScheduler {
   private final TokenBucket clusterBucket;
   private final Map<LogId, TokenBucket> ceilingBuckets = new HashMap<>();
   private final Map<String, SinkBudgetQueue> queuesBySinkId = new LinkedHashMap<>();
+  private final List<SinkBudgetQueue.Waiter> tailWaiters = new ArrayList<>();
   private long lastServedBytes;
 
   /**
@@ -93,9 +96,13 @@ public final class ReadBudgetScheduler {
         term.getLoop().getNanoTime() + term.getOptions().readerPollTimeout().toNanos();
     SinkBudgetQueue.Waiter waiter =
         new SinkBudgetQueue.Waiter(request, deadlineNanos, new CompletableFuture<>());
-    queuesBySinkId
-        .computeIfAbsent(request.getLane().getSinkId(), _ -> new SinkBudgetQueue(log))
-        .addWaiter(waiter, lastServedBytes, term.getActiveNanos());
+    if (request.getTail()) {
+      tailWaiters.add(waiter);
+    } else {
+      queuesBySinkId
+          .computeIfAbsent(request.getLane().getSinkId(), _ -> new SinkBudgetQueue(log))
+          .addWaiter(waiter, lastServedBytes, term.getActiveNanos());
+    }
     grantWaiters();
     return waiter.granted();
   }
@@ -119,11 +126,12 @@ public final class ReadBudgetScheduler {
     queuesBySinkId.values().forEach(queue -> queue.expireWaiters(term.getLoop().getNanoTime()));
   }
 
-  /** Answers every waiting lane with no bytes. */
+  /** Answers every waiting lane; only tail reads are granted. */
   public void stop() {
     long afterEveryDeadline =
         term.getLoop().getNanoTime() + term.getOptions().readerPollTimeout().toNanos();
     queuesBySinkId.values().forEach(queue -> queue.expireWaiters(afterEveryDeadline));
+    grantTailWaiters(_ -> true);
   }
 
   private void grantWaiters() {
@@ -132,6 +140,7 @@ public final class ReadBudgetScheduler {
     // Writers upload ahead of a barrier for about as long as a healthy checkpoint takes.
     pause.updateDeadline(
         nowNanos, nanosUntilBarrier.getAsLong() - rate.getHealthyLatency().toNanos());
+    grantTailWaiters(pause::admitRead);
     for (SinkBudgetQueue queue = findNextQueue(); queue != null; queue = findNextQueue()) {
       if (!clusterBucket.hasBudget()) {
         rate.recordThrottling();
@@ -144,6 +153,14 @@ public final class ReadBudgetScheduler {
       refillCeiling(queue.getLog()).ifPresent(ceiling -> ceiling.takeBytes(bytes));
       rate.recordGrant(granted.getExpectedLatencyMs());
     }
+  }
+
+  /** These need no deadline, because a pause is shorter than a request's timeout. */
+  private void grantTailWaiters(Predicate<AcquireReadBudgetRequest> admission) {
+    List<SinkBudgetQueue.Waiter> admitted =
+        tailWaiters.stream().filter(waiter -> admission.test(waiter.request())).toList();
+    tailWaiters.removeAll(admitted);
+    admitted.forEach(waiter -> waiter.granted().complete(waiter.request().getBytes()));
   }
 
   private @Nullable SinkBudgetQueue findNextQueue() {

@@ -43,7 +43,7 @@ public final class HistoricalReadsObeyBudget extends Invariant {
   @Override
   public void observeResponse(FakeNode server, Request request, Response response) {
     long grantedBytes = response.getAcquireReadBudget().getGrantedBytes();
-    if (grantedBytes > 0) {
+    if (grantedBytes > 0 && !request.getAcquireReadBudget().getTail()) {
       unspentBytes += grantedBytes;
       checkCeiling(request.getAcquireReadBudget().getLane().getLogId(), grantedBytes);
     }
