@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -50,7 +51,7 @@ public abstract class SinkContract {
 
   protected static final VnodeRange ALL_VNODES = new VnodeRange(0, 4);
 
-  private final List<SinkDriver> drivers = new ArrayList<>();
+  private final List<SinkDriver> drivers = new CopyOnWriteArrayList<>();
   private SinkId sinkId = new SinkId(UUID.randomUUID());
 
   /** Creates an appending sink. It should buffer as little as it can, to take its locks early. */

@@ -10,6 +10,9 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.id.Epoch;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.Schema;
@@ -183,6 +186,75 @@ public abstract class SqlSinkContract extends SinkContract {
         claim.get();
       }
     }
+  }
+
+  @Test
+  void keepsProgressOfEachVnodeThroughArbitraryClaims() throws Exception {
+    Sink sink = createSink(SCHEMA);
+    Random random = new Random(3);
+    Map<Integer, VnodeProgress> model = new TreeMap<>();
+    for (int generation = 1; generation <= 25; generation++) {
+      int start = random.nextInt(12);
+      VnodeRange vnodes = new VnodeRange(start, start + 1 + random.nextInt(8));
+      try (SinkDriver driver = createDriver(sink, SCHEMA, generation, vnodes)) {
+        long lastEpoch = 0;
+        for (VnodeProgress stored : driver.claimVnodes()) {
+          assertThat(stored)
+              .isEqualTo(
+                  model.computeIfAbsent(
+                      stored.vnode(), v -> new VnodeProgress(v, new Epoch(0), 0)));
+          lastEpoch = Math.max(lastEpoch, stored.epoch().value());
+        }
+        int vnode = start + random.nextInt(vnodes.getSize());
+        driver.addRow(vnode, generation, "a").commitRows();
+        model.put(
+            vnode,
+            new VnodeProgress(vnode, new Epoch(lastEpoch + 1), driver.getCommittedSequence(vnode)));
+      }
+    }
+  }
+
+  /** The claims have one generation and different first vnodes, so that none evicts another. */
+  @Test
+  void claimsAndCommitsOverlappingRangesWithoutDeadlock() throws Exception {
+    Sink sink = createSink(SCHEMA, Map.of("lock_timeout", "30s"));
+    List<Callable<?>> readers = new ArrayList<>();
+    for (int start = 0; start < 8; start += 2) {
+      VnodeRange vnodes = new VnodeRange(start, start + 5);
+      readers.add(() -> commitDespiteFencing(sink, vnodes, 6));
+    }
+    try (ExecutorService executor = Executors.newFixedThreadPool(readers.size())) {
+      for (Future<?> reader : readers.stream().map(executor::submit).toList()) {
+        reader.get();
+      }
+    }
+
+    List<VnodeProgress> stored = createDriver(sink, SCHEMA, 2, new VnodeRange(0, 11)).claimVnodes();
+    assertThat(queryText("SELECT _vnode, count(*), count(DISTINCT _seq) FROM events GROUP BY 1"))
+        .containsExactlyInAnyOrderElementsOf(
+            stored.stream()
+                .map(
+                    progress -> "%d|%2$d|%2$d".formatted(progress.vnode(), progress.nextSequence()))
+                .toList());
+  }
+
+  /** Returns the number of claims that {@code commitCount} commits took. */
+  private int commitDespiteFencing(Sink sink, VnodeRange vnodes, int commitCount) {
+    int claimCount = 0;
+    for (int committedCount = 0; committedCount < commitCount; claimCount++) {
+      try (SinkDriver driver = createDriver(sink, SCHEMA, 1, vnodes)) {
+        driver.claimVnodes();
+        for (int vnode = vnodes.end() - 1; vnode >= vnodes.start(); vnode--) {
+          driver.addRow(vnode, vnode, "a");
+        }
+        driver.commitRows();
+        committedCount++;
+      } catch (SinkException e) {
+        assertThat(e.getKind()).as(String.valueOf(e.getMessage())).isNotEqualTo(REJECTED);
+        assertThat(e).hasMessageNotContainingAny("deadlock", "lock_timeout");
+      }
+    }
+    return claimCount;
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,21 +38,26 @@ public final class ConnectorTimings {
 
   private ConnectorTimings() {}
 
-  /** Prints the timings of the connector that the only argument names. */
+  /** Prints the timings of the connector that the first argument names. */
   public static void main(String[] arguments) throws Exception {
     switch (String.join(" ", arguments)) {
       case "file" -> FileSourceTiming.printTimings();
       case "kafka" -> KafkaSourceTiming.printTimings();
-      case "postgres" -> PostgresSinkTiming.printTimings();
+      case "postgres" -> PostgresSinkTiming.printTimings("append", "increment", "upsert");
+      case "postgres append", "postgres increment", "postgres upsert" ->
+          PostgresSinkTiming.printTimings(arguments[1]);
       case "sqlite" -> SqliteSinkTiming.printTimings();
       default -> {
-        System.err.println("Usage: run-connectors file|kafka|postgres|sqlite");
+        System.err.println("Usage: run-connectors file|kafka|postgres [MODE]|sqlite");
         System.exit(2);
       }
     }
   }
 
-  /** Each candidate checks its result, and returns the time that it took. */
+  /**
+   * Each candidate checks its result, and returns the time that it took. The first is the
+   * connector, and the others are bare clients.
+   */
   static void compareCandidates(String title, Map<String, Callable<Duration>> candidates)
       throws Exception {
     Map<String, List<Long>> millis = new LinkedHashMap<>();
@@ -65,8 +71,11 @@ public final class ConnectorTimings {
         }
       }
     }
-    millis.forEach(
-        (name, times) ->
-            System.out.printf("%s, %s: %s ms%n", title, name, times.stream().sorted().toList()));
+    millis.values().forEach(Collections::sort);
+    millis.forEach((name, times) -> System.out.printf("%s, %s: %s ms%n", title, name, times));
+    List<Long> medians = millis.values().stream().map(times -> times.get(ROUND_COUNT / 2)).toList();
+    System.out.printf(
+        "%s: %d%% of the speed of the fastest bare client%n",
+        title, 100 * Collections.min(medians.subList(1, medians.size())) / medians.getFirst());
   }
 }

@@ -66,14 +66,14 @@ final class PostgresSinkTiming {
                     : "payments = excluded.payments, amount = excluded.amount");
   }
 
-  static void printTimings() throws Exception {
+  static void printTimings(String... modes) throws Exception {
     SplittableRandom random = new SplittableRandom();
     try (PostgresServer server = PostgresServer.startNew("max_wal_size = 4GB")) {
-      for (String mode : List.of("append", "increment", "upsert")) {
+      for (String mode : modes) {
         for (int commitRowCount : new int[] {100_000, 2000, 500}) {
           List<Payment> payments =
               Stream.generate(() -> Payment.draw(random))
-                  .limit(Math.max(2 * commitRowCount, 20_000))
+                  .limit(Math.max(2 * commitRowCount, 100_000))
                   .toList();
           PostgresSinkTiming timing =
               new PostgresSinkTiming(server, mode, Lists.partition(payments, commitRowCount));

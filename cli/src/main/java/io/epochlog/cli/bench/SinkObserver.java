@@ -2,6 +2,7 @@ package io.epochlog.cli.bench;
 
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.verify.SinkDatabase;
+import io.epochlog.connector.sql.ProgressStore;
 import io.epochlog.connector.sql.Statements;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -63,15 +64,13 @@ final class SinkObserver implements AutoCloseable {
     try {
       for (int shard = 0; shard < connections.size(); shard++) {
         Connection connection = connections.get(shard);
-        String sumQuery = "SELECT sum(next_sequence) FROM " + progressTable;
+        String sumQuery = "SELECT sum(sequence_sum) FROM " + progressTable;
         long rowCount =
             Statements.queryRows(connection, sumQuery, row -> row.getLong(1)).getFirst();
         if (rowCount != shardRowCounts[shard]) {
           shardRowCounts[shard] = rowCount;
-          Statements.queryRows(
-              connection,
-              "SELECT vnode, next_sequence FROM " + progressTable,
-              row -> rowCounts[row.getInt(1)] = row.getLong(2));
+          ProgressStore.readAllProgress(connection, progressTable)
+              .forEach(progress -> rowCounts[progress.vnode()] = progress.nextSequence());
         }
       }
     } catch (SQLException e) {

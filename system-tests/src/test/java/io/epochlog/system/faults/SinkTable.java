@@ -1,5 +1,7 @@
 package io.epochlog.system.faults;
 
+import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.connector.sql.ProgressStore;
 import io.epochlog.system.faults.Observation.Position;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -30,12 +32,11 @@ record SinkTable(String url, String user) {
 
   Observation.SinkProgress readProgress() throws SQLException {
     Map<Integer, Position> committed = new HashMap<>();
-    try (Connection connection = openConnection();
-        Statement statement = connection.createStatement()) {
-      ResultSet rows =
-          statement.executeQuery("SELECT vnode, epoch, next_sequence FROM epochlog_progress");
-      while (rows.next()) {
-        committed.put(rows.getInt(1), new Position(rows.getLong(2), rows.getLong(3)));
+    try (Connection connection = openConnection()) {
+      for (VnodeProgress progress :
+          ProgressStore.readAllProgress(connection, ProgressStore.DEFAULT_TABLE_NAME)) {
+        committed.put(
+            progress.vnode(), new Position(progress.epoch().value(), progress.nextSequence()));
       }
     }
     return new Observation.SinkProgress(committed);

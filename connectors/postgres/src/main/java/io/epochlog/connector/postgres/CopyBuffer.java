@@ -37,6 +37,10 @@ final class CopyBuffer {
             : bytes.clear();
   }
 
+  void truncate(int size) {
+    bytes.position(size);
+  }
+
   void putHeader() {
     reserveBytes(SIGNATURE.length + 8).put(SIGNATURE).putInt(0).putInt(0);
   }

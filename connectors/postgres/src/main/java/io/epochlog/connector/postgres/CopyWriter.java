@@ -6,13 +6,10 @@ import io.epochlog.connector.sql.RowBuffer;
 import io.epochlog.connector.sql.RowWriter;
 import io.epochlog.connector.sql.TableName;
 import io.epochlog.core.row.ColumnVector;
-import java.sql.Connection;
 import java.sql.SQLDataException;
 import java.sql.SQLException;
 import java.util.List;
-import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
-import org.postgresql.copy.CopyManager;
 
 /** Appends rows with binary COPY. The server ingests one chunk while the next is encoded. */
 final class CopyWriter implements RowWriter {
@@ -21,8 +18,7 @@ final class CopyWriter implements RowWriter {
 
   private static final int CHUNK_BYTES = 64 << 10;
 
-  private final CopyManager copyManager;
-  private final SocketGuard socketGuard;
+  private final CopyChannel channel;
   private final String copySql;
   private final List<ColumnMapping> columns;
   private final FieldEncoder[] encoders;
@@ -30,15 +26,13 @@ final class CopyWriter implements RowWriter {
   private final CopyBuffer buffer = new CopyBuffer();
 
   CopyWriter(
-      Connection connection,
-      SocketGuard socketGuard,
+      CopyChannel channel,
       TableName table,
       List<ColumnMapping> columns,
       List<PostgresType> types,
       boolean marksSuperseded)
-      throws SQLException, SinkException {
-    this.copyManager = connection.unwrap(PGConnection.class).getCopyAPI();
-    this.socketGuard = socketGuard;
+      throws SinkException {
+    this.channel = channel;
     this.columns = columns;
     this.marksSuperseded = marksSuperseded;
     copySql =
@@ -59,27 +53,43 @@ final class CopyWriter implements RowWriter {
         columns.stream()
             .map(column -> rows.getColumn(column.bufferIndex()))
             .toArray(ColumnVector[]::new);
-    CopyIn copy = copyManager.copyIn(copySql);
+    for (int row = fromRow; row < toRow; ) {
+      row = copyRows(rows, vectors, row, toRow);
+    }
+  }
+
+  /** Runs one COPY of at least one row, and returns the first row that it has left out. */
+  private int copyRows(RowBuffer rows, ColumnVector[] vectors, int fromRow, int toRow)
+      throws SQLException {
+    int maxBytes = channel.getMaxCopyBytes();
+    CopyIn copy = channel.startCopy(copySql);
     buffer.clear();
     buffer.putHeader();
+    int row = fromRow;
     try {
-      for (int row = fromRow; row < toRow; row++) {
+      for (; row < toRow; row++) {
+        int rowOffset = buffer.getSize();
         encodeRow(vectors, row);
         if (marksSuperseded) {
           boolean isSuperseded = row + 1 < toRow && rows.isSupersededByNext(row);
           buffer.beginField(1).put((byte) (isSuperseded ? 1 : 0));
         }
-        if (buffer.getSize() >= CHUNK_BYTES) {
+        if (buffer.getSize() > maxBytes && row > fromRow) {
+          buffer.truncate(rowOffset);
+          break;
+        }
+        if (buffer.getSize() >= CHUNK_BYTES && maxBytes > CHUNK_BYTES) {
           sendChunk(copy);
         }
       }
     } catch (SQLDataException e) {
-      socketGuard.runWithTimeout(copy::cancelCopy);
+      copy.cancelCopy();
       throw e;
     }
     buffer.putFieldCount(-1);
     sendChunk(copy);
-    socketGuard.runWithTimeout(copy::endCopy);
+    channel.endCopy(copy);
+    return row;
   }
 
   private void encodeRow(ColumnVector[] vectors, int row) throws SQLException {
@@ -90,7 +100,7 @@ final class CopyWriter implements RowWriter {
   }
 
   private void sendChunk(CopyIn copy) throws SQLException {
-    socketGuard.runWithTimeout(() -> copy.writeToCopy(buffer.getArray(), 0, buffer.getSize()));
+    copy.writeToCopy(buffer.getArray(), 0, buffer.getSize());
     buffer.clear();
   }
 }

@@ -6,6 +6,7 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.connector.sql.ColumnMapping;
 import io.epochlog.connector.sql.RowBuffer;
 import io.epochlog.connector.sql.RowWriter;
+import io.epochlog.connector.sql.SqlSession;
 import io.epochlog.connector.sql.SqlSinkOptions;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableColumn;
@@ -16,7 +17,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies upserts and increments: it copies the rows to a temporary table, reduces them to one
@@ -41,17 +45,31 @@ final class MergeWriter implements RowWriter {
   private final List<ColumnMapping> keyColumns;
   private final List<ColumnMapping> valueColumns;
   private final CopyWriter stagingWriter;
-  private final String insertionsSql;
-  private final String changesSql;
+  private final BooleanSupplier isPlainTable;
+  private final Merge generalMerge;
+  private @Nullable Merge directIncrement;
   private long stagedRowCount;
 
+  /** The SQL for a staging table without retractions, and for one with them. */
+  private record Merge(String insertionsSql, String changesSql) {
+    Merge(Function<Boolean, String> buildSql) {
+      this(buildSql.apply(false), buildSql.apply(true));
+    }
+  }
+
+  /**
+   * Creates the staging table.
+   *
+   * @param isPlainTable see {@link TransactionPrologue#isPlainTable}
+   */
   MergeWriter(
       Connection connection,
-      SocketGuard socketGuard,
+      CopyChannel channel,
       TableName table,
       List<ColumnMapping> columns,
       List<PostgresType> types,
-      SqlSinkOptions options)
+      SqlSinkOptions options,
+      BooleanSupplier isPlainTable)
       throws SQLException, SinkException {
     this.connection = connection;
     this.table = table;
@@ -60,32 +78,46 @@ final class MergeWriter implements RowWriter {
     keyColumns = columns.stream().filter(column -> options.isKey(column.source())).toList();
     valueColumns = columns.stream().filter(column -> !keyColumns.contains(column)).toList();
     rejectFloatingPointSums(types);
-    stagingWriter = createStagingTable(socketGuard, types);
-    insertionsSql = buildMergeSql(/* hasRetractions= */ false);
-    changesSql = buildMergeSql(/* hasRetractions= */ true);
+    stagingWriter = createStagingTable(channel, types);
+    this.isPlainTable = isPlainTable;
+    boolean upserts = options.mode() == WriteMode.UPSERT;
+    generalMerge = new Merge(upserts ? this::buildUpsertSql : this::buildIncrementSql);
+    directIncrement = upserts ? null : new Merge(this::buildDirectIncrementSql);
     verifyUniqueKey();
   }
 
   @Override
   public void writeRows(RowBuffer rows, int fromRow, int toRow) throws SQLException {
+    if (directIncrement == null || !isPlainTable.getAsBoolean()) {
+      mergeRows(generalMerge, rows, fromRow, toRow);
+      return;
+    }
+    try {
+      mergeRows(directIncrement, rows, fromRow, toRow);
+    } catch (SQLException e) {
+      if (!PostgresSession.hasRowErrorState(e)) {
+        throw e;
+      }
+      Statements.executeSql(connection, "ROLLBACK TO " + SqlSession.ROWS_SAVEPOINT);
+      mergeRows(generalMerge, rows, fromRow, toRow);
+      // The table has refused a delta and accepted its sum, and is likely to do so again.
+      directIncrement = null;
+    }
+  }
+
+  private void mergeRows(Merge merge, RowBuffer rows, int fromRow, int toRow) throws SQLException {
     stagingWriter.writeRows(rows, fromRow, toRow);
     stagedRowCount += toRow - fromRow;
     boolean truncates = stagedRowCount > MAX_DEAD_ROW_COUNT;
     boolean hasRetractions = IntStream.range(fromRow, toRow).anyMatch(rows::isRetraction);
     Statements.executeSql(
         connection,
-        (hasRetractions ? changesSql : insertionsSql)
+        (hasRetractions ? merge.changesSql() : merge.insertionsSql())
             + (truncates ? "; TRUNCATE " : "; DELETE FROM ")
             + STAGING_TABLE);
     if (truncates) {
       stagedRowCount = 0;
     }
-  }
-
-  private String buildMergeSql(boolean hasRetractions) {
-    return options.mode() == WriteMode.UPSERT
-        ? buildUpsertSql(hasRetractions)
-        : buildIncrementSql(hasRetractions);
   }
 
   private void rejectFloatingPointSums(List<PostgresType> types) throws SinkException {
@@ -102,7 +134,7 @@ final class MergeWriter implements RowWriter {
   }
 
   /** Stages each log column in its target's type, and all metadata under the standard names. */
-  private CopyWriter createStagingTable(SocketGuard socketGuard, List<PostgresType> types)
+  private CopyWriter createStagingTable(CopyChannel channel, List<PostgresType> types)
       throws SQLException, SinkException {
     int columnCount = options.schema().getColumnCount();
     List<ColumnMapping> stagedColumns = new ArrayList<>(columns.subList(0, columnCount));
@@ -122,18 +154,13 @@ final class MergeWriter implements RowWriter {
         "SET work_mem = '32MB'; SET jit = off; CREATE TABLE %s (%s, %s boolean)"
             .formatted(STAGING_TABLE, definitions, CopyWriter.SUPERSEDED_COLUMN));
     return new CopyWriter(
-        connection,
-        socketGuard,
-        STAGING_TABLE,
-        stagedColumns,
-        stagedTypes,
-        /* marksSuperseded= */ true);
+        channel, STAGING_TABLE, stagedColumns, stagedTypes, /* marksSuperseded= */ true);
   }
 
   /** Plans the merge on the empty staging table, so that a missing index fails the claim. */
   private void verifyUniqueKey() throws SQLException, SinkException {
     try {
-      Statements.executeSql(connection, changesSql);
+      Statements.executeSql(connection, generalMerge.changesSql());
     } catch (SQLException e) {
       if (!"42P10".equals(e.getSQLState())) {
         throw e;
@@ -179,6 +206,21 @@ final class MergeWriter implements RowWriter {
   }
 
   /**
+   * Inserts each key's delta, and adds it on a conflict. That also checks the table's constraints
+   * against the delta, so it can fail where {@link #buildIncrementSql} succeeds. If it succeeds on
+   * a plain table, the result is the same.
+   */
+  private String buildDirectIncrementSql(boolean hasRetractions) {
+    return "INSERT INTO %1$s AS target (%2$s) %3$s ORDER BY %4$s ON CONFLICT (%4$s) DO UPDATE SET %5$s"
+        .formatted(
+            table,
+            ColumnMapping.joinNames(columns),
+            buildDeltaQuery(hasRetractions),
+            ColumnMapping.joinNames(keyColumns),
+            buildAssignments("excluded"));
+  }
+
+  /**
    * Updates the existing keys first, because an insert would check the table's constraints against
    * the delta. The conflict clause covers a key that another reader inserts meanwhile. The join is
    * FULL because that rules out a nested loop, which takes quadratic time.
@@ -186,19 +228,16 @@ final class MergeWriter implements RowWriter {
   private String buildIncrementSql(boolean hasRetractions) {
     String keyNames = ColumnMapping.joinNames(keyColumns);
     return """
-        WITH epochlog_change AS (SELECT %3$s FROM %2$s GROUP BY %4$s),
-        epochlog_updated AS (UPDATE %1$s target SET %5$s FROM epochlog_change WHERE %6$s RETURNING %7$s)
-        INSERT INTO %1$s AS target (%8$s) SELECT epochlog_change.*
-        FROM epochlog_change FULL JOIN epochlog_updated target ON %6$s
-        WHERE (%7$s) IS NULL ORDER BY %10$s
-        ON CONFLICT (%4$s) DO UPDATE SET %9$s
+        WITH epochlog_change AS (%2$s),
+        epochlog_updated AS (UPDATE %1$s target SET %4$s FROM epochlog_change WHERE %5$s RETURNING %6$s)
+        INSERT INTO %1$s AS target (%7$s) SELECT epochlog_change.*
+        FROM epochlog_change FULL JOIN epochlog_updated target ON %5$s
+        WHERE (%6$s) IS NULL ORDER BY %9$s
+        ON CONFLICT (%3$s) DO UPDATE SET %8$s
         """
         .formatted(
             table,
-            STAGING_TABLE,
-            columns.stream()
-                .map(column -> buildAggregate(column, hasRetractions))
-                .collect(joining(", ")),
+            buildDeltaQuery(hasRetractions),
             keyNames,
             buildAssignments("epochlog_change"),
             buildKeyMatch(),
@@ -206,6 +245,16 @@ final class MergeWriter implements RowWriter {
             ColumnMapping.joinNames(columns),
             buildAssignments("excluded"),
             ColumnMapping.joinColumns(keyColumns, "epochlog_change.%s", ", "));
+  }
+
+  private String buildDeltaQuery(boolean hasRetractions) {
+    return "SELECT %s FROM %s GROUP BY %s"
+        .formatted(
+            columns.stream()
+                .map(column -> buildAggregate(column, hasRetractions))
+                .collect(joining(", ")),
+            STAGING_TABLE,
+            ColumnMapping.joinNames(keyColumns));
   }
 
   private String buildAggregate(ColumnMapping column, boolean hasRetractions) {

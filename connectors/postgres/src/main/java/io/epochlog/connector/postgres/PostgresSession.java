@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.connector.sql.BoundStatement;
 import io.epochlog.connector.sql.ColumnMapping;
 import io.epochlog.connector.sql.ProgressStore;
 import io.epochlog.connector.sql.RowWriter;
@@ -21,7 +22,6 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Properties;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -70,22 +70,23 @@ final class PostgresSession implements SqlSession {
 
   private final PostgresOptions options;
   private final SinkClaim claim;
-  private final AtomicBoolean hasDeadlocked;
+  private final ObservedHazards hazards;
   private final SocketGuard socketGuard;
   private final ConnectionMonitor monitor;
   private final String url;
   private @Nullable Connection connection;
+  private @Nullable TransactionPrologue prologue;
   private boolean hasWrittenRows;
 
   PostgresSession(
       PostgresOptions options,
       SinkClaim claim,
-      AtomicBoolean hasDeadlocked,
+      ObservedHazards hazards,
       ConnectionMonitor monitor) {
     this.monitor = monitor;
     this.options = options;
     this.claim = claim;
-    this.hasDeadlocked = hasDeadlocked;
+    this.hazards = hazards;
     socketGuard = new SocketGuard(options.timeout());
     url = options.urls().get(claim.shardIndex());
   }
@@ -122,12 +123,8 @@ final class PostgresSession implements SqlSession {
   public List<TableColumn> describeTable(TableName table) throws SQLException {
     return Statements.queryRows(
         requireNonNull(connection),
-        """
-        SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute
-        WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped ORDER BY attnum
-        """,
-        row -> new TableColumn(row.getString(1), row.getString(2)),
-        table.toString());
+        TransactionPrologue.buildDescribeSql(table),
+        TransactionPrologue::readColumn);
   }
 
   @Override
@@ -172,9 +169,12 @@ final class PostgresSession implements SqlSession {
           null);
     }
     List<PostgresType> types = PostgresType.readTypes(opened, table, columns);
+    CopyChannel channel = new CopyChannel(opened, hazards.hasReceivedMessages());
+    prologue = new TransactionPrologue(opened, table, columns);
     return options.sql().mode() == WriteMode.APPEND
-        ? new CopyWriter(opened, socketGuard, table, columns, types, /* marksSuperseded= */ false)
-        : new MergeWriter(opened, socketGuard, table, columns, types, options.sql());
+        ? new CopyWriter(channel, table, columns, types, /* marksSuperseded= */ false)
+        : new MergeWriter(
+            opened, channel, table, columns, types, options.sql(), prologue::isPlainTable);
   }
 
   @Override
@@ -183,21 +183,10 @@ final class PostgresSession implements SqlSession {
   }
 
   @Override
-  public void prepareTransaction(TableName table) throws SQLException {
-    // The table lock fixes the column types, which binary COPY does not check. Immediate
-    // constraints fail in the statement that holds the row, and not in the commit.
-    String sql = "LOCK TABLE " + table + " IN ROW EXCLUSIVE MODE; SET CONSTRAINTS ALL IMMEDIATE";
-    if (options.sql().mode() == WriteMode.INCREMENT) {
-      // Readers deadlock if the source spreads a key over their vnodes. From then on they take
-      // turns; see journal/sql-sinks.md.
-      sql +=
-          "; SELECT pg_advisory_xact_lock%s(%d)"
-              .formatted(
-                  hasDeadlocked.get() ? "" : "_shared",
-                  claim.sinkId().value().getLeastSignificantBits());
-    }
-    Statements.executeSql(requireNonNull(connection), sql);
+  public TransactionStart prepareTransaction(TableName table, BoundStatement progressUpdate)
+      throws SQLException {
     hasWrittenRows = true;
+    return requireNonNull(prologue).executeStatements(progressUpdate, buildIncrementLockCall());
   }
 
   @Override
@@ -209,6 +198,10 @@ final class PostgresSession implements SqlSession {
 
   @Override
   public boolean isRowError(SQLException error) {
+    return hasRowErrorState(error);
+  }
+
+  static boolean hasRowErrorState(SQLException error) {
     return ROW_ERROR_STATES.matcher(String.valueOf(error.getSQLState())).matches();
   }
 
@@ -216,7 +209,10 @@ final class PostgresSession implements SqlSession {
   public SinkException translateError(SQLException error) {
     String state = String.valueOf(error.getSQLState());
     if (state.equals(DEADLOCK_STATE)) {
-      hasDeadlocked.set(true);
+      hazards.hasDeadlocked().set(true);
+    }
+    if (socketGuard.hadUnreadInput()) {
+      hazards.hasReceivedMessages().set(true);
     }
     boolean permanent = isRowError(error) || TABLE_ERROR_STATES.matcher(state).matches();
     return new SinkException(
@@ -228,6 +224,19 @@ final class PostgresSession implements SqlSession {
   @Override
   public void abort() {
     socketGuard.closeSocket("the connection was aborted");
+  }
+
+  /**
+   * Increments deadlock if the source spreads a key over the vnodes of several readers. From then
+   * on the readers take turns; see journal/sql-sinks.md.
+   */
+  private String buildIncrementLockCall() {
+    return options.sql().mode() == WriteMode.INCREMENT
+        ? "pg_advisory_xact_lock%s(%d)"
+            .formatted(
+                hazards.hasDeadlocked().get() ? "" : "_shared",
+                claim.sinkId().value().getLeastSignificantBits())
+        : "";
   }
 
   private Properties loadCredentials() throws SinkException {
@@ -255,6 +264,7 @@ final class PostgresSession implements SqlSession {
     PGProperty.SOCKET_TIMEOUT.set(
         properties, (int) Math.ceilDiv(options.timeout().toMillis(), 1000));
     PGProperty.TCP_KEEP_ALIVE.set(properties, true);
+    PGProperty.PREPARE_THRESHOLD.set(properties, 1);
     // The detail of a server error repeats the whole row.
     PGProperty.LOG_SERVER_ERROR_DETAIL.set(properties, false);
     return properties;
@@ -265,7 +275,6 @@ final class PostgresSession implements SqlSession {
    * ones. No server-side timeout frees the locks of a client that froze inside COPY.
    */
   private void evictPredecessors(Connection opened) throws SQLException {
-
     Statements.queryRows(
         opened,
         CONFIGURE_SESSION_SQL,

@@ -8,7 +8,6 @@ import io.epochlog.client.connector.SinkFactory;
 import io.epochlog.connector.sql.SqlSinkConnection;
 import io.epochlog.core.schema.Schema;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Creates sinks of type {@code postgres}. */
 public final class PostgresSinkFactory implements SinkFactory {
@@ -21,17 +20,16 @@ public final class PostgresSinkFactory implements SinkFactory {
   public Sink createSink(ConnectorOptions options, Schema schema) {
     PostgresOptions parsed = PostgresOptions.parse(options, schema);
     return new PostgresSink(
-        parsed, new AtomicBoolean(), parsed.urls().stream().map(ConnectionMonitor::new).toList());
+        parsed, new ObservedHazards(), parsed.urls().stream().map(ConnectionMonitor::new).toList());
   }
 
   /**
    * A sink with one shard per URL.
    *
-   * @param hasDeadlocked whether transactions of this sink have deadlocked on each other's keys
    * @param monitors one per shard
    */
   private record PostgresSink(
-      PostgresOptions options, AtomicBoolean hasDeadlocked, List<ConnectionMonitor> monitors)
+      PostgresOptions options, ObservedHazards hazards, List<ConnectionMonitor> monitors)
       implements Sink {
     @Override
     public int getShardCount() {
@@ -51,7 +49,7 @@ public final class PostgresSinkFactory implements SinkFactory {
     @Override
     public SinkConnection createConnection(SinkClaim claim) {
       return new SqlSinkConnection(
-          new PostgresSession(options, claim, hasDeadlocked, monitors.get(claim.shardIndex())),
+          new PostgresSession(options, claim, hazards, monitors.get(claim.shardIndex())),
           options.sql(),
           claim);
     }

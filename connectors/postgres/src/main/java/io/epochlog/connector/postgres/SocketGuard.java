@@ -1,8 +1,6 @@
 package io.epochlog.connector.postgres;
 
 import java.io.IOException;
-import java.net.Socket;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,37 +12,41 @@ import org.slf4j.LoggerFactory;
 /** Closes a connection's TCP socket from any thread, on request or when a write stalls. */
 final class SocketGuard {
   private static final Logger LOG = LoggerFactory.getLogger(SocketGuard.class);
+  private static final long MAX_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Duration timeout;
-  private @Nullable Socket socket;
+  private @Nullable TrackedSocket socket;
   private @Nullable String closeReason;
-
-  /** A call that may block in a socket write, to which no socket option sets a timeout. */
-  interface BlockingCall {
-    void run() throws SQLException;
-  }
+  private boolean hadUnreadInput;
 
   SocketGuard(Duration timeout) {
     this.timeout = timeout;
   }
 
-  synchronized void setSocket(Socket socket) {
+  synchronized void setSocket(TrackedSocket socket) {
     this.socket = socket;
     if (closeReason != null) {
       closeSocket(closeReason);
     }
+    checkWrite(socket);
   }
 
   synchronized Optional<String> getCloseReason() {
     return Optional.ofNullable(closeReason);
   }
 
+  /** Returns whether the socket was closed in a write, while the server's data awaited a read. */
+  synchronized boolean hadUnreadInput() {
+    return hadUnreadInput;
+  }
+
   synchronized void closeSocket(String reason) {
     closeReason = reason;
-    try {
-      if (socket != null) {
-        socket.close();
-      }
+    if (socket == null || socket.isClosed()) {
+      return;
+    }
+    try (TrackedSocket closing = socket) {
+      hadUnreadInput = closing.isWriting() && closing.getInputStream().available() > 0;
     } catch (IOException e) {
       LOG.debug("closing {} failed", socket, e);
     }
@@ -54,20 +56,19 @@ final class SocketGuard {
     return "the server did not respond within timeout (" + timeout.toMillis() + " ms)";
   }
 
-  void runWithTimeout(BlockingCall call) throws SQLException {
-    CompletableFuture<Boolean> completion = new CompletableFuture<>();
-    completion
-        .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
-        .thenAccept(
-            completed -> {
-              if (!completed) {
-                closeSocket(describeTimeout());
-              }
-            });
-    try {
-      call.run();
-    } finally {
-      completion.complete(true);
+  /** Repeats until the socket is closed. No socket option sets a timeout for writes. */
+  private void checkWrite(TrackedSocket checked) {
+    Long startNanos = checked.getOperationStartNanos();
+    long blockedNanos =
+        startNanos != null && checked.isWriting() ? System.nanoTime() - startNanos : 0;
+    if (blockedNanos >= timeout.toNanos()) {
+      closeSocket(describeTimeout());
+    } else if (!checked.isClosed()) {
+      CompletableFuture.delayedExecutor(
+              Math.min(timeout.toNanos() - blockedNanos, MAX_CHECK_INTERVAL_NANOS),
+              TimeUnit.NANOSECONDS,
+              Runnable::run)
+          .execute(() -> checkWrite(checked));
     }
   }
 }

@@ -15,6 +15,11 @@ final class TrackedSocket extends Socket {
   private static final int MAX_WRITE_BYTES = 128 << 10;
 
   private volatile @Nullable Long operationStartNanos;
+  private volatile boolean writing;
+
+  boolean isWriting() {
+    return writing;
+  }
 
   /** Returns when the running connect, read or write began, or null if there is none. */
   @Nullable Long getOperationStartNanos() {
@@ -51,12 +56,14 @@ final class TrackedSocket extends Socket {
     return new FilterOutputStream(super.getOutputStream()) {
       @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {
+        writing = true;
         try {
           for (int sentBytes = 0; sentBytes < length; sentBytes += MAX_WRITE_BYTES) {
             operationStartNanos = System.nanoTime();
             out.write(bytes, offset + sentBytes, Math.min(MAX_WRITE_BYTES, length - sentBytes));
           }
         } finally {
+          writing = false;
           operationStartNanos = null;
         }
       }

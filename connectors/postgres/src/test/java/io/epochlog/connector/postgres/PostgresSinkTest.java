@@ -1,15 +1,18 @@
 package io.epochlog.connector.postgres;
 
+import static io.epochlog.client.connector.SinkException.Kind.FENCED;
 import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
 import static io.epochlog.client.connector.SinkException.Kind.RETRYABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.SinkId;
@@ -178,7 +181,7 @@ final class PostgresSinkTest extends SqlSinkContract {
   void keepsProgressInTheSchemaOfTheTable() throws Exception {
     executeSql("CREATE SCHEMA \"Sales.2026\"");
     openDriver(SCHEMA, Map.of("table", "\"Sales.2026\".events")).addRow(0, 1, "a").commitRows();
-    assertThat(queryText("SELECT sum(next_sequence) FROM \"Sales.2026\".epochlog_progress"))
+    assertThat(queryText("SELECT sum(sequence_sum) FROM \"Sales.2026\".epochlog_progress"))
         .containsExactly("1");
   }
 
@@ -210,20 +213,63 @@ final class PostgresSinkTest extends SqlSinkContract {
   }
 
   /** The driver reads nothing while it writes a COPY, so notices would fill both socket buffers. */
+  @ParameterizedTest
+  @CsvSource({"NOTICE,40,1048576", "INFO,40,1048576", "INFO,4000,10000"})
+  void copiesThroughTriggerThatRaisesMessages(String level, int rowCount, int rowBytes)
+      throws Exception {
+    SinkDriver driver = openDriver(1);
+    createRowTrigger("RAISE " + level + " '%', NEW");
+    addRows(driver, rowCount, rowBytes).commitRows();
+    assertThat(readIds()).hasSize(rowCount);
+  }
+
   @Test
-  void copiesThroughTriggerThatRaisesNotices() throws Exception {
-    SinkDriver driver = openDriver(SCHEMA, Map.of("timeout", "10s"));
-    executeSql(
-        """
-        CREATE FUNCTION report() RETURNS trigger LANGUAGE plpgsql
-          AS 'BEGIN RAISE NOTICE ''%'', NEW; RETURN NEW; END';
-        CREATE TRIGGER report BEFORE INSERT ON events FOR EACH ROW EXECUTE FUNCTION report()
-        """);
-    for (int id = 0; id < 40; id++) {
-      driver.addRow(0, id, "x".repeat(1 << 20));
+  void reconnectsOnceIfMessagesBeginDuringLargeCopy() throws Exception {
+    Sink sink = createSink(SCHEMA);
+    SinkDriver first = openDriver(sink, SCHEMA, 1);
+    createRowTrigger("IF NEW.id > 2 THEN RAISE INFO '%', NEW; END IF");
+    assertFailure(RETRYABLE, addRows(first, 100, 1 << 20)::commitRows);
+    addRows(openDriver(sink, SCHEMA, 1), 100, 1 << 20).commitRows();
+    assertThat(readIds()).hasSize(100);
+  }
+
+  /** The claims have one generation and different first vnodes, so that none evicts another. */
+  @Test
+  void mergesProgressAfterTheOpenTransactionsOfItsVnodes() throws Exception {
+    Sink sink = createSink(SCHEMA, Map.of("lock_timeout", "30s"));
+    List<SinkDriver> writers = new ArrayList<>();
+    for (int vnode : new int[] {2, 1}) {
+      writers.add(createDriver(sink, SCHEMA, 1, new VnodeRange(vnode, vnode + 1)));
+      writers.getLast().claimVnodes();
+      writers.getLast().addRow(vnode, vnode, "a").writeRows();
     }
-    driver.commitRows();
-    assertThat(readIds()).hasSize(40);
+    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<List<VnodeProgress>> claim =
+          executor.submit(createDriver(sink, SCHEMA, 1, ALL_VNODES)::claimVnodes);
+      await().until(() -> !queryText("SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty());
+      for (SinkDriver writer : writers) {
+        writer.commitRows();
+      }
+      assertThat(claim.get())
+          .extracting(VnodeProgress::nextSequence)
+          .containsExactly(0L, 1L, 1L, 0L);
+    }
+    assertFailure(FENCED, writers.getFirst().addRow(2, 3, "late")::commitRows);
+  }
+
+  @Test
+  void incrementsExistingKeyWithoutInsertTriggerOrDefault() throws Exception {
+    executeSql("CREATE TABLE events (id bigint PRIMARY KEY, hits bigint, number integer)");
+    SinkDriver driver =
+        openDriver(createSchema("id int64", "hits int64"), Map.of("mode", "increment"));
+    driver.addRow(0, 1, 1).commitRows();
+    executeSql(
+        "CREATE SEQUENCE numbers; ALTER TABLE events ALTER number SET DEFAULT nextval('numbers')");
+    driver.addRow(0, 1, 1).addRow(0, 2, 1).commitRows();
+    executeSql("ALTER TABLE events ALTER number DROP DEFAULT");
+    createRowTrigger("NEW.hits = 100");
+    driver.addRow(0, 1, 1).commitRows();
+    assertThat(queryText("SELECT * FROM events ORDER BY id")).containsExactly("1|3|null", "2|1|1");
   }
 
   /** A sleeping trigger stops the server from reading, so that a large COPY blocks in a write. */
@@ -231,22 +277,15 @@ final class PostgresSinkTest extends SqlSinkContract {
   @CsvSource({"1,false", "40,false", "40,true"})
   void endsCallToUnresponsiveServer(int rowCount, boolean aborts) throws Exception {
     SinkDriver driver = openDriver(SCHEMA, Map.of("timeout", aborts ? "10m" : "1s"));
-    executeSql(
-        """
-        CREATE FUNCTION stall() RETURNS trigger LANGUAGE plpgsql
-          AS 'BEGIN PERFORM pg_sleep(600); RETURN NEW; END';
-        CREATE TRIGGER stall BEFORE INSERT ON events FOR EACH ROW EXECUTE FUNCTION stall()
-        """);
-    for (int id = 0; id < rowCount; id++) {
-      driver.addRow(0, id, "x".repeat(1 << 20));
-    }
+    createRowTrigger("PERFORM pg_sleep(600)");
+    addRows(driver, rowCount, 1 << 20);
     if (aborts) {
       CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS)
           .execute(driver.getConnection()::abort);
     }
     assertFailure(RETRYABLE, driver::commitRows).contains(aborts ? "aborted" : "timeout");
     openDriver(1);
-    executeSql("SET lock_timeout = '20s'; DROP TRIGGER stall ON events");
+    executeSql("SET lock_timeout = '20s'; DROP TRIGGER on_row ON events");
   }
 
   @ParameterizedTest
@@ -283,12 +322,7 @@ final class PostgresSinkTest extends SqlSinkContract {
   @Test
   void letsSlowStatementFinish() throws Exception {
     SinkDriver driver = openDriver(1);
-    executeSql(
-        """
-        CREATE FUNCTION delay() RETURNS trigger LANGUAGE plpgsql
-          AS 'BEGIN PERFORM pg_sleep(5); RETURN NEW; END';
-        CREATE TRIGGER delay BEFORE INSERT ON events FOR EACH ROW EXECUTE FUNCTION delay()
-        """);
+    createRowTrigger("PERFORM pg_sleep(5)");
 
     driver.addRow(0, 1, "slow").commitRows();
 
@@ -372,5 +406,21 @@ final class PostgresSinkTest extends SqlSinkContract {
     assertThat(queryText("SELECT id, amount, name FROM events ORDER BY id"))
         .containsExactly("1|1101|b", "2|11|d");
     assertThat(queryText("SELECT _seq FROM rejects ORDER BY _seq")).containsExactly("1", "6");
+  }
+
+  private void createRowTrigger(String statement) throws SQLException {
+    executeSql(
+        """
+        CREATE FUNCTION on_row() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN %s; RETURN NEW; END$$;
+        CREATE TRIGGER on_row BEFORE INSERT ON events FOR EACH ROW EXECUTE FUNCTION on_row()
+        """
+            .formatted(statement));
+  }
+
+  private static SinkDriver addRows(SinkDriver driver, int rowCount, int rowBytes) {
+    for (int id = 0; id < rowCount; id++) {
+      driver.addRow(0, id, "x".repeat(rowBytes));
+    }
+    return driver;
   }
 }

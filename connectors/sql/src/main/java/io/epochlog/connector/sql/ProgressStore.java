@@ -1,33 +1,43 @@
 package io.epochlog.connector.sql;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
-import io.epochlog.core.id.Epoch;
+import io.epochlog.core.id.VnodeRange;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The per-vnode progress of one claim, in a table that any number of sinks share. It works on
- * PostgreSQL and SQLite. The caller opens the transactions, and rolls back after an exception.
+ * PostgreSQL and SQLite. A claim makes its vnodes one row, so a commit writes one row. The caller
+ * closes the connection after an exception.
  *
- * <p>This class writes rows in ascending vnode order, so two transactions cannot deadlock on them.
+ * <p>Progress rows cannot be part of a deadlock. A transaction that writes rows locks one of them,
+ * before any other lock. Only a claim that splits or merges rows locks several: in vnode order, one
+ * claim of a sink at a time, and without any lock on the target table.
  */
 public class ProgressStore {
   /** The name of the table unless the user chooses another. */
   public static final String DEFAULT_TABLE_NAME = "epochlog_progress";
 
-  private static final int FORMAT_VERSION = 1;
+  /** The condition that selects the rows that share a vnode with a range. */
+  protected static final String OVERLAP_FILTER =
+      "sink_id = ? AND end_vnode > ? AND start_vnode < ?";
 
   private final Connection connection;
   private final TableName table;
   private final SinkClaim claim;
   private final String sinkId;
+  private final String updateSql;
+  private @Nullable RangeProgress progress;
+  private long commitCount;
 
   /**
    * What all vnodes of a sink have in common.
@@ -37,14 +47,27 @@ public class ProgressStore {
    */
   record History(int initialColumnCount, boolean hasCommittedRows) {}
 
-  private record StoredProgress(VnodeProgress progress, long generation, int formatVersion) {}
-
   /** Creates a store, without I/O. */
   public ProgressStore(Connection connection, TableName table, SinkClaim claim) {
     this.connection = connection;
     this.table = table;
     this.claim = claim;
     this.sinkId = claim.sinkId().toString();
+    updateSql =
+        """
+        UPDATE %s SET commit_count = ?, last_epoch = ?, sequence_sum = ?, positions = ?
+        WHERE sink_id = ? AND start_vnode = ? AND end_vnode = ? AND generation = ? AND commit_count = ?
+        """
+            .formatted(table);
+  }
+
+  /** Returns the progress of every claimed vnode in a table that only one sink uses. */
+  public static List<VnodeProgress> readAllProgress(Connection connection, String table)
+      throws SQLException {
+    String sql = "SELECT * FROM " + table + " ORDER BY start_vnode";
+    return Statements.queryRows(connection, sql, ProgressRow::readRow).stream()
+        .flatMap(row -> row.progress().listProgress().stream())
+        .toList();
   }
 
   /** Returns the statement that creates the table if it is missing. */
@@ -52,103 +75,74 @@ public class ProgressStore {
     return """
         CREATE TABLE IF NOT EXISTS %s (
           sink_id text NOT NULL,
-          vnode integer NOT NULL,
+          start_vnode integer NOT NULL,
+          end_vnode integer NOT NULL,
           generation bigint NOT NULL,
-          epoch bigint NOT NULL,
-          next_sequence bigint NOT NULL,
-          initial_sequence bigint NOT NULL,
+          commit_count bigint NOT NULL,
+          last_epoch bigint NOT NULL,
+          sequence_sum bigint NOT NULL,
           initial_column_count integer NOT NULL,
           format_version integer NOT NULL,
-          PRIMARY KEY (sink_id, vnode))
+          positions bytea NOT NULL,
+          PRIMARY KEY (sink_id, start_vnode))
         """
         .formatted(table);
   }
 
   /**
-   * Implements {@link SinkConnection#claimVnodes} within the caller's transaction.
+   * Implements {@link SinkConnection#claimVnodes}. The connection is in auto-commit mode before and
+   * afterwards.
    *
    * @param columnCount the size of the sink's schema
    */
-  public List<VnodeProgress> claimVnodes(List<VnodeProgress> initial, int columnCount)
+  List<VnodeProgress> claimVnodes(List<VnodeProgress> initial, int columnCount)
       throws SQLException, SinkException {
-    long generation = claim.generation().value();
-    String sql =
-        """
-        INSERT INTO %s AS stored (sink_id, vnode, generation, epoch, next_sequence,
-          initial_sequence, initial_column_count, format_version)
-        VALUES (?, ?, ?, ?, ?, ?, ?, ?)
-        ON CONFLICT (sink_id, vnode) DO UPDATE SET generation = excluded.generation
-        WHERE stored.generation <= excluded.generation
-        """
-            .formatted(table);
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      for (VnodeProgress progress : initial) {
-        Statements.bindParameters(
-            statement,
-            sinkId,
-            progress.vnode(),
-            generation,
-            progress.epoch().value(),
-            progress.nextSequence(),
-            progress.nextSequence(),
-            columnCount,
-            FORMAT_VERSION);
-        statement.addBatch();
-      }
-      statement.executeBatch();
-    }
-    List<StoredProgress> storedRows = readProgress();
-    for (StoredProgress stored : storedRows) {
-      if (stored.formatVersion() != FORMAT_VERSION) {
-        throw new SinkException(
-            SinkException.Kind.REJECTED,
-            "%s has format_version %d; this release reads only %d"
-                .formatted(table, stored.formatVersion(), FORMAT_VERSION),
-            null);
-      }
-      if (stored.generation() != generation) {
-        throw createFencedError(
-            "generation %d has claimed vnode %d"
-                .formatted(stored.generation(), stored.progress().vnode()));
-      }
-    }
-    return storedRows.stream().map(StoredProgress::progress).toList();
+    Optional<ProgressRow> exactRow = claimExactRow();
+    ProgressRow row = exactRow.isPresent() ? exactRow.get() : rebuildRows(initial, columnCount);
+    progress = row.progress();
+    commitCount = row.commitCount();
+    return progress.listProgress();
   }
 
   /**
-   * Applies {@code updates} by compare-and-set within the caller's transaction.
+   * Returns the compare-and-set that applies {@code updates}; without any, it only locks the row.
+   * The caller executes it, and passes the result to {@link #verifyUpdate}. Sequences are compared
+   * in memory, and the commit count proves that the row still has them.
    *
-   * @throws SinkException of kind {@code FENCED} if a generation or a sequence does not match
+   * @throws SinkException of kind {@code FENCED} if a sequence does not match
    */
-  public void updateProgress(List<ProgressUpdate> updates) throws SQLException, SinkException {
-    String sql =
-        """
-        UPDATE %s SET epoch = ?, next_sequence = ?
-        WHERE sink_id = ? AND vnode = ? AND generation = ? AND next_sequence = ?
-        """
-            .formatted(table);
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      for (ProgressUpdate update : updates) {
-        VnodeProgress progress = update.progress();
-        Statements.bindParameters(
-            statement,
-            progress.epoch().value(),
-            progress.nextSequence(),
+  BoundStatement buildUpdate(List<ProgressUpdate> updates) throws SinkException {
+    RangeProgress current = requireNonNull(progress, "claimVnodes must be called first");
+    for (ProgressUpdate update : updates) {
+      int vnode = update.progress().vnode();
+      if (current.getNextSequence(vnode) != update.expectedSequence()) {
+        throw createFencedError(
+            "vnode %d has sequence %d; expected %d"
+                .formatted(vnode, current.getNextSequence(vnode), update.expectedSequence()));
+      }
+      current.setProgress(update.progress());
+    }
+    long expectedCommitCount = commitCount;
+    commitCount += updates.isEmpty() ? 0 : 1;
+    return new BoundStatement(
+        updateSql,
+        List.of(
+            commitCount,
+            current.getLastEpoch(),
+            current.getSequenceSum(),
+            current.encodePositions(),
             sinkId,
-            progress.vnode(),
+            claim.vnodes().start(),
+            claim.vnodes().end(),
             claim.generation().value(),
-            update.expectedSequence());
-        statement.addBatch();
-      }
-      int[] rowCounts = statement.executeBatch();
-      for (int index = 0; index < rowCounts.length; index++) {
-        if (rowCounts[index] != 1) {
-          ProgressUpdate update = updates.get(index);
-          throw createFencedError(
-              "vnode %d has another generation, or a sequence other than %d"
-                  .formatted(update.progress().vnode(), update.expectedSequence()));
-        }
-      }
+            expectedCommitCount));
+  }
+
+  /** Throws {@code FENCED} unless the statement of {@link #buildUpdate} has changed its row. */
+  void verifyUpdate(int rowCount) throws SinkException {
+    if (rowCount != 1) {
+      throw createFencedError(
+          "another connection has claimed or committed some of the vnodes " + claim.vnodes());
     }
   }
 
@@ -156,7 +150,7 @@ public class ProgressStore {
   Optional<History> readHistory() throws SQLException {
     String sql =
         """
-        SELECT min(initial_column_count), max(next_sequence - initial_sequence)
+        SELECT min(initial_column_count), max(commit_count)
         FROM %s WHERE sink_id = ? GROUP BY sink_id
         """
             .formatted(table);
@@ -166,28 +160,108 @@ public class ProgressStore {
         .findFirst();
   }
 
-  private List<StoredProgress> readProgress() throws SQLException {
+  /**
+   * Runs first in a transaction that splits or merges rows. It must exclude the sink's other such
+   * transactions, and commits to the claim's vnodes. SQLite's transactions exclude all writers.
+   */
+  protected void lockOverlappingRows() throws SQLException {}
+
+  /** Claims a row that has exactly the claim's vnodes, as after a reconnection. */
+  private Optional<ProgressRow> claimExactRow() throws SQLException {
     String sql =
         """
-        SELECT vnode, epoch, next_sequence, generation, format_version
-        FROM %s WHERE sink_id = ? AND vnode >= ? AND vnode < ? ORDER BY vnode
+        UPDATE %s SET generation = ?
+        WHERE sink_id = ? AND start_vnode = ? AND end_vnode = ? AND generation <= ?
+          AND format_version = %d
+        RETURNING *
         """
-            .formatted(table);
+            .formatted(table, ProgressRow.FORMAT_VERSION);
+    long generation = claim.generation().value();
     return Statements.queryRows(
-        connection,
-        sql,
-        row ->
-            new StoredProgress(
-                new VnodeProgress(row.getInt(1), new Epoch(row.getLong(2)), row.getLong(3)),
-                row.getLong(4),
-                row.getInt(5)),
-        sinkId,
-        claim.vnodes().start(),
-        claim.vnodes().end());
+            connection,
+            sql,
+            ProgressRow::readRow,
+            generation,
+            sinkId,
+            claim.vnodes().start(),
+            claim.vnodes().end(),
+            generation)
+        .stream()
+        .findFirst();
   }
 
-  /** Returns the error for progress that is not the claim's. */
-  protected final SinkException createFencedError(String reason) {
+  /** Replaces the rows that overlap the claim with its own row and their parts outside it. */
+  private ProgressRow rebuildRows(List<VnodeProgress> initial, int columnCount)
+      throws SQLException, SinkException {
+    VnodeRange vnodes = claim.vnodes();
+    connection.setAutoCommit(false);
+    lockOverlappingRows();
+    List<ProgressRow> replacedRows =
+        Statements.queryRows(
+            connection,
+            "DELETE FROM %s WHERE %s RETURNING *".formatted(table, OVERLAP_FILTER),
+            ProgressRow::readRow,
+            sinkId,
+            vnodes.start(),
+            vnodes.end());
+    RangeProgress claimed = new RangeProgress(vnodes);
+    initial.forEach(claimed::setProgress);
+    for (ProgressRow replaced : replacedRows) {
+      splitRow(replaced);
+      claimed.copyOverlap(replaced.progress());
+    }
+    ProgressRow row =
+        new ProgressRow(
+            claimed,
+            claim.generation().value(),
+            replacedRows.stream().mapToLong(ProgressRow::commitCount).max().orElse(0),
+            replacedRows.stream()
+                .mapToInt(ProgressRow::initialColumnCount)
+                .min()
+                .orElse(columnCount));
+    insertRow(row);
+    // This commits. Connection.commit would make the SQLite driver take the write lock again.
+    connection.setAutoCommit(true);
+    return row;
+  }
+
+  /** Stores the parts of the deleted {@code row} that lie outside the claim. */
+  private void splitRow(ProgressRow row) throws SQLException, SinkException {
+    VnodeRange stored = row.getVnodes();
+    if (row.generation() > claim.generation().value()) {
+      throw createFencedError(
+          "generation %d has claimed the vnodes %s".formatted(row.generation(), stored));
+    }
+    if (stored.start() < claim.vnodes().start()) {
+      insertRow(row.copyPart(stored.start(), claim.vnodes().start()));
+    }
+    if (stored.end() > claim.vnodes().end()) {
+      insertRow(row.copyPart(claim.vnodes().end(), stored.end()));
+    }
+  }
+
+  private void insertRow(ProgressRow row) throws SQLException {
+    Statements.executeUpdate(
+        connection,
+        """
+        INSERT INTO %s (sink_id, start_vnode, end_vnode, generation, commit_count, last_epoch,
+          sequence_sum, initial_column_count, format_version, positions)
+        VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)
+        """
+            .formatted(table),
+        sinkId,
+        row.getVnodes().start(),
+        row.getVnodes().end(),
+        row.generation(),
+        row.commitCount(),
+        row.progress().getLastEpoch(),
+        row.progress().getSequenceSum(),
+        row.initialColumnCount(),
+        ProgressRow.FORMAT_VERSION,
+        row.progress().encodePositions());
+  }
+
+  private SinkException createFencedError(String reason) {
     return new SinkException(
         SinkException.Kind.FENCED,
         "generation %s is fenced by %s: %s".formatted(claim.generation(), table, reason),

@@ -10,6 +10,16 @@ import java.util.List;
 
 /** One connection to a database, with everything that differs between databases. */
 public interface SqlSession {
+  /** The savepoint that precedes each bulk write. */
+  String ROWS_SAVEPOINT = "epochlog_rows";
+
+  /**
+   * The results of {@link #prepareTransaction}.
+   *
+   * @param progressRowCount the number of rows that the progress update changed
+   */
+  record TransactionStart(int progressRowCount, List<TableColumn> columns) {}
+
   /** Returns the database's location for messages. It holds no secret. */
   String getLocation();
 
@@ -33,8 +43,12 @@ public interface SqlSession {
   /** Creates the store of the claim's progress. */
   ProgressStore createProgressStore(TableName table, SinkClaim claim);
 
-  /** Runs first in each transaction that writes rows to {@code table}. */
-  void prepareTransaction(TableName table) throws SQLException;
+  /**
+   * Runs first in each transaction that writes rows to {@code table}. It executes {@code
+   * progressUpdate}, keeps the table's columns from changing, and sets {@link #ROWS_SAVEPOINT}.
+   */
+  TransactionStart prepareTransaction(TableName table, BoundStatement progressUpdate)
+      throws SQLException;
 
   /** Runs after each commit, and throws if the commit may not be durable. */
   default void verifyCommit() throws SQLException {}

@@ -43,9 +43,8 @@ public final class SqlSinkConnection implements SinkConnection {
     try {
       connection = session.openConnection();
       ProgressStore store = prepareTables(connection);
-      connection.setAutoCommit(false);
       List<VnodeProgress> stored = store.claimVnodes(initial, options.schema().getColumnCount());
-      commitTransaction();
+      session.verifyCommit();
       progress = store;
       return stored;
     } catch (SQLException | SinkException e) {
@@ -58,6 +57,9 @@ public final class SqlSinkConnection implements SinkConnection {
     try {
       buffer.appendRows(rows);
       if (buffer.estimateMemoryBytes() >= options.bufferBytes()) {
+        if (!isInTransaction()) {
+          beginTransaction(List.of());
+        }
         flushBuffer(/* beforeCommit= */ false);
       }
     } catch (SQLException | SinkException e) {
@@ -71,8 +73,14 @@ public final class SqlSinkConnection implements SinkConnection {
       return;
     }
     try {
-      flushBuffer(/* beforeCommit= */ true);
-      requireNonNull(progress).updateProgress(updates);
+      if (isInTransaction()) {
+        flushBuffer(/* beforeCommit= */ true);
+        ProgressStore store = requireNonNull(progress);
+        store.verifyUpdate(store.buildUpdate(updates).executeUpdate(requireNonNull(connection)));
+      } else {
+        beginTransaction(updates);
+        flushBuffer(/* beforeCommit= */ true);
+      }
       commitTransaction();
     } catch (SQLException | SinkException e) {
       throw closeAfterError(e);
@@ -115,14 +123,20 @@ public final class SqlSinkConnection implements SinkConnection {
     return store;
   }
 
+  private boolean isInTransaction() throws SQLException {
+    return !requireNonNull(connection, "claimVnodes must be called first").getAutoCommit();
+  }
+
+  /** The progress row is the first lock, which costs a commit of one buffer no round trip. */
+  private void beginTransaction(List<ProgressUpdate> updates) throws SQLException, SinkException {
+    ProgressStore store = requireNonNull(progress);
+    store.verifyUpdate(requireNonNull(target).beginTransaction(store.buildUpdate(updates)));
+  }
+
   private void flushBuffer(boolean beforeCommit) throws SQLException, SinkException {
-    TargetTable table = requireNonNull(target, "claimVnodes must be called first");
-    if (requireNonNull(connection).getAutoCommit()) {
-      table.beginTransaction();
-    }
     RowBuffer heldRows =
         options.mode() == WriteMode.UPSERT ? buffer.collapseUpdates(!beforeCommit) : null;
-    table.writeRows(buffer);
+    requireNonNull(target).writeRows(buffer);
     buffer.clear();
     if (heldRows != null) {
       buffer.appendBuffer(heldRows);

@@ -20,19 +20,33 @@ public final class Statements {
     }
   }
 
+  /** Executes one statement, and returns the number of rows that it changed. */
+  public static int executeUpdate(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      bindParameters(statement, parameters);
+      return statement.executeUpdate();
+    }
+  }
+
   /** Returns all rows of a query, each converted by {@code mapper}. */
   public static <T> List<T> queryRows(
       Connection connection, String sql, RowMapper<T> mapper, Object... parameters)
       throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       bindParameters(statement, parameters);
-      try (ResultSet results = statement.executeQuery()) {
-        List<T> rows = new ArrayList<>();
-        while (results.next()) {
-          rows.add(mapper.mapRow(results));
-        }
-        return rows;
+      return mapRows(statement.executeQuery(), mapper);
+    }
+  }
+
+  /** Returns all rows of {@code results}, each converted by {@code mapper}, and closes it. */
+  public static <T> List<T> mapRows(ResultSet results, RowMapper<T> mapper) throws SQLException {
+    try (results) {
+      List<T> rows = new ArrayList<>();
+      while (results.next()) {
+        rows.add(mapper.mapRow(results));
       }
+      return rows;
     }
   }
 

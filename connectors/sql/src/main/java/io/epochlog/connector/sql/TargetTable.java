@@ -20,6 +20,7 @@ final class TargetTable {
   private final RowWriter writer;
   private final boolean acceptsRetractions;
   private final @Nullable DeadLetterTable deadLetters;
+  private boolean hasWrittenSinceSavepoint;
 
   TargetTable(
       SqlSession session,
@@ -41,14 +42,20 @@ final class TargetTable {
         options.mode() != WriteMode.APPEND || columns.getLast().bufferIndex() == operationIndex;
   }
 
-  /** Opens a transaction, in which the columns are those that the writer was built for. */
-  void beginTransaction() throws SQLException, SinkException {
+  /**
+   * Opens a transaction, in which the columns are those that the writer was built for.
+   *
+   * @return the number of rows that {@code progressUpdate} changed
+   */
+  int beginTransaction(BoundStatement progressUpdate) throws SQLException, SinkException {
     connection.setAutoCommit(false);
-    session.prepareTransaction(table);
-    if (!session.describeTable(table).equals(tableColumns)) {
+    SqlSession.TransactionStart start = session.prepareTransaction(table, progressUpdate);
+    hasWrittenSinceSavepoint = false;
+    if (!start.columns().equals(tableColumns)) {
       throw new SinkException(
           SinkException.Kind.RETRYABLE, "the columns of table " + table + " have changed", null);
     }
+    return start.progressRowCount();
   }
 
   void writeRows(RowBuffer rows) throws SQLException, SinkException {
@@ -79,6 +86,7 @@ final class TargetTable {
       writeRange(rows, middleRow, toRow);
     } else if (deadLetters != null) {
       deadLetters.insertRow(rows, fromRow, reason.get());
+      hasWrittenSinceSavepoint = true;
     } else {
       throw createRejection(
           rows, fromRow, reason.get() + "; change the table, or set dead_letter_table");
@@ -88,24 +96,27 @@ final class TargetTable {
   /** Writes all rows, or none and returns the reason for which one of them was refused. */
   private Optional<String> tryWriteRange(RowBuffer rows, int fromRow, int toRow)
       throws SQLException {
-    Statements.executeSql(connection, "SAVEPOINT epochlog_rows");
-    Optional<String> reason = Optional.empty();
+    if (hasWrittenSinceSavepoint) {
+      Statements.executeSql(connection, "RELEASE " + SqlSession.ROWS_SAVEPOINT);
+      Statements.executeSql(connection, "SAVEPOINT " + SqlSession.ROWS_SAVEPOINT);
+      hasWrittenSinceSavepoint = false;
+    }
     try {
       writer.writeRows(rows, fromRow, toRow);
+      hasWrittenSinceSavepoint = true;
+      return Optional.empty();
     } catch (SQLException e) {
       if (!session.isRowError(e)) {
         throw e;
       }
       try {
-        Statements.executeSql(connection, "ROLLBACK TO epochlog_rows");
+        Statements.executeSql(connection, "ROLLBACK TO " + SqlSession.ROWS_SAVEPOINT);
       } catch (SQLException rollbackError) {
         e.addSuppressed(rollbackError);
         throw e;
       }
-      reason = Optional.of(String.valueOf(session.translateError(e).getMessage()));
+      return Optional.of(String.valueOf(session.translateError(e).getMessage()));
     }
-    Statements.executeSql(connection, "RELEASE epochlog_rows");
-    return reason;
   }
 
   private SinkException createRejection(RowBuffer buffer, int row, String reason) {

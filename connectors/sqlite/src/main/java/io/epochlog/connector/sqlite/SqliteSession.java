@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.connector.sql.BoundStatement;
 import io.epochlog.connector.sql.ColumnMapping;
 import io.epochlog.connector.sql.ProgressStore;
 import io.epochlog.connector.sql.RowWriter;
@@ -148,9 +149,14 @@ final class SqliteSession implements SqlSession {
   }
 
   @Override
-  public void prepareTransaction(TableName table) throws SQLException {
+  public TransactionStart prepareTransaction(TableName table, BoundStatement progressUpdate)
+      throws SQLException {
     checkNotAborted();
     verifyCommit();
+    Connection opened = requireNonNull(connection);
+    int progressRowCount = progressUpdate.executeUpdate(opened);
+    Statements.executeSql(opened, "SAVEPOINT " + ROWS_SAVEPOINT);
+    return new TransactionStart(progressRowCount, describeTable(table));
   }
 
   /** SQLite goes on writing to a file that was deleted or replaced, where nobody finds the rows. */
