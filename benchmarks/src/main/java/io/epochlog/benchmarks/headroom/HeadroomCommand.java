@@ -19,8 +19,6 @@ import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.netty.NettyRuntime;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobSpec;
-import io.epochlog.rpc.proto.NewSink;
-import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SourceSpec;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.proto.UpdateJobRequest;
@@ -67,6 +65,12 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
 
   @Option(names = "--blob-nodes", paramLabel = "N")
   int blobNodeCount = 110;
+
+  @Option(names = "--sinks", paramLabel = "N")
+  int sinkCount = 1;
+
+  @Option(names = "--lanes", paramLabel = "N", description = "For each worker and sink; 1 or 2.")
+  int lanesPerWorker = 1;
 
   @Option(names = "--duration", paramLabel = "TIME", description = "Each measured period.")
   Duration duration = Duration.ofSeconds(100);
@@ -165,20 +169,21 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
             .setCheckpointIntervalMs(INTERVAL.toMillis())
             .setBacklogCapBytes(Long.MAX_VALUE)
             .setSource(SourceSpec.getDefaultInstance());
-    admin.submitJob(
+    SubmitJobRequest.Builder request =
         SubmitJobRequest.newBuilder()
             .setLogId(UUID.randomUUID().toString())
             .setJob(job)
-            .addAllSplitIds(IntStream.range(0, vnodeCount).mapToObj(Integer::toString).toList())
-            .addSinks(
-                NewSink.newBuilder()
-                    .setSinkId(UUID.randomUUID().toString())
-                    .setSpec(
-                        SinkSpec.newBuilder()
-                            .setName("sink")
-                            .setShardCount(1)
-                            .setMaxConnections(workerCount)))
-            .build());
+            .addAllSplitIds(IntStream.range(0, vnodeCount).mapToObj(Integer::toString).toList());
+    for (int i = 0; i < sinkCount; i++) {
+      request
+          .addSinksBuilder()
+          .setSinkId(UUID.randomUUID().toString())
+          .getSpecBuilder()
+          .setName("sink" + i)
+          .setShardCount(1)
+          .setMaxConnections(workerCount * lanesPerWorker);
+    }
+    admin.submitJob(request.build());
   }
 
   private void fillBacklog(AdminClient admin) {
@@ -192,8 +197,20 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
   private void measureCheckpoints(AdminClient admin, LocalCluster cluster, String period)
       throws IOException {
     Polling.sleepFor(SETTLING_TIME);
+    ProcessHandle leader =
+        cluster.getNode(admin.getStatus().getLeader()).findProcess().orElseThrow();
+    Duration leaderStartCpuTime = getCpuTime(leader);
+    Duration generatorStartCpuTime = getCpuTime(ProcessHandle.current());
+    long startRequestCount = PollingClient.getRequestCount();
     long startMillis = System.currentTimeMillis();
     Polling.sleepFor(duration);
+    printText(
+        "%s: %d requests/s, cores of the leader %.2f, cores of the load generator %.2f%n"
+            .formatted(
+                period,
+                (PollingClient.getRequestCount() - startRequestCount) * 1000 / duration.toMillis(),
+                computeCoreCount(leader, leaderStartCpuTime),
+                computeCoreCount(ProcessHandle.current(), generatorStartCpuTime)));
     Latencies.Summary latencies = fetchLatencies(admin, startMillis);
     GetStatusResponse status = admin.getStatus();
     printText(
@@ -204,6 +221,14 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
                 status.getJobs(0).getGeneration(),
                 status.getBlobCount(),
                 Formats.formatBytes(cluster.getNode(status.getLeader()).measureLiveHeapBytes())));
+  }
+
+  private double computeCoreCount(ProcessHandle process, Duration startCpuTime) {
+    return (double) getCpuTime(process).minus(startCpuTime).toMillis() / duration.toMillis();
+  }
+
+  private static Duration getCpuTime(ProcessHandle process) {
+    return process.info().totalCpuDuration().orElseThrow();
   }
 
   private void measureFailover(AdminClient admin, LocalCluster cluster) throws IOException {

@@ -49,7 +49,8 @@ final class LightWorker {
                       }
                       for (ReaderAssignment lane : reply.getPollAssignments().getReadersList()) {
                         if (startedAssignments.add(
-                            "lane "
+                            lane.getStartPhase().getSinkId()
+                                + " "
                                 + lane.getStartPhase().getGeneration()
                                 + " "
                                 + lane.getLaneIndex())) {

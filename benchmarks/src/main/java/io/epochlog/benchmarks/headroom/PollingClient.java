@@ -10,6 +10,7 @@ import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import java.time.Duration;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -17,6 +18,7 @@ import java.util.function.Supplier;
 final class PollingClient {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+  private static final LongAdder REQUEST_COUNT = new LongAdder();
 
   private final EventLoop loop;
   private final CoordinatorClient coordinator;
@@ -27,12 +29,18 @@ final class PollingClient {
     coordinator = new CoordinatorClient(endpoint, cluster, runtime.createRandom());
   }
 
+  /** Returns the number of calls that all clients have made. */
+  static long getRequestCount() {
+    return REQUEST_COUNT.sum();
+  }
+
   EventLoop getLoop() {
     return loop;
   }
 
   /** Repeats a request until it is answered, or the caller is fenced. */
   void sendRequest(Supplier<Request.Builder> request, Consumer<Response> onResponse) {
+    REQUEST_COUNT.increment();
     coordinator
         .call(request.get().build(), CALL_TIMEOUT)
         .whenComplete(
