@@ -1,5 +1,6 @@
 package io.epochlog.blob;
 
+import com.google.common.collect.Comparators;
 import io.epochlog.core.id.BlobId;
 import io.epochlog.core.runtime.TaskExecutor;
 import io.epochlog.rpc.CoordinatorClient;
@@ -74,7 +75,13 @@ final class HeartbeatSender {
                   failure == null
                       && response.getBlobHeartbeat().getSendFullInventory()
                       && !fullInventoryNeeded;
-              Duration interval = context.options().maintenance().heartbeatInterval();
+              Duration interval =
+                  Comparators.max(
+                      context.options().maintenance().heartbeatInterval(),
+                      Duration.ofMillis(
+                          failure == null
+                              ? response.getBlobHeartbeat().getMinHeartbeatIntervalMs()
+                              : 0));
               String problem =
                   failure == null
                       ? handleResponse(response.getBlobHeartbeat())

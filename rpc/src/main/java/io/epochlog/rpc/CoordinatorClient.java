@@ -10,6 +10,7 @@ import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -31,12 +32,14 @@ public final class CoordinatorClient implements AutoCloseable {
    * Timing of retries and probes.
    *
    * @param attemptTimeout the timeout of a call's first attempt; it doubles after each timeout
-   * @param probeDelay how long the leader may be silent before probing starts. It exceeds the
-   *     longest poll, or every idle client would probe a healthy group.
+   * @param probeDelay how long calls may go unanswered before probing starts
+   * @param leaderProbeDelay replaces {@code probeDelay} until a call to the known leader fails. It
+   *     exceeds the longest poll, or every idle client would probe a healthy group.
    */
   public record Options(
       Duration attemptTimeout,
       Duration probeDelay,
+      Duration leaderProbeDelay,
       Duration probeInterval,
       Duration initialRetryDelay,
       Duration maxRetryDelay) {
@@ -45,9 +48,20 @@ public final class CoordinatorClient implements AutoCloseable {
         new Options(
             Duration.ofSeconds(1),
             Duration.ofMillis(500),
+            Duration.ofMillis(500),
             Duration.ofMillis(75),
             Duration.ofMillis(4),
             Duration.ofMillis(100));
+
+    /** For writers, whose client learns of a new leader through {@link #addFollower}. */
+    public static final Options FOLLOWER =
+        new Options(
+            MAX_POLL_DURATION.plusMillis(200),
+            DEFAULT.probeDelay(),
+            MAX_POLL_DURATION,
+            DEFAULT.probeInterval(),
+            DEFAULT.initialRetryDelay(),
+            DEFAULT.maxRetryDelay());
 
     /**
      * For callers that no checkpoint waits for. They find a new leader later, so that it serves the
@@ -55,12 +69,16 @@ public final class CoordinatorClient implements AutoCloseable {
      */
     public static final Options BACKGROUND =
         new Options(
-            DEFAULT.attemptTimeout(),
+            FOLLOWER.attemptTimeout(),
             DEFAULT.probeDelay(),
+            MAX_POLL_DURATION,
             Duration.ofMillis(750),
             Duration.ofMillis(50),
             Duration.ofMillis(250));
   }
+
+  /** The longest time for which the leader of a large cluster holds a writer's or a lane's poll. */
+  public static final Duration MAX_POLL_DURATION = Duration.ofMillis(1300);
 
   private static final Request PROBE =
       Request.newBuilder().setProbeLeader(Empty.getDefaultInstance()).build();
@@ -77,6 +95,7 @@ public final class CoordinatorClient implements AutoCloseable {
   private final RandomGenerator random;
   private final Options options;
   private final Set<Call> openCalls = new LinkedHashSet<>();
+  private final List<CoordinatorClient> followers = new ArrayList<>();
 
   /** Where the next attempt goes. */
   private int targetIndex;
@@ -133,6 +152,14 @@ public final class CoordinatorClient implements AutoCloseable {
     return call.result;
   }
 
+  /**
+   * Tells {@code follower}, a client of the same cluster on any loop, of each new leader that this
+   * client finds. Must be called before this client's first call.
+   */
+  public void addFollower(CoordinatorClient follower) {
+    followers.add(follower);
+  }
+
   /** Fails open and later calls with {@link ErrorCode#UNAVAILABLE}. The endpoint stays open. */
   @Override
   public void close() {
@@ -155,6 +182,9 @@ public final class CoordinatorClient implements AutoCloseable {
           awaitingSinceNanos + random.nextLong(CONNECT_INTERVAL_NANOS, 2 * CONNECT_INTERVAL_NANOS);
       coordinators.forEach(coordinator -> endpoint.connect(coordinator.rpcAddress()));
     }
+    if (changed) {
+      followers.forEach(follower -> follower.loop.execute(() -> follower.followLeader(index)));
+    }
     for (Call call : openCalls) {
       if (call.attemptIndex == NONE ? changed : call.attemptIndex != index) {
         call.sendAttempt();
@@ -162,9 +192,19 @@ public final class CoordinatorClient implements AutoCloseable {
     }
   }
 
+  private void followLeader(int index) {
+    if (!closed && index != leaderIndex) {
+      confirmLeader(index);
+    }
+  }
+
   private boolean isProbing() {
-    return coordinators.size() > 1
-        && loop.getNanoTime() - awaitingSinceNanos >= options.probeDelay().toNanos();
+    return coordinators.size() > 1 && getNanosUntilProbing() <= 0;
+  }
+
+  private long getNanosUntilProbing() {
+    Duration delay = leaderIndex == NONE ? options.probeDelay() : options.leaderProbeDelay();
+    return awaitingSinceNanos + delay.toNanos() - loop.getNanoTime();
   }
 
   private void scheduleProbe(Duration delay) {
@@ -179,9 +219,10 @@ public final class CoordinatorClient implements AutoCloseable {
     if (openCalls.isEmpty()) {
       return;
     }
-    long remainingNanos = awaitingSinceNanos + options.probeDelay().toNanos() - loop.getNanoTime();
+    long remainingNanos = getNanosUntilProbing();
     if (remainingNanos > 0) {
-      scheduleProbe(Duration.ofNanos(remainingNanos));
+      // A failed call shortens the delay.
+      scheduleProbe(Duration.ofNanos(Math.min(remainingNanos, options.probeDelay().toNanos())));
       return;
     }
     probeIndex = (probeIndex + 1) % coordinators.size();

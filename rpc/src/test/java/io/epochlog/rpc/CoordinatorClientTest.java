@@ -38,6 +38,7 @@ class CoordinatorClientTest {
       new CoordinatorClient.Options(
           Duration.ofMinutes(5),
           Duration.ofMillis(50),
+          Duration.ofMillis(50),
           Duration.ofMillis(10),
           Duration.ofMillis(1),
           Duration.ofMillis(10));

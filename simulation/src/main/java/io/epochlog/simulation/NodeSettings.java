@@ -5,6 +5,7 @@ import io.epochlog.client.reader.ReaderOptions;
 import io.epochlog.client.writer.BufferOptions;
 import io.epochlog.client.writer.UploadOptions;
 import io.epochlog.coordinator.term.CoordinatorOptions;
+import io.epochlog.coordinator.term.PollTimeouts;
 import io.epochlog.simulation.model.Draws;
 import io.epochlog.worker.SourceOptions;
 import io.epochlog.worker.WorkerOptions;
@@ -32,7 +33,8 @@ record NodeSettings(CoordinatorOptions coordinator, BlobServerOptions blob, Work
     CoordinatorOptions defaults = CoordinatorOptions.DEFAULTS;
     return new CoordinatorOptions(
         defaults.tickInterval(),
-        defaults.heartbeatPollTimeout(),
+        // From the periods of a small cluster to those of a large one.
+        new PollTimeouts(Duration.ofMillis(draws.drawMagnitude(10, 1000))),
         defaults.readerPollTimeout(),
         defaults.workerTimeout(),
         defaults.blobNodeTimeout(),

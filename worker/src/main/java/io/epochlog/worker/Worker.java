@@ -17,7 +17,7 @@ import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,15 +43,21 @@ public final class Worker {
             .setNodeId(config.nodeId().value())
             .setIncarnation(runtime.createRandom().nextLong())
             .build();
-    Function<Endpoint, CoordinatorClient> clientFactory =
-        endpoint -> new CoordinatorClient(endpoint, config.cluster(), runtime.createRandom());
+    BiFunction<Endpoint, CoordinatorClient.Options, CoordinatorClient> clientFactory =
+        (endpoint, timing) ->
+            new CoordinatorClient(endpoint, config.cluster(), runtime.createRandom(), timing);
     Endpoint controlEndpoint = runtime.createEndpoint("control");
     controlLoop = new GuardedLoop(controlEndpoint.getLoop(), this::handleFailure);
     Endpoint writeEndpoint = runtime.createEndpoint("writer");
+    CoordinatorClient controlClient =
+        clientFactory.apply(controlEndpoint, CoordinatorClient.Options.DEFAULT);
+    CoordinatorClient writeClient =
+        clientFactory.apply(writeEndpoint, CoordinatorClient.Options.FOLLOWER);
+    controlClient.addFollower(writeClient);
     WriterContext writerContext =
         new WriterContext(
             writeEndpoint,
-            clientFactory.apply(writeEndpoint),
+            writeClient,
             identity,
             runtime.createRandom(),
             options.buffers(),
@@ -63,12 +69,7 @@ public final class Worker {
         new ReaderHost(
             new ReaderContext(
                 runtime,
-                endpoint ->
-                    new CoordinatorClient(
-                        endpoint,
-                        config.cluster(),
-                        runtime.createRandom(),
-                        CoordinatorClient.Options.BACKGROUND),
+                endpoint -> clientFactory.apply(endpoint, CoordinatorClient.Options.BACKGROUND),
                 identity,
                 options.readers(),
                 this::handleFailure),
@@ -79,12 +80,7 @@ public final class Worker {
             .setFailureDomain(config.failureDomain())
             .setProcessorCount(runtime.getProcessorCount())
             .build();
-    poller =
-        new AssignmentPoller(
-            controlLoop,
-            clientFactory.apply(controlEndpoint),
-            registration,
-            this::applyAssignments);
+    poller = new AssignmentPoller(controlLoop, controlClient, registration, this::applyAssignments);
     // A worker that takes over after a failure should not also wait for TLS handshakes.
     writeLoop.execute(
         () ->

@@ -1,6 +1,7 @@
 package io.epochlog.benchmarks.headroom;
 
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
+import io.epochlog.rpc.proto.BlobHeartbeatResponse;
 import io.epochlog.rpc.proto.Replica;
 import io.epochlog.rpc.proto.ReplicaLength;
 import io.epochlog.rpc.proto.Request;
@@ -12,6 +13,8 @@ import java.util.Set;
 
 /** Sends a blob node's heartbeats and inventory, and stores nothing. */
 final class LightBlobNode {
+  private static final long HEARTBEAT_INTERVAL_MILLIS = 250;
+
   private final PollingClient client;
   private final BlobHeartbeatRequest.Builder heartbeat;
   private final Map<Long, Long> lengths = new HashMap<>();
@@ -28,24 +31,19 @@ final class LightBlobNode {
   }
 
   void start() {
-    client
-        .getLoop()
-        .execute(
-            () ->
-                client.repeatRequest(
-                    Duration.ofMillis(250),
-                    this::createHeartbeat,
-                    reply -> {
-                      sendFullInventory = reply.getBlobHeartbeat().getSendFullInventory();
-                      reply
-                          .getBlobHeartbeat()
-                          .getDeleteBlobIdsList()
-                          .forEach(
-                              blobId -> {
-                                lengths.remove(blobId);
-                                changedBlobIds.add(blobId);
-                              });
-                    }));
+    client.getLoop().execute(this::sendHeartbeat);
+  }
+
+  private void sendHeartbeat() {
+    client.sendRequest(this::createHeartbeat, reply -> handleResponse(reply.getBlobHeartbeat()));
+  }
+
+  private void handleResponse(BlobHeartbeatResponse response) {
+    sendFullInventory = response.getSendFullInventory();
+    response.getDeleteBlobIdsList().forEach(lengths::remove);
+    changedBlobIds.addAll(response.getDeleteBlobIdsList());
+    long intervalMillis = Math.max(HEARTBEAT_INTERVAL_MILLIS, response.getMinHeartbeatIntervalMs());
+    client.getLoop().schedule(Duration.ofMillis(intervalMillis), this::sendHeartbeat);
   }
 
   /** Stands for an append. Any thread may call it. */

@@ -1,5 +1,6 @@
 package io.epochlog.benchmarks.headroom;
 
+import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.LaneState;
 import io.epochlog.rpc.proto.PhaseId;
@@ -15,9 +16,13 @@ import java.util.Collections;
 
 /** Follows the head and truncates each epoch at once; while its sink is down, only reports. */
 final class LightLane {
+  private static final long REPORT_INTERVAL_MILLIS = 500;
+
   private final PollingClient client;
   private final ReaderAssignment assignment;
   private final LaneId id;
+  private LaneState state = LaneState.LANE_STARTING;
+  private ScheduledTask reportTimer = () -> {};
   private long epoch;
 
   LightLane(PollingClient client, WorkerIdentity worker, ReaderAssignment assignment) {
@@ -41,16 +46,10 @@ final class LightLane {
             .setWorker(id.getWorker())
             .addAllActors(assignment.getActorsList());
     client.sendRequest(() -> Request.newBuilder().setReportPhase(started), _ -> {});
-    LaneState state = sinkAvailable ? LaneState.LANE_RUNNING : LaneState.LANE_RETRYING;
-    client.repeatRequest(
-        Duration.ofMillis(500),
-        () ->
-            Request.newBuilder()
-                .setReportLane(ReportLaneRequest.newBuilder().setLane(id).setState(state)),
-        _ -> {});
+    state = sinkAvailable ? LaneState.LANE_RUNNING : LaneState.LANE_RETRYING;
+    sendReport(ReportLaneRequest.newBuilder());
     if (sinkAvailable) {
-      client.repeatRequest(
-          Duration.ZERO,
+      client.repeatPoll(
           () ->
               Request.newBuilder()
                   .setPollLog(PollLogRequest.newBuilder().setLane(id).setAfterEpoch(epoch)),
@@ -72,14 +71,23 @@ final class LightLane {
             .addAllNextSequences(Collections.nCopies(vnodeCount, sequence))
             .addAllStoredBytes(
                 Collections.nCopies(vnodeCount, sequence * LightWriter.BYTES_PER_ROW));
+    sendReport(ReportLaneRequest.newBuilder().setTruncation(points));
+  }
+
+  /** Like a real lane's, any report postpones the periodic one. */
+  private void sendReport(ReportLaneRequest.Builder report) {
     client.sendRequest(
-        () ->
-            Request.newBuilder()
-                .setReportLane(
-                    ReportLaneRequest.newBuilder()
-                        .setLane(id)
-                        .setState(LaneState.LANE_RUNNING)
-                        .setTruncation(points)),
-        _ -> {});
+        () -> Request.newBuilder().setReportLane(report.setLane(id).setState(state)),
+        reply -> {
+          long intervalMillis =
+              Math.max(REPORT_INTERVAL_MILLIS, reply.getReportLane().getMinReportIntervalMs());
+          reportTimer.cancel();
+          reportTimer =
+              client
+                  .getLoop()
+                  .schedule(
+                      Duration.ofMillis(intervalMillis),
+                      () -> sendReport(ReportLaneRequest.newBuilder()));
+        });
   }
 }

@@ -5,7 +5,6 @@ import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -36,8 +35,7 @@ final class LightWorker {
         .getLoop()
         .execute(
             () ->
-                client.repeatRequest(
-                    Duration.ZERO,
+                client.repeatPoll(
                     poll,
                     reply -> {
                       version = reply.getPollAssignments().getVersion();

@@ -42,6 +42,7 @@ final class LightWriter {
   private final Deque<BlobPlacement> blobs = new ArrayDeque<>();
   private long pollNumber;
   private long barrierEpoch;
+  private long creditLimitBytes;
   private long nextSequence;
   private long blobLength;
   private int blobCutCount;
@@ -71,8 +72,7 @@ final class LightWriter {
         2,
         () -> {
           sendReport(ReportPhaseRequest.newBuilder().setPhase(assignment.getStartPhase()));
-          client.repeatRequest(
-              Duration.ZERO, this::createPoll, reply -> scheduleBarrier(reply.getPollWriter()));
+          client.repeatPoll(this::createPoll, reply -> handlePollResponse(reply.getPollWriter()));
         });
   }
 
@@ -83,6 +83,7 @@ final class LightWriter {
                 .setWriter(id)
                 .setPollNumber(++pollNumber)
                 .setBarrierEpoch(barrierEpoch)
+                .setHeldCreditBytes(creditLimitBytes)
                 .setUnfinishedSplitCount(assignment.getSplitsCount()));
   }
 
@@ -105,7 +106,8 @@ final class LightWriter {
         });
   }
 
-  private void scheduleBarrier(PollWriterResponse poll) {
+  private void handlePollResponse(PollWriterResponse poll) {
+    creditLimitBytes = poll.getCreditLimitBytes();
     if (poll.getBarrierEpoch() > barrierEpoch && !blobs.isEmpty()) {
       barrierEpoch = poll.getBarrierEpoch();
       client

@@ -23,10 +23,17 @@ final class PollingClient {
   private final EventLoop loop;
   private final CoordinatorClient coordinator;
 
+  /** For the requests of writers and lanes. */
+  private final CoordinatorClient pollCoordinator;
+
   PollingClient(NodeRuntime runtime, ClusterConfig cluster, String name) {
     Endpoint endpoint = runtime.createEndpoint(name);
     loop = endpoint.getLoop();
     coordinator = new CoordinatorClient(endpoint, cluster, runtime.createRandom());
+    pollCoordinator =
+        new CoordinatorClient(
+            endpoint, cluster, runtime.createRandom(), CoordinatorClient.Options.FOLLOWER);
+    coordinator.addFollower(pollCoordinator);
   }
 
   /** Returns the number of calls that all clients have made. */
@@ -41,8 +48,9 @@ final class PollingClient {
   /** Repeats a request until it is answered, or the caller is fenced. */
   void sendRequest(Supplier<Request.Builder> request, Consumer<Response> onResponse) {
     REQUEST_COUNT.increment();
-    coordinator
-        .call(request.get().build(), CALL_TIMEOUT)
+    Request message = request.get().build();
+    (message.hasPollAssignments() || message.hasBlobHeartbeat() ? coordinator : pollCoordinator)
+        .call(message, CALL_TIMEOUT)
         .whenComplete(
             (response, failure) -> {
               if (failure == null) {
@@ -53,14 +61,13 @@ final class PollingClient {
             });
   }
 
-  /** Sends a request again {@code delay} after each answer, until the caller is fenced. */
-  void repeatRequest(
-      Duration delay, Supplier<Request.Builder> request, Consumer<Response> onResponse) {
+  /** Sends a long poll again after each answer, until the caller is fenced. */
+  void repeatPoll(Supplier<Request.Builder> request, Consumer<Response> onResponse) {
     sendRequest(
         request,
         response -> {
           onResponse.accept(response);
-          loop.schedule(delay, () -> repeatRequest(delay, request, onResponse));
+          repeatPoll(request, onResponse);
         });
   }
 }

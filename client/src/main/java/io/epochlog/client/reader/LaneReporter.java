@@ -7,6 +7,7 @@ import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ReportLaneRequest;
 import io.epochlog.rpc.proto.ReportLaneResponse;
 import io.epochlog.rpc.proto.TruncationPoints;
+import java.time.Duration;
 import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 
@@ -114,7 +115,11 @@ final class LaneReporter {
     if (reportDue && failure == null) {
       sendReport();
     } else {
-      timer = lane.loop.schedule(lane.options.reportInterval(), this::sendReport);
+      long intervalMillis =
+          Math.max(
+              lane.options.reportInterval().toMillis(),
+              failure == null ? response.getMinReportIntervalMs() : 0);
+      timer = lane.loop.schedule(Duration.ofMillis(intervalMillis), this::sendReport);
     }
   }
 

@@ -147,7 +147,7 @@ public final class BarrierWriter implements AutoCloseable {
       if (response.getBarrierDelayUs() == 0) {
         startBarrier();
       } else {
-        loop.schedule(Duration.ofNanos(response.getBarrierDelayUs() * 1_000), this::startBarrier);
+        scheduleBarrier(response);
       }
     }
     cuts.setUnusableNodes(response.getUnusableNodeIdsList());
@@ -157,6 +157,19 @@ public final class BarrierWriter implements AutoCloseable {
       earlyFlush.announceBarrier(Duration.ofMillis(response.getNextBarrierInMs()));
     }
     pollCoordinator();
+  }
+
+  /** The next reply may come with the next barrier, which is too late for its early flush. */
+  private void scheduleBarrier(PollWriterResponse response) {
+    Duration delay = Duration.ofNanos(response.getBarrierDelayUs() * 1_000);
+    long nextBarrierNanos =
+        loop.getNanoTime() + Duration.ofMillis(response.getNextBarrierInMs()).toNanos();
+    loop.schedule(
+        delay,
+        () -> {
+          startBarrier();
+          earlyFlush.announceBarrier(Duration.ofNanos(nextBarrierNanos - loop.getNanoTime()));
+        });
   }
 
   private void startBarrier() {

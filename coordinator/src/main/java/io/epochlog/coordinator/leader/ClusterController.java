@@ -43,6 +43,7 @@ final class ClusterController {
   private long announcedVersion;
   private long lastFlushActiveNanos;
   private boolean initializing;
+  private boolean tickDeferred;
 
   ClusterController(Term term) {
     this.term = term;
@@ -50,8 +51,29 @@ final class ClusterController {
     workers = new WorkerRegistry(term, backgroundCommands);
     blobs = new BlobService(term, backgroundCommands);
     readBudget = new ReadBudgetScheduler(term, blobs.getNodes(), this::getNanosUntilBarrier);
-    assignmentPolls = new LongPolls(term.getLoop(), term.getOptions().heartbeatPollTimeout());
+    assignmentPolls =
+        new LongPolls(
+            term.getLoop(),
+            () ->
+                term.getOptions()
+                    .pollTimeouts()
+                    .getHeartbeatTimeout(workers.getAvailableWorkers().size()));
     term.setAssignmentListener(() -> term.getLoop().execute(this::announceAssignments));
+  }
+
+  /**
+   * Runs {@link #advance}, or leaves it to the next tick if it would delay a checkpoint: its work
+   * and the polls that it answers grow with the cluster.
+   */
+  void handleTick() {
+    tickDeferred =
+        !tickDeferred
+            && jobsByLogId.values().stream().anyMatch(job -> job.getWriters().isCutInProgress());
+    if (tickDeferred) {
+      advanceReadBudget();
+    } else {
+      advance();
+    }
   }
 
   /**
@@ -63,11 +85,15 @@ final class ClusterController {
     blobs.advance();
     removeDroppedJobs();
     term.getState().getLogs().forEach(log -> getJob(log).advance());
+    advanceReadBudget();
+    assignmentPolls.releaseExpired();
+    flushBackgroundCommands();
+  }
+
+  private void advanceReadBudget() {
     readBudget.advance(
         log ->
             findJob(log.getId().toString()).map(JobController::getSavedBytesPerSecond).orElse(0.0));
-    assignmentPolls.releaseExpired();
-    flushBackgroundCommands();
   }
 
   private void flushBackgroundCommands() {
@@ -107,6 +133,11 @@ final class ClusterController {
     Duration delay = Duration.ofNanos(getNanosUntilBarrier());
     return blobs.recordHeartbeat(heartbeat).toBuilder()
         .setNextBarrierInMs(delay.compareTo(MAX_ANNOUNCED_BARRIER_DELAY) > 0 ? 0 : delay.toMillis())
+        .setMinHeartbeatIntervalMs(
+            term.getOptions()
+                .pollTimeouts()
+                .getBlobHeartbeatInterval(blobs.getNodes().getUpNodeCount())
+                .toMillis())
         .build();
   }
 

@@ -137,7 +137,7 @@ public final class Leader {
     if (!term.isStopped()) {
       term.getLoop().schedule(term.getOptions().tickInterval(), this::runTick);
       term.advanceClock();
-      cluster.advance();
+      cluster.handleTick();
     }
   }
 

@@ -35,7 +35,9 @@ public final class LogLocator {
     this.term = term;
     this.log = log;
     this.blobNodes = blobNodes;
-    polls = new LongPolls(term.getLoop(), term.getOptions().readerPollTimeout());
+    polls =
+        new LongPolls(
+            term.getLoop(), () -> term.getOptions().pollTimeouts().getLogTimeout(countLanes()));
     advance();
   }
 
@@ -58,6 +60,12 @@ public final class LogLocator {
       first = checkpoint.getEpoch();
     }
     return first;
+  }
+
+  private int countLanes() {
+    return log.getSinks().stream()
+        .mapToInt(sink -> sink.getReaders().getPlan().getGroupsCount())
+        .sum();
   }
 
   /** Wakes the lanes that wait for a new epoch. */

@@ -194,6 +194,8 @@ public final class ReaderController {
     return ReportLaneResponse.newBuilder()
         .setTruncatedEpoch(sink.getTruncatedEpoch(lane.getRange()).value())
         .setPaused(sink.isPaused())
+        .setMinReportIntervalMs(
+            term.getOptions().pollTimeouts().getLaneReportInterval(lanes.size()).toMillis())
         .setRowsPerSecond(sink.getSpec().getRowsPerSecond() * computeRateShare(lane.getRange()))
         .build();
   }

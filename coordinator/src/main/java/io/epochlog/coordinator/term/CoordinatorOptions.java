@@ -6,8 +6,9 @@ import java.time.Duration;
  * The leader's timeouts. None of them affects safety.
  *
  * @param tickInterval the period of timeout checks and of batched truncations
- * @param heartbeatPollTimeout how long a worker's or a writer's poll is held
- * @param readerPollTimeout how long a lane's poll or budget request is held
+ * @param pollTimeouts how long the polls of workers and writers, and lanes' polls of the log, are
+ *     held
+ * @param readerPollTimeout how long a lane's request for budget or for a commit task is held
  * @param workerTimeout the silence after which a worker's actors move
  * @param blobNodeTimeout the silence after which a blob node gets no new blobs
  * @param sessionTimeout the silence after which a writer or a lane on a live worker is replaced
@@ -18,7 +19,7 @@ import java.time.Duration;
  */
 public record CoordinatorOptions(
     Duration tickInterval,
-    Duration heartbeatPollTimeout,
+    PollTimeouts pollTimeouts,
     Duration readerPollTimeout,
     Duration workerTimeout,
     Duration blobNodeTimeout,
@@ -32,8 +33,8 @@ public record CoordinatorOptions(
   public static final CoordinatorOptions DEFAULTS =
       new CoordinatorOptions(
           Duration.ofMillis(50),
-          Duration.ofMillis(150),
-          Duration.ofMillis(450),
+          new PollTimeouts(Duration.ofMillis(10)),
+          PollTimeouts.LANE_TIMEOUT,
           Duration.ofMillis(1200),
           Duration.ofMillis(1500),
           Duration.ofSeconds(5),

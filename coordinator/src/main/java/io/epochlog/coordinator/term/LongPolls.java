@@ -13,11 +13,16 @@ public final class LongPolls {
   private record Poll(long deadlineNanos, CompletableFuture<Void> released) {}
 
   private final EventLoop loop;
-  private final Duration timeout;
+  private final Supplier<Duration> timeout;
   private final Deque<Poll> polls = new ArrayDeque<>();
 
   /** Creates a set whose polls all have the same {@code timeout}. */
   public LongPolls(EventLoop loop, Duration timeout) {
+    this(loop, () -> timeout);
+  }
+
+  /** Creates a set whose {@code timeout} may change. A poll never expires before an earlier one. */
+  public LongPolls(EventLoop loop, Supplier<Duration> timeout) {
     this.loop = loop;
     this.timeout = timeout;
   }
@@ -30,7 +35,7 @@ public final class LongPolls {
     if (hasNews) {
       released.complete(null);
     } else {
-      polls.add(new Poll(loop.getNanoTime() + timeout.toNanos(), released));
+      polls.add(new Poll(loop.getNanoTime() + timeout.get().toNanos(), released));
     }
     return released.thenApply(_ -> response.get());
   }

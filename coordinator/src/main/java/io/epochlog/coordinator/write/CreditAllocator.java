@@ -40,6 +40,10 @@ final class CreditAllocator {
     return committedBytes[writer] + Math.max(0, credit);
   }
 
+  long getCommittedBytes(int writer) {
+    return committedBytes[writer];
+  }
+
   /** Records bytes that have become part of the backlog. */
   void recordCommit(int writer, long bytes) {
     updateWriter(writer, committedBytes[writer] + bytes, heldLimits[writer]);

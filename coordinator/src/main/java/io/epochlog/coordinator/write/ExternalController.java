@@ -10,6 +10,7 @@ import io.epochlog.coordinator.state.Attempt;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.LongPolls;
+import io.epochlog.coordinator.term.PollTimeouts;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.id.Generation;
 import io.epochlog.rpc.VnodeRanges;
@@ -80,7 +81,7 @@ public final class ExternalController {
     this.blobNodes = blobNodes;
     this.onCommit = onCommit;
     commands = new CommandQueue(term);
-    polls = new LongPolls(term.getLoop(), term.getOptions().heartbeatPollTimeout());
+    polls = new LongPolls(term.getLoop(), PollTimeouts.SHORT_TIMEOUT);
   }
 
   /**

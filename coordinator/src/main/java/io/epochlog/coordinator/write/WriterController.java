@@ -13,7 +13,6 @@ import io.epochlog.coordinator.proto.RecordCompletion;
 import io.epochlog.coordinator.proto.StartGeneration;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.CommandQueue;
-import io.epochlog.coordinator.term.LongPolls;
 import io.epochlog.coordinator.term.PhaseReports;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
@@ -51,7 +50,7 @@ public final class WriterController {
   private final CheckpointListener listener;
   private final CommandQueue commands;
   private final CommandQueue backgroundCommands;
-  private final LongPolls polls;
+  private final WriterPolls polls;
   private final BarrierSchedule schedule;
   private final VnodeLoadMeter loads;
   private @Nullable WriterGeneration generation;
@@ -76,7 +75,7 @@ public final class WriterController {
     this.backgroundCommands = backgroundCommands;
     this.listener = listener;
     commands = new CommandQueue(term);
-    polls = new LongPolls(term.getLoop(), term.getOptions().heartbeatPollTimeout());
+    polls = new WriterPolls(term, log, blobNodes);
     schedule = new BarrierSchedule(term.getLoop(), log);
     loads = new VnodeLoadMeter(term, log);
   }
@@ -85,9 +84,9 @@ public final class WriterController {
    * Checks timeouts and takes the next step. Called on each tick and after a change of settings.
    */
   public void advance() {
-    polls.releaseExpired();
+    polls.releaseDuePolls(getAvailableBytes());
     if (generation != null && generation.getSessions().canUnblockAnyWriter(getAvailableBytes())) {
-      polls.releaseAll();
+      polls.releaseLowCreditPolls();
     }
     loads.sampleLoads();
     if (term.isStopped() || commandInFlight) {
@@ -136,6 +135,7 @@ public final class WriterController {
     current.getSessions().recordPoll(session, poll);
     boolean isFirstPoll = poll.getPollNumber() <= 1;
     return polls.answerPoll(
+        session,
         isFirstPoll
             || current.getBarrierEpoch() > poll.getBarrierEpoch()
             || current.getSessions().canUnblockWriter(session, getAvailableBytes()),
@@ -159,6 +159,13 @@ public final class WriterController {
   /** Returns whether a checkpoint is between its barrier and its commit. */
   public boolean isCheckpointOpen() {
     return generation != null && generation.hasStarted() && generation.findOpenPhase() != null;
+  }
+
+  /** Returns whether the open checkpoint's barrier is about to be cut, or has just been cut. */
+  public boolean isCutInProgress() {
+    long elapsedNanos = term.getLoop().getNanoTime() - barrierCutNanos;
+    long tickNanos = term.getOptions().tickInterval().toNanos();
+    return isCheckpointOpen() && elapsedNanos > -tickNanos / 4 && elapsedNanos < tickNanos;
   }
 
   /** Returns 0 during a checkpoint, and {@link Long#MAX_VALUE} while no writers are running. */

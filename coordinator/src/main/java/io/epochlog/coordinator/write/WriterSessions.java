@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The writers of one generation: their assignments, what they last said, and their credit. */
 final class WriterSessions {
+  /** More than a writer stores during the longest poll. */
+  private static final long AMPLE_CREDIT_BYTES = 256L << 20;
+
   /** One worker's writer. */
   static final class Session {
     private final int index;
@@ -32,6 +35,9 @@ final class WriterSessions {
     private final WriterAssignment assignment;
     private PollWriterRequest lastPoll;
     private long lastPollActiveNanos;
+    private long lastGrantedLimitBytes;
+    private long lastGrantedCreditBytes;
+    private WriterPolls.@Nullable Conditions sentConditions;
 
     private Session(int index, WorkerIdentity worker, WriterAssignment assignment) {
       this.index = index;
@@ -46,6 +52,20 @@ final class WriterSessions {
 
     WriterAssignment getAssignment() {
       return assignment;
+    }
+
+    void recordConditions(WriterPolls.Conditions conditions) {
+      sentConditions = conditions;
+    }
+
+    /**
+     * Returns whether the writer has confirmed an ample grant that came with {@code conditions}.
+     */
+    boolean canWaitUntilChange(WriterPolls.Conditions conditions) {
+      return lastGrantedCreditBytes >= AMPLE_CREDIT_BYTES
+          && lastPoll.getHeldCreditBytes() == lastGrantedLimitBytes
+          && !lastPoll.getBackpressured()
+          && conditions.equals(sentConditions);
     }
   }
 
@@ -107,7 +127,10 @@ final class WriterSessions {
   }
 
   long grantCredit(Session session, long availableBytes) {
-    return credit.grantCredit(session.index, availableBytes);
+    long limitBytes = credit.grantCredit(session.index, availableBytes);
+    session.lastGrantedLimitBytes = limitBytes;
+    session.lastGrantedCreditBytes = limitBytes - credit.getCommittedBytes(session.index);
+    return limitBytes;
   }
 
   /** Returns whether a writer waits for credit that it would now get. */

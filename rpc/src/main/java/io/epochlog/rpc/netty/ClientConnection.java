@@ -31,7 +31,10 @@ final class ClientConnection extends Connection {
       Pattern.compile("^\\w+\\(\\.\\.\\) failed[^:]*: ");
 
   private static final int HANDSHAKE_TICKS = 20;
-  private static final int BUSY_PING_TICKS = 2;
+
+  /** Longer than a long poll that returns once a second. */
+  private static final int BUSY_PING_TICKS = 3;
+
   private static final int IDLE_PING_TICKS = 10;
   private static final int PONG_TICKS = 6;
 

@@ -1,0 +1,58 @@
+package io.epochlog.coordinator.term;
+
+import com.google.common.collect.Comparators;
+import io.epochlog.rpc.CoordinatorClient;
+import java.time.Duration;
+
+/**
+ * How long the leader holds a poll that has no news, and how long nodes wait between reports. Each
+ * period grows with the number of callers, so a small cluster reacts fast and a large one sends few
+ * requests. See journal/barrier-fan-out.md.
+ *
+ * @param periodPerCaller what each caller of one kind adds to the period of that kind
+ */
+public record PollTimeouts(Duration periodPerCaller) {
+  /** For a worker's heartbeat, and for a writer that may need more credit soon. */
+  public static final Duration SHORT_TIMEOUT = Duration.ofMillis(150);
+
+  /** For a lane's request. With one tick, it ends before a client starts to probe. */
+  public static final Duration LANE_TIMEOUT = Duration.ofMillis(450);
+
+  /** With two ticks, it ends before a client starts to probe. */
+  private static final Duration MAX_HEARTBEAT_TIMEOUT = Duration.ofMillis(250);
+
+  private static final Duration MAX_BLOB_HEARTBEAT_INTERVAL = Duration.ofMillis(500);
+
+  /** Above the default checkpoint interval, so that each checkpoint costs a caller one poll. */
+  private static final Duration MAX_PERIOD = CoordinatorClient.MAX_POLL_DURATION.minusMillis(200);
+
+  /** Returns how long a worker's poll is held. */
+  public Duration getHeartbeatTimeout(int workerCount) {
+    return scalePeriod(workerCount, SHORT_TIMEOUT, MAX_HEARTBEAT_TIMEOUT);
+  }
+
+  /** Returns how long the poll of a writer with ample credit is held. */
+  public Duration getWriterTimeout(int writerCount) {
+    return scalePeriod(writerCount, SHORT_TIMEOUT, MAX_PERIOD);
+  }
+
+  /** Returns how long a lane's poll for the next epoch is held. */
+  public Duration getLogTimeout(int laneCount) {
+    return scalePeriod(laneCount, LANE_TIMEOUT, MAX_PERIOD);
+  }
+
+  /** Returns the least time between a lane's periodic reports. */
+  public Duration getLaneReportInterval(int laneCount) {
+    return scalePeriod(laneCount, Duration.ZERO, MAX_PERIOD);
+  }
+
+  /** Returns the least time between a blob node's heartbeats. */
+  public Duration getBlobHeartbeatInterval(int nodeCount) {
+    return scalePeriod(nodeCount, Duration.ZERO, MAX_BLOB_HEARTBEAT_INTERVAL);
+  }
+
+  private Duration scalePeriod(int callerCount, Duration minimum, Duration maximum) {
+    return Comparators.max(
+        minimum, Comparators.min(maximum, periodPerCaller.multipliedBy(callerCount)));
+  }
+}
