@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.coordinator.consensus.ReplicatedLog;
 import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.term.CoordinatorOptions;
+import io.epochlog.coordinator.term.PollTimeouts;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.fake.FakeCluster;
@@ -65,13 +66,7 @@ final class ScriptedCoordinator implements ReplicatedLog {
   private final FakeCluster cluster = new FakeCluster(1);
   private final EventLoop loop =
       cluster.createNode("coordinator-0").createEndpoint("main").getLoop();
-  private final Coordinator coordinator =
-      new Coordinator(
-          new NodeId("coordinator-0"),
-          loop,
-          cluster.createRandom(),
-          this,
-          CoordinatorOptions.DEFAULTS);
+  private final Coordinator coordinator;
   private final SortedSet<String> liveWorkers = new TreeSet<>(List.of("worker-0", "worker-1"));
   private final Map<String, BlobHeartbeatRequest.Builder> liveBlobNodes = new TreeMap<>();
   private final Map<String, BlobHeartbeatResponse> blobReplies = new TreeMap<>();
@@ -85,6 +80,28 @@ final class ScriptedCoordinator implements ReplicatedLog {
 
   ScriptedCoordinator(
       UnaryOperator<JobSpec.Builder> customizeJob, UnaryOperator<SinkSpec.Builder> customizeSink) {
+    this(customizeJob, customizeSink, CoordinatorOptions.DEFAULTS.pollTimeouts());
+  }
+
+  ScriptedCoordinator(
+      UnaryOperator<JobSpec.Builder> customizeJob,
+      UnaryOperator<SinkSpec.Builder> customizeSink,
+      PollTimeouts pollTimeouts) {
+    CoordinatorOptions defaults = CoordinatorOptions.DEFAULTS;
+    CoordinatorOptions options =
+        new CoordinatorOptions(
+            defaults.tickInterval(),
+            pollTimeouts,
+            defaults.readerPollTimeout(),
+            defaults.workerTimeout(),
+            defaults.blobNodeTimeout(),
+            defaults.sessionTimeout(),
+            defaults.phaseTimeout(),
+            defaults.rebalanceDelay(),
+            defaults.repairDelay(),
+            defaults.tailWindow());
+    coordinator =
+        new Coordinator(new NodeId("coordinator-0"), loop, cluster.createRandom(), this, options);
     for (int i = 0; i < 4; i++) {
       String nodeId = "blob-" + i;
       liveBlobNodes.put(

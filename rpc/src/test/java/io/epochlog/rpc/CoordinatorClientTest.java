@@ -52,6 +52,7 @@ class CoordinatorClientTest {
   private volatile String leaderId = "c2";
   private volatile String frozenId = "";
   private volatile CompletableFuture<Void> longPoll = CompletableFuture.completedFuture(null);
+  private ClusterConfig cluster;
   private CoordinatorClient client;
 
   @BeforeEach
@@ -64,7 +65,7 @@ class CoordinatorClientTest {
           LoopbackNetwork.startServer(server, (request, payload) -> serve(id, request));
       addresses.add(new CoordinatorAddress(new NodeId(id), address));
     }
-    ClusterConfig cluster = new ClusterConfig("cluster-a", addresses, null);
+    cluster = new ClusterConfig("cluster-a", addresses, null);
     client = new CoordinatorClient(endpoint, cluster, new SplittableRandom(1), OPTIONS);
   }
 
@@ -75,6 +76,28 @@ class CoordinatorClientTest {
 
     assertThat(callForLeader(TIMEOUT).join()).isEqualTo("c2");
     assertThat(statusCount).hasValue(1);
+  }
+
+  @Test
+  void movesCallsOfFollowerThatDoesNotProbe() {
+    Duration never = OPTIONS.attemptTimeout();
+    CoordinatorClient follower =
+        new CoordinatorClient(
+            endpoint,
+            cluster,
+            new SplittableRandom(2),
+            new CoordinatorClient.Options(never, never, never, never, never, never));
+    client.addFollower(follower);
+    callForLeader(TIMEOUT).join();
+    frozenId = "c2";
+    CompletableFuture<Response> call =
+        CompletableFuture.supplyAsync(() -> follower.call(STATUS, TIMEOUT), endpoint.getLoop())
+            .thenCompose(response -> response);
+    CompletableFuture<String> probingCall = callForLeader(TIMEOUT);
+    leaderId = "c0";
+
+    assertThat(probingCall.join()).isEqualTo("c0");
+    assertThat(call.join().getGetStatus().getLeader()).isEqualTo("c0");
   }
 
   @Test
