@@ -73,7 +73,7 @@ public final class Coordinator implements ReplicatedStateMachine, RequestHandler
   @Override
   public void startLeading() {
     stopLeading();
-    leader = new Leader(self, new Term(loop, random, log, options, stateMachine.getState()));
+    leader = new Leader(self, new Term(loop, random, log, options, stateMachine));
     leader.start();
   }
 

@@ -1,5 +1,6 @@
 package io.epochlog.benchmarks.headroom;
 
+import io.epochlog.rpc.proto.ClusterEvent;
 import com.google.common.collect.Iterables;
 import io.epochlog.cli.Main;
 import io.epochlog.cli.bench.CheckpointHistory;
@@ -213,6 +214,10 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
                 computeCoreCount(ProcessHandle.current(), generatorStartCpuTime)));
     Latencies.Summary latencies = fetchLatencies(admin, startMillis);
     GetStatusResponse status = admin.getStatus();
+    status.getEventsList().stream()
+        .map(ClusterEvent::getMessage)
+        .filter(message -> message.contains("recovering") || message.contains("is the leader"))
+        .forEach(this::printNotice);
     printText(
         "%s: checkpoint milliseconds %s, generation %d, %d blobs, live heap of the leader %s%n"
             .formatted(

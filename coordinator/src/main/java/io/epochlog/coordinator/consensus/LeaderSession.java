@@ -20,7 +20,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 
 /** The commands of one term of leadership that await their commit. Confined to the loop. */
 final class LeaderSession {
@@ -77,7 +77,7 @@ final class LeaderSession {
             .setGroupId(division.getMemberId().getGroupId())
             .setCallId(callId)
             .setType(RaftClientRequest.writeRequestType())
-            .setMessage(new RatisStateMachine.FencedCommand(term, ByteString.copyFrom(command)))
+            .setMessage(new RatisStateMachine.FencedCommand(term, UnsafeByteOperations.unsafeWrap(command)))
             .build();
     submitExecutor.execute(() -> submitRequest(request));
     return pending.result();

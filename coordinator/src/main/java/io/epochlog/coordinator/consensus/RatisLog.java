@@ -270,12 +270,12 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
       checkLeadership();
       StateMachineLogEntryProto command = entry.getStateMachineLogEntry();
       byte[] result = getStateMachine().applyCommand(command.getLogData().toByteArray());
-      snapshotScheduler.recordAppliedEntry(entry, getStateMachine());
       Leadership current = leadership;
       if (current != null) {
         current.session().completeCommand(command, result);
         current.confirmer().recordAppliedIndex(entry.getIndex());
       }
+      snapshotScheduler.recordAppliedEntry(entry, getStateMachine());
     }
 
     @Override

@@ -143,7 +143,8 @@ public final class BlobTable {
 
   /** Adds the frames of one cut to the committed part of an open blob. */
   void commitExtent(BlobExtent extent, long cutNumber, CheckpointRecord checkpoint) {
-    BlobRecord.Builder blob = requireNonNull(blobs.get(extent.getBlobId())).toBuilder();
+    BlobRecord previous = requireNonNull(blobs.get(extent.getBlobId()));
+    BlobRecord.Builder blob = previous.toBuilder();
     if (blob.getFirstEpoch() == 0) {
       blob.setFirstEpoch(checkpoint.getEpoch()).setFirstDueAtMs(checkpoint.getDueAtMs());
     }
@@ -165,7 +166,10 @@ public final class BlobTable {
               .setLastCut(cutNumber)
               .setFirstEpoch(checkpoint.getEpoch()));
     }
-    putBlob(blob.build());
+    // Unlike putBlob, this skips the counts of replicas and open blobs, which do not change.
+    BlobRecord grown = blob.build();
+    blobs.put(grown.getBlobId(), grown);
+    requireNonNull(blobsByLogId.get(grown.getLogId())).replaceBlob(previous, grown);
   }
 
   /** Keeps the frames of a staged cut, until {@link #releaseExtent}. */

@@ -19,15 +19,18 @@ final class CheckpointCommitter {
   private final LogState log;
   private final BlobTable blobs;
   private final CommitCheckpoint command;
+  private final boolean inputEnded;
 
+  /** Checks {@code command}. The state must not change until {@link #commitCheckpoint}. */
   CheckpointCommitter(LogState log, BlobTable blobs, CommitCheckpoint command) {
     this.log = log;
     this.blobs = blobs;
     this.command = command;
+    checkCommand();
+    inputEnded = hasInputEnded();
   }
 
   void commitCheckpoint() {
-    checkCommand();
     CheckpointRecord checkpoint = addCounts();
     for (ReportPhaseRequest report : command.getReportsList()) {
       CutReport cut = report.getCut();
@@ -36,7 +39,7 @@ final class CheckpointCommitter {
       cut.getClosedBlobIdsList().forEach(blobs::closeBlob);
       cut.getOffsetsList().forEach(log.getSplits()::setOffset);
     }
-    log.recordCheckpoint(checkpoint, command.getNextDueAtMs(), hasInputEnded());
+    log.recordCheckpoint(checkpoint, command.getNextDueAtMs(), inputEnded);
     if (log.hasInputEnded()) {
       blobs.closeBlobs(log);
     }
@@ -91,6 +94,9 @@ final class CheckpointCommitter {
 
   /** The input ends when every actor has ended, and no split was added after they started. */
   private boolean hasInputEnded() {
+    if (command.getReportsList().stream().anyMatch(report -> report.getEndedActorIdsCount() == 0)) {
+      return false;
+    }
     PhaseId phase = command.getPhase().toBuilder().setKind(PhaseKind.END_OF_INPUT).build();
     PhaseTracker tracker = log.getWriters().createTracker(phase);
     for (ReportPhaseRequest report : command.getReportsList()) {

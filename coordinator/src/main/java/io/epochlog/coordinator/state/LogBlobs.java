@@ -6,7 +6,6 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,10 +16,17 @@ import java.util.TreeSet;
 
 /** The blobs of one log, ordered so that no query's work depends on the size of the backlog. */
 public final class LogBlobs {
-  private record Key(long lastEpoch, long blobId) {}
+  private record Key(long lastEpoch, long blobId) implements Comparable<Key> {
+    @Override
+    public int compareTo(Key other) {
+      return lastEpoch == other.lastEpoch
+          ? Long.compare(blobId, other.blobId)
+          : Long.compare(lastEpoch, other.lastEpoch);
+    }
+  }
 
   private final NavigableMap<Key, BlobRecord> blobs =
-      new TreeMap<>(Comparator.comparingLong(Key::lastEpoch).thenComparingLong(Key::blobId));
+      new TreeMap<>();
   private final SortedSet<Long> openBlobIds = new TreeSet<>();
 
   /** An upper bound of the last epoch minus the first epoch of any blob. */
@@ -62,8 +68,7 @@ public final class LogBlobs {
   }
 
   void addBlob(BlobRecord blob) {
-    blobs.put(new Key(blob.getLastEpoch(), blob.getBlobId()), blob);
-    maxEpochSpan = Math.max(maxEpochSpan, blob.getLastEpoch() - blob.getFirstEpoch());
+    indexBlob(blob);
     if (!blob.getClosed()) {
       openBlobIds.add(blob.getBlobId());
     }
@@ -72,6 +77,17 @@ public final class LogBlobs {
   void removeBlob(BlobRecord blob) {
     blobs.remove(new Key(blob.getLastEpoch(), blob.getBlobId()));
     openBlobIds.remove(blob.getBlobId());
+  }
+
+  /** Replaces a record with one of the same blob that is equally open or closed. */
+  void replaceBlob(BlobRecord previous, BlobRecord next) {
+    blobs.remove(new Key(previous.getLastEpoch(), previous.getBlobId()));
+    indexBlob(next);
+  }
+
+  private void indexBlob(BlobRecord blob) {
+    blobs.put(new Key(blob.getLastEpoch(), blob.getBlobId()), blob);
+    maxEpochSpan = Math.max(maxEpochSpan, blob.getLastEpoch() - blob.getFirstEpoch());
   }
 
   private static Key createKeyAfter(long epoch) {

@@ -1,5 +1,7 @@
 package io.epochlog.coordinator.state;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 
@@ -34,15 +36,43 @@ public final class MetadataStateMachine {
   /** The version of {@link CommandBatch} that this release writes and reads. */
   public static final int COMMAND_FORMAT_VERSION = 1;
 
+  /** An entry, and its only command, which has passed its checks against the current state. */
+  private record PreparedEntry(byte[] bytes, CheckpointCommitter committer) {}
+
   private ClusterState state = new ClusterState(SnapshotHeader.getDefaultInstance());
+  private @Nullable PreparedEntry preparedEntry;
 
   /** Returns the current state, which {@link #restoreSnapshot} replaces. */
   public ClusterState getState() {
     return state;
   }
 
+  /**
+   * Checks a checkpoint while its entry is being replicated. If that entry is the next to be
+   * applied, it is not parsed or checked again. This changes no state and no result.
+   *
+   * @param entry a serialized {@link CommandBatch} whose only command is {@code command}
+   */
+  public void prepareCheckpoint(byte[] entry, CommitCheckpoint command) {
+    try {
+      preparedEntry = new PreparedEntry(entry, checkCheckpoint(command));
+    } catch (RpcException _) {
+      // The refusal that counts is the one at the entry's index in the log.
+      preparedEntry = null;
+    }
+  }
+
   /** Applies a serialized {@link CommandBatch} and returns its {@link CommandResults}. */
   public byte[] applyBatch(byte[] bytes) {
+    PreparedEntry prepared = preparedEntry;
+    preparedEntry = null;
+    if (prepared != null && Arrays.equals(prepared.bytes(), bytes)) {
+      prepared.committer().commitCheckpoint();
+      return CommandResults.newBuilder()
+          .addResults(CommandResult.getDefaultInstance())
+          .build()
+          .toByteArray();
+    }
     CommandBatch batch;
     try {
       batch = CommandBatch.parseFrom(bytes);
@@ -65,6 +95,7 @@ public final class MetadataStateMachine {
 
   /** Applies one command. */
   public CommandResult applyCommand(Command command) {
+    preparedEntry = null;
     CommandResult.Builder result = CommandResult.newBuilder();
     try {
       dispatchCommand(command, result);
@@ -81,6 +112,7 @@ public final class MetadataStateMachine {
 
   /** Replaces the state with that of a snapshot. */
   public void restoreSnapshot(InputStream input) throws IOException {
+    preparedEntry = null;
     state = SnapshotCodec.readSnapshot(input);
   }
 
@@ -100,7 +132,7 @@ public final class MetadataStateMachine {
       case REGISTER_WORKER -> state.putWorker(command.getRegisterWorker());
       case START_GENERATION -> startGeneration(command.getStartGeneration());
       case ADD_SPLITS -> addSplits(command.getAddSplits());
-      case COMMIT_CHECKPOINT -> commitCheckpoint(command.getCommitCheckpoint());
+      case COMMIT_CHECKPOINT -> checkCheckpoint(command.getCommitCheckpoint()).commitCheckpoint();
       case RECORD_COMPLETION ->
           getLog(command.getRecordCompletion().getLogId())
               .getHistory()
@@ -145,9 +177,8 @@ public final class MetadataStateMachine {
     log.getSplits().addSplits(command.getSplitIdsList());
   }
 
-  private void commitCheckpoint(CommitCheckpoint command) {
-    new CheckpointCommitter(getLog(command.getPhase().getLogId()), state.getBlobs(), command)
-        .commitCheckpoint();
+  private CheckpointCommitter checkCheckpoint(CommitCheckpoint command) {
+    return new CheckpointCommitter(getLog(command.getPhase().getLogId()), state.getBlobs(), command);
   }
 
   private void truncateLog(Truncate command) {

@@ -1,5 +1,10 @@
 package io.epochlog.coordinator.term;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
+import io.epochlog.coordinator.proto.CommitCheckpoint;
 import static io.epochlog.coordinator.state.Refusals.createError;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -25,7 +30,13 @@ public final class CommandQueue {
   private static final int MAX_BATCH_BYTES = 1 << 20;
   private static final int MAX_WAITING_COUNT = 100_000;
 
-  private record Submission(Command command, CompletableFuture<CommandResult> result) {}
+  private static final ByteString BATCH_HEADER =
+      CommandBatch.newBuilder()
+          .setFormatVersion(MetadataStateMachine.COMMAND_FORMAT_VERSION)
+          .build()
+          .toByteString();
+
+  private record Submission(Command command, ByteString encoded, CompletableFuture<CommandResult> result) {}
 
   private final Term term;
   private final Deque<Submission> waiting = new ArrayDeque<>();
@@ -49,8 +60,24 @@ public final class CommandQueue {
     return result;
   }
 
+  /** Like {@link #submitCommand}, for a checkpoint that is serialized as {@code encoded}. */
+  public CompletableFuture<CommandResult> submitCheckpoint(
+      CommitCheckpoint checkpoint, ByteString encoded) {
+    CompletableFuture<CommandResult> result =
+        addSubmission(
+            Command.newBuilder().setCommitCheckpoint(checkpoint).build(),
+            encodeField(Command.COMMIT_CHECKPOINT_FIELD_NUMBER, encoded));
+    flushCommands();
+    return result;
+  }
+
   /** Like {@link #submitCommand}, but waits for the next {@link #flushCommands}. */
   public CompletableFuture<CommandResult> deferCommand(Command.Builder command) {
+    Command built = command.build();
+    return addSubmission(built, built.toByteString());
+  }
+
+  private CompletableFuture<CommandResult> addSubmission(Command command, ByteString encoded) {
     CompletableFuture<CommandResult> result = new CompletableFuture<>();
     if (term.isStopped()) {
       failLater(result, Term.createNotLeaderError());
@@ -60,7 +87,7 @@ public final class CommandQueue {
           createError(
               ErrorCode.OVERLOADED, "%d commands are waiting for replication", waiting.size()));
     } else {
-      waiting.add(new Submission(command.build(), result));
+      waiting.add(new Submission(command, encoded, result));
     }
     return result;
   }
@@ -77,20 +104,22 @@ public final class CommandQueue {
       return;
     }
     List<Submission> batch = new ArrayList<>();
-    CommandBatch.Builder entry =
-        CommandBatch.newBuilder().setFormatVersion(MetadataStateMachine.COMMAND_FORMAT_VERSION);
-    for (int bytes = 0; bytes < MAX_BATCH_BYTES && !waiting.isEmpty(); ) {
+    ByteString encoded = BATCH_HEADER;
+    while (encoded.size() < MAX_BATCH_BYTES && !waiting.isEmpty()) {
       Submission next = waiting.remove();
-      bytes += next.command().getSerializedSize();
       batch.add(next);
-      entry.addCommands(next.command());
+      encoded = encoded.concat(encodeField(CommandBatch.COMMANDS_FIELD_NUMBER, next.encoded()));
     }
+    byte[] entry = encoded.toByteArray();
     flushRequested = !waiting.isEmpty();
     entryInFlight = true;
     CompletableFuture<byte[]> applied =
         term.isStopped()
             ? CompletableFuture.failedFuture(Term.createNotLeaderError())
-            : term.getLog().appendCommand(entry.build().toByteArray());
+            : term.getLog().appendCommand(entry);
+    if (batch.size() == 1 && batch.getFirst().command().hasCommitCheckpoint()) {
+      term.getStateMachine().prepareCheckpoint(entry, batch.getFirst().command().getCommitCheckpoint());
+    }
     applied.whenComplete(
         (results, failure) -> completeBatch(batch, failure == null ? results : null));
   }
@@ -118,6 +147,19 @@ public final class CommandQueue {
   private void failLater(CompletableFuture<CommandResult> future, RpcException failure) {
     term.getLoop()
         .schedule(term.getOptions().tickInterval(), () -> future.completeExceptionally(failure));
+  }
+
+  /** Returns the serialized field {@code number} with the serialized message {@code value}. */
+  private static ByteString encodeField(int number, ByteString value) {
+    byte[] prefix = new byte[CodedOutputStream.computeBytesSize(number, value) - value.size()];
+    CodedOutputStream output = CodedOutputStream.newInstance(prefix);
+    try {
+      output.writeTag(number, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+      output.writeUInt32NoTag(value.size());
+    } catch (IOException overflow) {
+      throw new IllegalStateException("field " + number + " exceeds its computed size", overflow);
+    }
+    return ByteString.copyFrom(prefix).concat(value);
   }
 
   private static List<CommandResult> parseResults(byte[] bytes) {

@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.term;
 
+import io.epochlog.coordinator.state.MetadataStateMachine;
 import static io.epochlog.coordinator.state.Refusals.createError;
 
 import com.google.common.collect.EvictingQueue;
@@ -29,7 +30,7 @@ public final class Term {
   private final RandomGenerator random;
   private final ReplicatedLog log;
   private final CoordinatorOptions options;
-  private final ClusterState state;
+  private final MetadataStateMachine stateMachine;
   private final Queue<ClusterEvent> events = EvictingQueue.create(MAX_EVENT_COUNT);
   private long lastTickNanos;
   private long activeNanos;
@@ -43,12 +44,12 @@ public final class Term {
       RandomGenerator random,
       ReplicatedLog log,
       CoordinatorOptions options,
-      ClusterState state) {
+      MetadataStateMachine stateMachine) {
     this.loop = loop;
     this.random = random;
     this.log = log;
     this.options = options;
-    this.state = state;
+    this.stateMachine = stateMachine;
     lastTickNanos = loop.getNanoTime();
     // A random origin keeps a worker from mistaking another term's version for this one's.
     assignmentVersion = random.nextLong(1, Long.MAX_VALUE / 2);
@@ -90,7 +91,11 @@ public final class Term {
   }
 
   public ClusterState getState() {
-    return state;
+    return stateMachine.getState();
+  }
+
+  MetadataStateMachine getStateMachine() {
+    return stateMachine;
   }
 
   /**

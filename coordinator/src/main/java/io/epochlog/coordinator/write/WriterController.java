@@ -7,7 +7,7 @@ import io.epochlog.coordinator.phase.RejectionReason;
 import io.epochlog.coordinator.phase.ReportResult;
 import io.epochlog.coordinator.plan.Planner;
 import io.epochlog.coordinator.proto.Command;
-import io.epochlog.coordinator.proto.CommitCheckpoint;
+import io.epochlog.coordinator.proto.CommandResult;
 import io.epochlog.coordinator.proto.Plan;
 import io.epochlog.coordinator.proto.RecordCompletion;
 import io.epochlog.coordinator.proto.StartGeneration;
@@ -323,13 +323,13 @@ public final class WriterController {
             .setColumnCount(log.getSpec().getSchema().getColumnsCount())
             .setSplitCount(log.getSplits().getSplitCount());
     long number = log.getWriters().getGeneration().value() + 1;
-    submitCommand(
-        Command.newBuilder()
+    awaitCommand(
+        commands.submitCommand(Command.newBuilder()
             .setStartGeneration(
                 StartGeneration.newBuilder()
                     .setLogId(log.getId().toString())
                     .setGeneration(number)
-                    .setPlan(plan)),
+                    .setPlan(plan))),
         () -> {
           generation = new WriterGeneration(term, log, kind);
           finalBarrierIssued = false;
@@ -380,18 +380,9 @@ public final class WriterController {
   }
 
   private void commitCheckpoint(WriterGeneration current) {
-    CommitCheckpoint commit =
-        current
-            .createCommit()
-            .setDueAtMs(schedule.getOldestDueAtMillis())
-            .setNextDueAtMs(schedule.getNextDueAtMillis())
-            .build();
     // Before the commit, so that no sweep sees the new lengths without knowing that they are new.
-    commit
-        .getReportsList()
-        .forEach(report -> blobNodes.recordGrowth(report.getCut().getExtentsList()));
-    submitCommand(
-        Command.newBuilder().setCommitCheckpoint(commit), () -> completeCheckpoint(current));
+    current.getReports().forEach(report -> blobNodes.recordGrowth(report.getCut().getExtentsList()));
+    awaitCommand(current.submitCommit(commands, schedule), () -> completeCheckpoint(current));
   }
 
   private void completeCheckpoint(WriterGeneration current) {
@@ -419,10 +410,9 @@ public final class WriterController {
     }
   }
 
-  private void submitCommand(Command.Builder command, Runnable onApplied) {
+  private void awaitCommand(CompletableFuture<CommandResult> result, Runnable onApplied) {
     commandInFlight = true;
-    commands
-        .submitCommand(command)
+    result
         .whenComplete(
             (_, failure) -> {
               if (term.isStopped()

@@ -1,5 +1,9 @@
 package io.epochlog.coordinator.write;
 
+import com.google.protobuf.ByteString;
+import java.util.concurrent.CompletableFuture;
+import io.epochlog.coordinator.proto.CommandResult;
+import io.epochlog.coordinator.term.CommandQueue;
 import static java.util.Objects.requireNonNull;
 
 import io.epochlog.coordinator.phase.PhaseTracker;
@@ -26,6 +30,10 @@ final class WriterGeneration {
   private final WriterSessions sessions;
   private final PhaseTracker startTracker;
   private final List<ReportPhaseRequest> reports = new ArrayList<>();
+
+  /** A serialized {@link CommitCheckpoint} with only {@link #reports}. */
+  private ByteString encodedReports = ByteString.EMPTY;
+
   private @Nullable PhaseTracker openCheckpoint;
   private @Nullable PhaseTracker lastCheckpoint;
   private long barrierEpoch;
@@ -100,20 +108,36 @@ final class WriterGeneration {
     ReportResult result = PhaseReports.recordReport(openCheckpoint, report);
     if (result instanceof ReportResult.Accepted) {
       reports.add(report);
+      // Serializing each report at its arrival overlaps with the wait for the others.
+      encodedReports =
+          encodedReports.concat(CommitCheckpoint.newBuilder().addReports(report).build().toByteString());
     }
     return result;
   }
 
-  CommitCheckpoint.Builder createCommit() {
-    return CommitCheckpoint.newBuilder()
-        .setPhase(requireNonNull(openCheckpoint).getPhase())
-        .setPreviousEpoch(log.getCommittedEpoch().value())
-        .addAllReports(reports);
+  List<ReportPhaseRequest> getReports() {
+    return reports;
+  }
+
+  /** Replicates the open checkpoint, whose reports are complete. */
+  CompletableFuture<CommandResult> submitCommit(CommandQueue commands, BarrierSchedule schedule) {
+    CommitCheckpoint header =
+        CommitCheckpoint.newBuilder()
+            .setPhase(requireNonNull(openCheckpoint).getPhase())
+            .setPreviousEpoch(log.getCommittedEpoch().value())
+            .setDueAtMs(schedule.getOldestDueAtMillis())
+            .setNextDueAtMs(schedule.getNextDueAtMillis())
+            .build();
+    // Concatenated protobuf messages parse as their merge.
+    return commands.submitCheckpoint(
+        header.toBuilder().addAllReports(reports).build(),
+        header.toByteString().concat(encodedReports));
   }
 
   void closeCheckpoint() {
     reports.forEach(sessions::recordCommit);
     reports.clear();
+    encodedReports = ByteString.EMPTY;
     lastCheckpoint = openCheckpoint;
     openCheckpoint = null;
   }

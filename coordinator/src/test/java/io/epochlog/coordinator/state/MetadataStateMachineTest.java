@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.state;
 
+import io.epochlog.coordinator.proto.CommandResults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -104,6 +105,26 @@ class MetadataStateMachineTest {
     early.getPhaseBuilder().setEpoch(2);
 
     assertRefused(Command.newBuilder().setCommitCheckpoint(early), "expected epoch 1");
+    assertThat(getLog().getSaved().getTotalRows()).isZero();
+  }
+
+  @Test
+  void appliesPreparedCheckpointOnce() {
+    byte[] entry = prepareCheckpoint();
+    assertThat(getLog().getSaved().getTotalRows()).isZero();
+
+    machine.applyBatch(entry);
+    machine.applyBatch(entry);
+    assertThat(getLog().getSaved().getTotalRows()).isEqualTo(ROWS_PER_EPOCH);
+  }
+
+  @Test
+  void checksPreparedCheckpointAgainAfterAnotherCommand() throws IOException {
+    byte[] entry = prepareCheckpoint();
+    startWriters();
+
+    assertThat(CommandResults.parseFrom(machine.applyBatch(entry)).getResults(0).getError().getMessage())
+        .contains("generation 1 is not the current generation 2");
     assertThat(getLog().getSaved().getTotalRows()).isZero();
   }
 
@@ -426,6 +447,18 @@ class MetadataStateMachineTest {
                 .setWorker(GROUP.getWorker())
                 .addAllActors(GROUP.getActorsList())
                 .setCut(cut));
+  }
+
+  private byte[] prepareCheckpoint() {
+    CommitCheckpoint checkpoint = createCheckpoint().build();
+    byte[] entry =
+        CommandBatch.newBuilder()
+            .setFormatVersion(MetadataStateMachine.COMMAND_FORMAT_VERSION)
+            .addCommands(Command.newBuilder().setCommitCheckpoint(checkpoint))
+            .build()
+            .toByteArray();
+    machine.prepareCheckpoint(entry, checkpoint);
+    return entry;
   }
 
   private void commitEpoch() {
