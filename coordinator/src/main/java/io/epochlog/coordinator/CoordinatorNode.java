@@ -110,11 +110,12 @@ public final class CoordinatorNode implements AutoCloseable {
         .thenApply(Reply::response);
   }
 
-  /** Closes the files and connections, and unlocks the data directory. */
+  /** Passes any leadership on, closes the files and connections, and unlocks the data directory. */
   @Override
   public synchronized void close() {
     if (!closed) {
       closed = true;
+      log.transferLeadership();
       closeResources(directory, runtime, log);
     }
   }

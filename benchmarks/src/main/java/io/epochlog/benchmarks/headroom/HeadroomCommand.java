@@ -1,6 +1,5 @@
 package io.epochlog.benchmarks.headroom;
 
-import io.epochlog.rpc.proto.ClusterEvent;
 import com.google.common.collect.Iterables;
 import io.epochlog.cli.Main;
 import io.epochlog.cli.bench.CheckpointHistory;
@@ -18,6 +17,7 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.netty.NettyRuntime;
+import io.epochlog.rpc.proto.ClusterEvent;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SourceSpec;

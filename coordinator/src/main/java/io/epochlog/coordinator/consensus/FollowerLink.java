@@ -92,6 +92,10 @@ final class FollowerLink {
         && appender.getFollower().getLastRpcResponseTime().elapsedTimeMs() < timeout.toMillis();
   }
 
+  synchronized long getMatchIndex() {
+    return appender == null ? RaftLog.INVALID_LOG_INDEX : appender.getFollower().getMatchIndex();
+  }
+
   synchronized boolean isCaughtUp() {
     return caughtUp;
   }

@@ -1,10 +1,11 @@
 package io.epochlog.coordinator.consensus;
 
+import io.epochlog.core.id.NodeId;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,13 +18,17 @@ import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.jspecify.annotations.Nullable;
 
 /** The commands of one term of leadership that await their commit. Confined to the loop. */
 final class LeaderSession {
+  private static final Duration STEP_DOWN_TIMEOUT = Duration.ofSeconds(5);
+
   private record PendingCommand(CompletableFuture<byte[]> result, int sizeBytes) {}
 
   private final long term;
@@ -77,7 +82,8 @@ final class LeaderSession {
             .setGroupId(division.getMemberId().getGroupId())
             .setCallId(callId)
             .setType(RaftClientRequest.writeRequestType())
-            .setMessage(new RatisStateMachine.FencedCommand(term, UnsafeByteOperations.unsafeWrap(command)))
+            .setMessage(
+                new RatisStateMachine.FencedCommand(term, UnsafeByteOperations.unsafeWrap(command)))
             .build();
     submitExecutor.execute(() -> submitRequest(request));
     return pending.result();
@@ -131,19 +137,30 @@ final class LeaderSession {
 
   /** Makes Ratis a follower, if it still leads in this session's term. */
   void requestStepDown() {
+    requestTransfer(null, STEP_DOWN_TIMEOUT);
+  }
+
+  /** Makes {@code successor} start an election. The future completes on any thread. */
+  CompletableFuture<?> transferLeadership(NodeId successor) {
+    return requestTransfer(RaftPeerId.valueOf(successor.value()), LeadershipTransfer.TIMEOUT);
+  }
+
+  private CompletableFuture<?> requestTransfer(@Nullable RaftPeerId successor, Duration timeout) {
     RaftGroupId groupId = division.getMemberId().getGroupId();
     TransferLeadershipRequest request =
         new TransferLeadershipRequest(
-            clientId, division.getId(), groupId, nextCallId++, null, 5000);
-    submitExecutor.execute(
-        () -> {
-          try {
-            if (isCurrent()) {
-              division.getRaftServer().transferLeadershipAsync(request);
-            }
-          } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
-          }
-        });
+            clientId, division.getId(), groupId, nextCallId++, successor, timeout.toMillis());
+    return CompletableFuture.completedFuture(request)
+        .thenComposeAsync(this::submitTransfer, submitExecutor);
+  }
+
+  private CompletableFuture<RaftClientReply> submitTransfer(TransferLeadershipRequest request) {
+    try {
+      return isCurrent()
+          ? division.getRaftServer().transferLeadershipAsync(request)
+          : CompletableFuture.failedFuture(new IOException("term " + term + " has ended"));
+    } catch (IOException failure) {
+      return CompletableFuture.failedFuture(failure);
+    }
   }
 }

@@ -25,6 +25,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
@@ -207,6 +208,8 @@ final class RaftMember {
                 running.appendEntries(AppendEntriesRequestProto.parseFrom(payload));
             case INSTALL_SNAPSHOT ->
                 installSnapshot(running, InstallSnapshotRequestProto.parseFrom(payload));
+            case START_LEADER_ELECTION ->
+                running.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(payload));
             default -> throw new IOException("unknown request kind " + request.getKindValue());
           };
       updateCaughtUp();

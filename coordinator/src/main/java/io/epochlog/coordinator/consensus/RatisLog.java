@@ -55,6 +55,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
   private final RatisTransport transport;
   private final RaftMember member;
   private final GroupJoiner joiner;
+  private final LeadershipTransfer transfer;
   private final SnapshotScheduler snapshotScheduler;
   private final TaskExecutor submitExecutor;
   private @Nullable ReplicatedStateMachine stateMachine;
@@ -95,6 +96,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
             new RatisStateMachine(loop, directory, new LogListener(), stopSignal),
             options);
     joiner = new GroupJoiner(membership, loop, peers, member, directory);
+    transfer = new LeadershipTransfer(membership, transport, peers, voteGuard);
     snapshotScheduler =
         new SnapshotScheduler(
             loop,
@@ -196,7 +198,9 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
           "a request for %s reached %s of the group %s; make cluster.coordinators agree"
               .formatted(request.getReceiverId(), membership.self(), membership.addresses()));
     }
-    return member.handleRequest(request, message);
+    return request.getKind() == RaftRequest.Kind.START_LEADER_ELECTION
+        ? transfer.fetchVoteTokens().thenCompose(_ -> member.handleRequest(request, message))
+        : member.handleRequest(request, message);
   }
 
   private void checkHealth() {
@@ -250,6 +254,38 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
 
   private ReplicatedStateMachine getStateMachine() {
     return Objects.requireNonNull(stateMachine);
+  }
+
+  /**
+   * If this member leads and a follower is up, waits up to 1 s until that follower leads. A failure
+   * leaves the group to an ordinary election. Must not be called on the loop.
+   */
+  public void transferLeadership() {
+    if (stopSignal.isStopped()) {
+      return;
+    }
+    CompletableFuture.supplyAsync(this::startTransfer, loop)
+        .thenCompose(outcome -> outcome.thenRun(() -> {}))
+        .orTimeout(LeadershipTransfer.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionally(
+            failure -> {
+              LOG.info(
+                  "{} could not transfer its leadership: {}",
+                  membership.self(),
+                  failure.toString());
+              return null;
+            })
+        .join();
+  }
+
+  private CompletableFuture<?> startTransfer() {
+    Leadership current = leadership;
+    Optional<NodeId> successor = transfer.findSuccessor(options.electionTimeout());
+    if (current == null || successor.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    LOG.info("{} transfers its leadership to {}", membership.self(), successor.get());
+    return current.session().transferLeadership(successor.get());
   }
 
   /** Stops the member and closes its files. Must not be called on the loop. */

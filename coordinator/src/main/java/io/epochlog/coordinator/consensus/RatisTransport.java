@@ -127,7 +127,9 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
   @Override
   public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
       throws IOException {
-    throw new IOException("leadership transfer is not supported");
+    RaftRequest.Builder header = peers.createRequest(RaftRequest.Kind.START_LEADER_ELECTION);
+    return StartLeaderElectionReplyProto.parseFrom(
+        peers.callPeer(getReceiver(request.getServerRequest()), header, request).payload());
   }
 
   private byte[] callFollower(NodeId peer, RaftRequest.Kind kind, MessageLite message)

@@ -25,8 +25,7 @@ public final class LogBlobs {
     }
   }
 
-  private final NavigableMap<Key, BlobRecord> blobs =
-      new TreeMap<>();
+  private final NavigableMap<Key, BlobRecord> blobs = new TreeMap<>();
   private final SortedSet<Long> openBlobIds = new TreeSet<>();
 
   /** An upper bound of the last epoch minus the first epoch of any blob. */

@@ -1,7 +1,5 @@
 package io.epochlog.coordinator.state;
 
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 
@@ -26,7 +24,9 @@ import io.epochlog.rpc.proto.ErrorCode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies replicated commands to the {@link ClusterState}. A command is applied whole or refused
@@ -178,7 +178,8 @@ public final class MetadataStateMachine {
   }
 
   private CheckpointCommitter checkCheckpoint(CommitCheckpoint command) {
-    return new CheckpointCommitter(getLog(command.getPhase().getLogId()), state.getBlobs(), command);
+    return new CheckpointCommitter(
+        getLog(command.getPhase().getLogId()), state.getBlobs(), command);
   }
 
   private void truncateLog(Truncate command) {

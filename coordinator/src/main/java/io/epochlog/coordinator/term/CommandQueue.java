@@ -1,20 +1,20 @@
 package io.epochlog.coordinator.term;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.WireFormat;
-import java.io.IOException;
-import io.epochlog.coordinator.proto.CommitCheckpoint;
 import static io.epochlog.coordinator.state.Refusals.createError;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.WireFormat;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.CommandBatch;
 import io.epochlog.coordinator.proto.CommandResult;
 import io.epochlog.coordinator.proto.CommandResults;
+import io.epochlog.coordinator.proto.CommitCheckpoint;
 import io.epochlog.coordinator.state.MetadataStateMachine;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -36,7 +36,8 @@ public final class CommandQueue {
           .build()
           .toByteString();
 
-  private record Submission(Command command, ByteString encoded, CompletableFuture<CommandResult> result) {}
+  private record Submission(
+      Command command, ByteString encoded, CompletableFuture<CommandResult> result) {}
 
   private final Term term;
   private final Deque<Submission> waiting = new ArrayDeque<>();
@@ -118,7 +119,8 @@ public final class CommandQueue {
             ? CompletableFuture.failedFuture(Term.createNotLeaderError())
             : term.getLog().appendCommand(entry);
     if (batch.size() == 1 && batch.getFirst().command().hasCommitCheckpoint()) {
-      term.getStateMachine().prepareCheckpoint(entry, batch.getFirst().command().getCommitCheckpoint());
+      term.getStateMachine()
+          .prepareCheckpoint(entry, batch.getFirst().command().getCommitCheckpoint());
     }
     applied.whenComplete(
         (results, failure) -> completeBatch(batch, failure == null ? results : null));

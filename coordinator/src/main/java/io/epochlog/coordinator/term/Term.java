@@ -1,11 +1,11 @@
 package io.epochlog.coordinator.term;
 
-import io.epochlog.coordinator.state.MetadataStateMachine;
 import static io.epochlog.coordinator.state.Refusals.createError;
 
 import com.google.common.collect.EvictingQueue;
 import io.epochlog.coordinator.consensus.ReplicatedLog;
 import io.epochlog.coordinator.state.ClusterState;
+import io.epochlog.coordinator.state.MetadataStateMachine;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.rpc.RpcException;

@@ -324,12 +324,13 @@ public final class WriterController {
             .setSplitCount(log.getSplits().getSplitCount());
     long number = log.getWriters().getGeneration().value() + 1;
     awaitCommand(
-        commands.submitCommand(Command.newBuilder()
-            .setStartGeneration(
-                StartGeneration.newBuilder()
-                    .setLogId(log.getId().toString())
-                    .setGeneration(number)
-                    .setPlan(plan))),
+        commands.submitCommand(
+            Command.newBuilder()
+                .setStartGeneration(
+                    StartGeneration.newBuilder()
+                        .setLogId(log.getId().toString())
+                        .setGeneration(number)
+                        .setPlan(plan))),
         () -> {
           generation = new WriterGeneration(term, log, kind);
           finalBarrierIssued = false;
@@ -381,7 +382,9 @@ public final class WriterController {
 
   private void commitCheckpoint(WriterGeneration current) {
     // Before the commit, so that no sweep sees the new lengths without knowing that they are new.
-    current.getReports().forEach(report -> blobNodes.recordGrowth(report.getCut().getExtentsList()));
+    current
+        .getReports()
+        .forEach(report -> blobNodes.recordGrowth(report.getCut().getExtentsList()));
     awaitCommand(current.submitCommit(commands, schedule), () -> completeCheckpoint(current));
   }
 
@@ -412,21 +415,19 @@ public final class WriterController {
 
   private void awaitCommand(CompletableFuture<CommandResult> result, Runnable onApplied) {
     commandInFlight = true;
-    result
-        .whenComplete(
-            (_, failure) -> {
-              if (term.isStopped()
-                  || !log.equals(term.getState().findLog(log.getId().toString()))) {
-                return;
-              }
-              commandInFlight = false;
-              if (failure == null) {
-                onApplied.run();
-                advance();
-              } else {
-                abortGeneration(RpcException.convertFailure(failure).getError().getMessage());
-                term.invalidateAssignments();
-              }
-            });
+    result.whenComplete(
+        (_, failure) -> {
+          if (term.isStopped() || !log.equals(term.getState().findLog(log.getId().toString()))) {
+            return;
+          }
+          commandInFlight = false;
+          if (failure == null) {
+            onApplied.run();
+            advance();
+          } else {
+            abortGeneration(RpcException.convertFailure(failure).getError().getMessage());
+            term.invalidateAssignments();
+          }
+        });
   }
 }

@@ -1,15 +1,14 @@
 package io.epochlog.coordinator.write;
 
-import com.google.protobuf.ByteString;
-import java.util.concurrent.CompletableFuture;
-import io.epochlog.coordinator.proto.CommandResult;
-import io.epochlog.coordinator.term.CommandQueue;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.epochlog.coordinator.phase.PhaseTracker;
 import io.epochlog.coordinator.phase.ReportResult;
+import io.epochlog.coordinator.proto.CommandResult;
 import io.epochlog.coordinator.proto.CommitCheckpoint;
 import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.PhaseReports;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.rpc.proto.PhaseId;
@@ -18,6 +17,7 @@ import io.epochlog.rpc.proto.ReportPhaseRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,7 +110,8 @@ final class WriterGeneration {
       reports.add(report);
       // Serializing each report at its arrival overlaps with the wait for the others.
       encodedReports =
-          encodedReports.concat(CommitCheckpoint.newBuilder().addReports(report).build().toByteString());
+          encodedReports.concat(
+              CommitCheckpoint.newBuilder().addReports(report).build().toByteString());
     }
     return result;
   }

@@ -33,6 +33,22 @@ class RatisLogTest extends RaftClusterTestBase {
     assertThat(cluster.getMember(leader).state().getRestoreCount()).isPositive();
   }
 
+  /** While the old leader runs, its heartbeats rule out an ordinary election. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void transfersLeadershipToFollower(int memberCount) throws IOException {
+    int leader = startCluster(memberCount);
+
+    RaftCluster.createWait()
+        .until(
+            () -> {
+              cluster.getMember(leader).log().transferLeadership();
+              return cluster.waitForLeader() != leader;
+            });
+    cluster.commitValues(1);
+    cluster.waitForConvergence();
+  }
+
   @Test
   void appliesConcurrentCommandsInSubmissionOrder() throws IOException {
     RaftCluster.Member leader = startAndGetLeader(3, RaftOptions.DEFAULTS);

@@ -1,6 +1,5 @@
 package io.epochlog.coordinator.state;
 
-import io.epochlog.coordinator.proto.CommandResults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.CommandBatch;
 import io.epochlog.coordinator.proto.CommandResult;
+import io.epochlog.coordinator.proto.CommandResults;
 import io.epochlog.coordinator.proto.CommitCheckpoint;
 import io.epochlog.coordinator.proto.DeleteBlobs;
 import io.epochlog.coordinator.proto.Plan;
@@ -123,7 +123,11 @@ class MetadataStateMachineTest {
     byte[] entry = prepareCheckpoint();
     startWriters();
 
-    assertThat(CommandResults.parseFrom(machine.applyBatch(entry)).getResults(0).getError().getMessage())
+    assertThat(
+            CommandResults.parseFrom(machine.applyBatch(entry))
+                .getResults(0)
+                .getError()
+                .getMessage())
         .contains("generation 1 is not the current generation 2");
     assertThat(getLog().getSaved().getTotalRows()).isZero();
   }
