@@ -24,7 +24,7 @@ final class BlockPrefetcher {
     private final List<ByteBuf> buffers = new ArrayList<>();
     private long byteCount;
     private int deliveredBlockCount;
-    private ReadMemory.@Nullable Reservation reservation;
+    private ReservationPool.@Nullable Reservation reservation;
 
     void release() {
       buffers.forEach(ByteBuf::release);
@@ -98,6 +98,23 @@ final class BlockPrefetcher {
   boolean isReadyToStream(EpochPlan plan) {
     boolean isLarge = 2 * plan.blockBytes > memory.getFrameLimitBytes();
     return plan.receivedBlockCount * (isLarge ? 2 : 1) >= plan.requestedBlockCount;
+  }
+
+  /** Returns whether the first item is a block whose frame has arrived. */
+  boolean isBlockReady() {
+    return items.peek() instanceof PlannedBlock block && block.frame != null;
+  }
+
+  /**
+   * Returns the time without a successful read or a grant. Grants to other lanes count while the
+   * next frame is queued for memory behind them, or every lane of a long queue would time out.
+   */
+  long getIdleNanos() {
+    long idleNanos = lane.loop.getNanoTime() - fetcher.getLastProgressNanos();
+    Chunk next = chunks.peek();
+    return next == null || next.reservation == null
+        ? idleNanos
+        : Math.min(idleNanos, next.reservation.getQueueIdleNanos());
   }
 
   /** Removes the first item, which has been delivered. */

@@ -1,22 +1,23 @@
 package io.epochlog.client.reader;
 
+import io.epochlog.client.reader.ReservationPool.Reservation;
 import io.epochlog.core.runtime.EventLoop;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 
 /**
- * Divides the read side's memory. Confined to the reader loop.
+ * Divides the read side's two budgets: one for frames and plans, and one for decoded rows. Confined
+ * to the reader loop.
  *
- * <p>Three quarters go to the lanes in equal shares, so no lane waits for another. The rest is for
- * frames that exceed a lane's share. It is divided among the sinks, so a stalled sink delays only
- * itself, and each sink can always hold one such frame.
+ * <p>Three quarters of each go to the lanes in equal shares, so no lane waits for another. The rest
+ * is for blocks that exceed a lane's share. It is divided among the sinks, so a stalled sink delays
+ * only itself, and each sink can always hold one such block.
  */
 final class ReadMemory {
   private final EventLoop loop;
   private final ReaderOptions options;
-  private final Map<String, SinkPool> poolsBySinkId = new HashMap<>();
+  private final Map<String, SinkPools> poolsBySinkId = new HashMap<>();
   private int laneCount;
 
   ReadMemory(EventLoop loop, ReaderOptions options) {
@@ -26,12 +27,12 @@ final class ReadMemory {
 
   void addLane(String sinkId) {
     laneCount++;
-    poolsBySinkId.computeIfAbsent(sinkId, id -> new SinkPool()).laneCount++;
+    poolsBySinkId.computeIfAbsent(sinkId, id -> new SinkPools()).laneCount++;
   }
 
   void removeLane(String sinkId) {
     laneCount--;
-    if (--getPool(sinkId).laneCount == 0) {
+    if (--getPools(sinkId).laneCount == 0) {
       poolsBySinkId.remove(sinkId);
     }
   }
@@ -47,14 +48,27 @@ final class ReadMemory {
   }
 
   /**
+   * Returns the heap bytes that each lane may use to decode one block. The other half of its share
+   * is for the earlier rows of the batch and for spare capacity.
+   */
+  long getDecodeLimitBytes() {
+    return getLaneShareBytes() / 2;
+  }
+
+  /**
    * Queues a request for a frame above {@link #getFrameLimitBytes}. The lane must hold no other
    * frame while it waits, which rules out a deadlock.
    */
   Reservation reserveLargeFrame(String sinkId, long frameBytes, Runnable onGranted) {
-    Reservation reservation = new Reservation(getPool(sinkId), frameBytes, onGranted);
-    reservation.pool.waiting.add(reservation);
-    reservation.pool.grantReservations();
-    return reservation;
+    return getPools(sinkId).frames.reserveBytes(frameBytes, onGranted);
+  }
+
+  /**
+   * Queues a request for heap above {@link #getDecodeLimitBytes}. While it holds that memory the
+   * lane must wait for nothing but its sink, which rules out a deadlock.
+   */
+  Reservation reserveDecodeMemory(String sinkId, long heapBytes, Runnable onGranted) {
+    return getPools(sinkId).decodedRows.reserveBytes(heapBytes, onGranted);
   }
 
   private long getLaneShareBytes() {
@@ -62,44 +76,19 @@ final class ReadMemory {
     return Math.min(shareBytes, options.maxLaneMemoryBytes());
   }
 
-  private SinkPool getPool(String sinkId) {
+  private long getPoolLimitBytes() {
+    return options.memoryBytes() / 4 / Math.max(1, poolsBySinkId.size());
+  }
+
+  private SinkPools getPools(String sinkId) {
     return Objects.requireNonNull(poolsBySinkId.get(sinkId));
   }
 
-  /** A waiting or granted request for a large frame. */
-  static final class Reservation {
-    private final SinkPool pool;
-    private final long frameBytes;
-    private final Runnable onGranted;
-
-    private Reservation(SinkPool pool, long frameBytes, Runnable onGranted) {
-      this.pool = pool;
-      this.frameBytes = frameBytes;
-      this.onGranted = onGranted;
-    }
-
-    /** Withdraws the request or returns its memory. Must be called exactly once. */
-    void release() {
-      if (!pool.waiting.remove(this)) {
-        pool.heldBytes -= frameBytes;
-      }
-      pool.grantReservations();
-    }
-  }
-
-  private final class SinkPool {
-    private final ArrayDeque<Reservation> waiting = new ArrayDeque<>();
+  private final class SinkPools {
+    private final ReservationPool frames =
+        new ReservationPool(loop, ReadMemory.this::getPoolLimitBytes);
+    private final ReservationPool decodedRows =
+        new ReservationPool(loop, ReadMemory.this::getPoolLimitBytes);
     private int laneCount;
-    private long heldBytes;
-
-    void grantReservations() {
-      long limitBytes = options.memoryBytes() / 4 / Math.max(1, poolsBySinkId.size());
-      while (!waiting.isEmpty()
-          && (heldBytes == 0 || heldBytes + waiting.element().frameBytes <= limitBytes)) {
-        Reservation reservation = waiting.remove();
-        heldBytes += reservation.frameBytes;
-        loop.execute(reservation.onGranted);
-      }
-    }
   }
 }

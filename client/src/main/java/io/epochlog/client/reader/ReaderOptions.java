@@ -5,7 +5,8 @@ import java.time.Duration;
 /**
  * Limits and timeouts of the read side.
  *
- * @param memoryBytes for the prefetched frames and indexes of all lanes of the process
+ * @param memoryBytes for the prefetched frames and indexes of all lanes of the process; their
+ *     decoded rows may take as much again
  * @param maxLaneMemoryBytes the most that one lane uses of {@code memoryBytes}
  * @param batchBytes the decoded size at which rows are passed to the sink
  * @param maxTransactionBytes the stored size at which a transaction ends with its current epoch

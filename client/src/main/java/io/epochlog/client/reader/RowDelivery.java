@@ -4,6 +4,7 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.block.BlockDecoder;
 import io.epochlog.core.block.BlockHeader;
+import io.epochlog.core.block.DecodeLimitException;
 import io.epochlog.core.frame.CorruptDataException;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
@@ -23,14 +24,20 @@ final class RowDelivery {
   /** A batch that a large row has grown beyond this size is not kept. */
   private static final long MAX_RETAINED_BATCH_BYTES = 8 << 20;
 
-  /** The numbers of items and rows that one step delivered. */
-  record StepResult(int itemCount, long rowCount) {}
+  /**
+   * The numbers of items and rows that one step delivered.
+   *
+   * @param requiredBytes if positive, the next item is a block that needs at least this much heap
+   */
+  record StepResult(int itemCount, long rowCount, long requiredBytes) {}
 
   private final Lane lane;
   private final SinkCaller sink;
   private final long[] nextSequences;
   private BlockDecoder decoder = new BlockDecoder();
   private RowBatch rows;
+  private long rowsEpoch;
+  private long blockLimitBytes;
 
   RowDelivery(Lane lane, SinkCaller sink, List<VnodeProgress> sinkProgress) {
     this.lane = lane;
@@ -39,33 +46,50 @@ final class RowDelivery {
     this.rows = new RowBatch(lane.schema);
   }
 
-  /** Delivers a non-empty prefix of {@code items}. */
-  StepResult deliverItems(List<DeliveryItem> items) throws SinkException {
+  /** Delivers a prefix of {@code items}, which is empty only if the first exceeds {@code limit}. */
+  StepResult deliverItems(List<DeliveryItem> items, DecodeMemory.Limit limit) throws SinkException {
+    blockLimitBytes = limit.blockBytes();
+    StepResult result = deliverPrefix(items);
+    if (limit.reserved() || result.requiredBytes() > 0) {
+      writeRows();
+      decoder = new BlockDecoder();
+      rows = new RowBatch(lane.schema);
+    }
+    return result;
+  }
+
+  private StepResult deliverPrefix(List<DeliveryItem> items) throws SinkException {
     long startNanos = lane.loop.getNanoTime();
     int itemCount = 0;
     long rowCount = 0;
     for (DeliveryItem item : items) {
       if (item instanceof EpochPlan plan) {
         checkEpochComplete(plan);
-        writeRows(plan.epoch);
+        writeRows();
       } else if (item instanceof PlannedBlock block) {
         if (itemCount > 0 && lane.loop.getNanoTime() - startNanos >= MAX_STEP_NANOS) {
           break;
         }
-        rowCount += decodeBlock(block);
+        try {
+          rowCount += decodeBlock(block);
+        } catch (DecodeLimitException refusal) {
+          return new StepResult(itemCount, rowCount, refusal.getRequiredBytes());
+        }
         if (rows.estimateMemoryBytes() >= lane.options.batchBytes()) {
-          writeRows(block.cut.epoch);
+          writeRows();
         }
       }
       itemCount++;
     }
-    return new StepResult(itemCount, rowCount);
+    return new StepResult(itemCount, rowCount, 0);
   }
 
   /** Appends the block's pending rows to the batch, and returns their number. */
   private int decodeBlock(PlannedBlock block) {
     int firstRow = rows.getRowCount();
     VnodeRange vnodes = lane.vnodes;
+    rowsEpoch = block.cut.epoch;
+    decoder.setMemoryLimit(blockLimitBytes);
     BlockHeader header;
     try {
       header = decoder.decodeBlock(Objects.requireNonNull(block.frame), 0, vnodes, rows);
@@ -134,12 +158,13 @@ final class RowDelivery {
     }
   }
 
-  private void writeRows(long epoch) throws SinkException {
+  private void writeRows() throws SinkException {
     if (rows.isEmpty()) {
       return;
     }
-    rows.setEpoch(new Epoch(epoch));
-    boolean isLarge = rows.getAllocatedBytes() > MAX_RETAINED_BATCH_BYTES;
+    rows.setEpoch(new Epoch(rowsEpoch));
+    boolean isLarge =
+        rows.getAllocatedBytes() > Math.min(MAX_RETAINED_BATCH_BYTES, 2 * blockLimitBytes);
     if (isLarge) {
       // Before the write, which may block in every lane at once.
       decoder = new BlockDecoder();

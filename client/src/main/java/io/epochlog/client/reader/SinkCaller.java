@@ -54,8 +54,8 @@ final class SinkCaller {
   }
 
   CompletableFuture<RowDelivery.StepResult> deliverItems(
-      RowDelivery delivery, List<DeliveryItem> items) {
-    return runTransactionTask("write", () -> delivery.deliverItems(items));
+      RowDelivery delivery, List<DeliveryItem> items, DecodeMemory.Limit limit) {
+    return runTransactionTask("write", () -> delivery.deliverItems(items, limit));
   }
 
   /** Called on the executor, within {@link #deliverItems}. */

@@ -48,6 +48,7 @@ final class TransactionWriter implements LaneWriter {
   private final BlockPrefetcher prefetcher;
   private final LogScanner scanner;
   private final RowDelivery delivery;
+  private final DecodeMemory decodeMemory;
   private final LogPosition writtenPosition;
   private final long[] committedSequences;
   private @Nullable Transaction transaction;
@@ -87,6 +88,7 @@ final class TransactionWriter implements LaneWriter {
     prefetcher = new BlockPrefetcher(lane, fetcher, this::advance);
     scanner = new LogScanner(lane, fetcher, planner, prefetcher, this::advance);
     delivery = new RowDelivery(lane, sink, sinkProgress);
+    decodeMemory = new DecodeMemory(lane, this::advance);
     writtenPosition = new LogPosition(truncation);
     committedSequences = sinkProgress.stream().mapToLong(VnodeProgress::nextSequence).toArray();
   }
@@ -108,6 +110,7 @@ final class TransactionWriter implements LaneWriter {
   @Override
   public void releaseFrames() {
     prefetcher.close();
+    decodeMemory.releaseReservation();
   }
 
   @Override
@@ -117,7 +120,7 @@ final class TransactionWriter implements LaneWriter {
     }
     prefetcher.requestBlocks();
     scanner.resumeScan();
-    if (sink.isBusy()) {
+    if (sink.isBusy() || decodeMemory.isWaiting()) {
       return;
     }
     cancelTimer();
@@ -179,11 +182,10 @@ final class TransactionWriter implements LaneWriter {
   }
 
   private void continueEpoch(List<DeliveryItem> items) {
-    long nowNanos = lane.loop.getNanoTime();
-    long stepAgeNanos = nowNanos - lastStepNanos;
+    long stepAgeNanos = lane.loop.getNanoTime() - lastStepNanos;
     long delayNanos;
     if (items.isEmpty()) {
-      long idleNanos = Math.min(stepAgeNanos, nowNanos - fetcher.getLastProgressNanos());
+      long idleNanos = Math.min(stepAgeNanos, prefetcher.getIdleNanos());
       delayNanos = lane.options.idleTransactionTimeout().toNanos() - idleNanos;
     } else {
       delayNanos =
@@ -252,7 +254,7 @@ final class TransactionWriter implements LaneWriter {
         current.lastEpoch = block.cut.epoch;
       }
     }
-    sink.deliverItems(delivery, items)
+    sink.deliverItems(delivery, items, decodeMemory.getLimit())
         .whenComplete(
             lane.context.guardCallback(
                 (result, failure) -> {
@@ -266,7 +268,9 @@ final class TransactionWriter implements LaneWriter {
   }
 
   private void recordStep(Transaction current, RowDelivery.StepResult result) {
-    lastStepNanos = lane.loop.getNanoTime();
+    if (result.itemCount() > 0) {
+      lastStepNanos = lane.loop.getNanoTime();
+    }
     lane.rateLimiter.chargeRows(result.rowCount());
     for (int count = 0; count < result.itemCount(); count++) {
       DeliveryItem item = prefetcher.removeItem();
@@ -277,6 +281,13 @@ final class TransactionWriter implements LaneWriter {
         finishEpoch(plan);
       }
       insideEpoch = item instanceof PlannedBlock;
+    }
+    if (result.requiredBytes() > 0) {
+      // The next step starts with that block, so the transaction cannot commit without rows.
+      insideEpoch = true;
+      decodeMemory.reserveBytes(result.requiredBytes());
+    } else if (!insideEpoch || !prefetcher.isBlockReady() || lane.rateLimiter.isLimited()) {
+      decodeMemory.releaseReservation();
     }
   }
 

@@ -53,6 +53,7 @@ final class ScriptedLog {
   int paddingBytes = 100;
   int blockBytes = 400;
   boolean absoluteSequences = true;
+  boolean zeroPadding;
 
   /** If positive, a blob ends after this many frames, also inside a cut. */
   int framesPerBlob;
@@ -142,7 +143,9 @@ final class ScriptedLog {
     byte[] padding = new byte[paddingBytes];
     for (int vnode = 0; vnode < vnodes.end(); vnode++) {
       for (int row = 0; row < rowsPerVnode; row++) {
-        random.nextBytes(padding);
+        if (!zeroPadding) {
+          random.nextBytes(padding);
+        }
         rows.beginRow()
             .setLong(0, nextSequences[vnode] + row)
             .setBytes(1, padding)

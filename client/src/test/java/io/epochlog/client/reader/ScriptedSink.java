@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** A transactional sink that records rows out of order as violations, and fails on request. */
 final class ScriptedSink implements Sink {
@@ -26,6 +28,7 @@ final class ScriptedSink implements Sink {
   Duration commitDuration = Duration.ZERO;
 
   long committedRowCount;
+  long peakBatchBytes;
   int writeCount;
   int claimCount;
   int commitCount;
@@ -33,6 +36,9 @@ final class ScriptedSink implements Sink {
   int openTransactionCount;
 
   private final FakeCluster cluster;
+
+  /** The size of the batch of each write, by the time at which the write ends. */
+  private final NavigableMap<Long, Long> batchBytesByEndNanos = new TreeMap<>();
 
   ScriptedSink(FakeCluster cluster) {
     this.cluster = cluster;
@@ -47,6 +53,18 @@ final class ScriptedSink implements Sink {
   public SinkConnection createConnection(SinkClaim claim) {
     openConnectionCount++;
     return new Connection();
+  }
+
+  /** Updates {@link #peakBatchBytes}, the most heap that concurrent writes have held. */
+  private void recordBatch(RowBatch rows) {
+    long nowNanos = cluster.getNanoTime();
+    batchBytesByEndNanos.headMap(nowNanos, true).clear();
+    batchBytesByEndNanos.merge(
+        nowNanos + writeDuration.toNanos(), rows.estimateMemoryBytes(), Long::sum);
+    peakBatchBytes =
+        Math.max(
+            peakBatchBytes,
+            batchBytesByEndNanos.values().stream().mapToLong(Long::longValue).sum());
   }
 
   private final class Connection implements SinkConnection {
@@ -73,6 +91,7 @@ final class ScriptedSink implements Sink {
         throw new SinkException(SinkException.Kind.REJECTED, "amount is out of range", null);
       }
       writeCount++;
+      recordBatch(rows);
       cluster.delayCurrentTask(writeDuration);
       openTransactionCount += writtenRowCount == 0 ? 1 : 0;
       for (int row = 0; row < rows.getRowCount(); row++) {

@@ -42,6 +42,31 @@ class SharedMemoryTest extends LaneFixture {
   }
 
   @Test
+  void boundsDecodedRowsOfSmallFrames() {
+    log.zeroPadding = true;
+    sink.writeDuration = Duration.ofMillis(20);
+    log.commitEpochs(2, 2);
+    startLanes(sink);
+
+    cluster.runUntil(() -> sink.committedRowCount == 4 * LANE_COUNT, Duration.ofSeconds(30));
+
+    assertThat(sink.committedRowCount).isEqualTo(4 * LANE_COUNT);
+    assertThat(sink.peakBatchBytes).isLessThan(MEMORY_BYTES);
+  }
+
+  @Test
+  void keepsTransactionOpenWhileQueuedForMemoryLongerThanIdleTimeout() {
+    sink.writeDuration = Duration.ofMillis(400);
+    log.commitEpochs(1, 2);
+    startLanes(sink);
+
+    cluster.runUntil(() -> sink.committedRowCount == 2 * LANE_COUNT, Duration.ofMinutes(5));
+
+    assertThat(sink.committedRowCount).isEqualTo(2 * LANE_COUNT);
+    assertThat(sink.claimCount).isEqualTo(LANE_COUNT);
+  }
+
+  @Test
   void keepsHealthySinkFreshWhileAnotherHangs() {
     ScriptedSink stalledSink = new ScriptedSink(cluster);
     startLanes(stalledSink);

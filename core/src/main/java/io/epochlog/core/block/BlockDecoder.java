@@ -15,10 +15,22 @@ import java.util.Arrays;
  * unchanged. Offsets are absolute buffer indexes, and a buffer's position and limit do not change.
  */
 public final class BlockDecoder {
+  /** A column takes about four scratch lanes. */
+  private static final int SCRATCH_BYTES_PER_ROW = 4 * Long.BYTES;
+
   private static final VnodeRange ALL_VNODES = new VnodeRange(0, VnodeRange.MAX_VNODE_COUNT);
 
   private final ByteReader input = new ByteReader();
-  private final ColumnDecoder columnDecoder = new ColumnDecoder(input);
+  private final DecodeBudget budget = new DecodeBudget();
+  private final ColumnDecoder columnDecoder = new ColumnDecoder(input, budget);
+
+  /**
+   * Limits the heap that one block's rows and scratch memory take. A larger block throws {@link
+   * DecodeLimitException} and leaves the target batch's rows unchanged.
+   */
+  public void setMemoryLimit(long limitBytes) {
+    budget.setLimit(limitBytes);
+  }
 
   /** Verifies the frame at {@code offset} and returns its header. */
   public BlockHeader readHeader(ByteBuffer buffer, int offset) {
@@ -40,6 +52,8 @@ public final class BlockDecoder {
    */
   public BlockHeader decodeBlock(ByteBuffer buffer, int offset, VnodeRange vnodes, RowBatch rows) {
     ByteBuffer payload = Frames.readPayload(buffer, offset, FrameType.BLOCK);
+    budget.beginBlock();
+    budget.chargeBytes(payload.limit());
     input.loadBytes(payload, payload.limit());
     try {
       BlockHeader header = HeaderCodec.readHeader(input);
@@ -47,6 +61,8 @@ public final class BlockDecoder {
       int fromIndex = countRowsBelow(header, vnodes.start());
       int toIndex = countRowsBelow(header, vnodes.end());
       if (fromIndex < toIndex) {
+        budget.chargeBytes(
+            (long) header.rowCount() * (rows.getFixedMemoryBytesPerRow() + SCRATCH_BYTES_PER_ROW));
         int firstRow = rows.reserveRows(header.rowCount());
         columnDecoder.decodeColumns(header, rows, firstRow);
         ByteReader.checkRange("count of trailing bytes", input.getRemainingBytes(), 0, 0);

@@ -9,11 +9,13 @@ final class BytesDecoder {
   private final ByteReader input;
   private final LanePool pool;
   private final LaneDecoder laneDecoder;
+  private final DecodeBudget budget;
   private final ByteWriter entryData = new ByteWriter();
   private final ZstdCodec zstd = new ZstdCodec();
   private int availableBytes;
 
-  BytesDecoder(ByteReader input, LanePool pool, LaneDecoder laneDecoder) {
+  BytesDecoder(ByteReader input, LanePool pool, LaneDecoder laneDecoder, DecodeBudget budget) {
+    this.budget = budget;
     this.input = input;
     this.pool = pool;
     this.laneDecoder = laneDecoder;
@@ -52,6 +54,7 @@ final class BytesDecoder {
     long[] entryLengths = pool.acquireLane(entryCount);
     laneDecoder.decodeLane(entryLengths, 0, entryCount, singleRun);
     int entryBytes = sumLengths(entryLengths, entryCount);
+    budget.chargeBytes(entryBytes);
     byte[] entries = entryData.reserveBytes(entryBytes);
     decodeData(entryLengths, entryCount, singleRun, entryBytes, entries, 0);
     long[] entryOffsets = pool.acquireLane(entryCount);
@@ -70,6 +73,7 @@ final class BytesDecoder {
   }
 
   private byte[] reserveData(ColumnVector column, int firstRow, int totalBytes) {
+    budget.chargeBytes(totalBytes);
     availableBytes -= totalBytes;
     return column.reserveData(firstRow, totalBytes + Long.BYTES);
   }

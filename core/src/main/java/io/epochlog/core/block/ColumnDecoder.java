@@ -13,10 +13,10 @@ final class ColumnDecoder {
   private final LaneDecoder laneDecoder;
   private final BytesDecoder bytesDecoder;
 
-  ColumnDecoder(ByteReader input) {
+  ColumnDecoder(ByteReader input, DecodeBudget budget) {
     this.input = input;
     laneDecoder = new LaneDecoder(input, pool);
-    bytesDecoder = new BytesDecoder(input, pool, laneDecoder);
+    bytesDecoder = new BytesDecoder(input, pool, laneDecoder, budget);
   }
 
   /** Fills the operations and columns of the rows that are reserved from {@code firstRow} on. */

@@ -200,6 +200,11 @@ public final class RowBatch {
     return fixedValueBytesPerRow + getVariableWidthBytes(row, row + 1);
   }
 
+  /** Returns the heap bytes of one row, without its variable-width values. */
+  public int getFixedMemoryBytesPerRow() {
+    return fixedMemoryBytesPerRow;
+  }
+
   /** Returns the heap bytes that the rows occupy, without spare capacity. */
   public long estimateMemoryBytes() {
     return (long) fixedMemoryBytesPerRow * rowCount + getVariableWidthBytes(0, rowCount);
