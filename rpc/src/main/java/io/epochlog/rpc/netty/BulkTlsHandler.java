@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLEngineResult.HandshakeStatus;
 import javax.net.ssl.SSLEngineResult.Status;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -133,6 +134,9 @@ final class BulkTlsHandler extends SslHandler {
       if (result.bytesProduced() > 0) {
         context.fireChannelRead(plaintext.writerIndex(result.bytesProduced()).retain());
       }
+      if (result.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
+        sendEngineRecords(context);
+      }
       if (result.getStatus() == Status.CLOSED) {
         throw new IOException("the peer closed the connection");
       }
@@ -143,5 +147,28 @@ final class BulkTlsHandler extends SslHandler {
     } finally {
       plaintext.release();
     }
+  }
+
+  /**
+   * Sends what the engine has queued by itself. After a corrupt record that is an alert: {@code
+   * unwrap} then reports success, and the engine throws in the first {@code wrap} that has no
+   * output left.
+   */
+  private void sendEngineRecords(ChannelHandlerContext context) throws SSLException {
+    int producedBytes;
+    do {
+      ByteBuf records = context.alloc().directBuffer(MAX_HANDSHAKE_BYTES);
+      try {
+        producedBytes =
+            engine()
+                .wrap(ByteBuffer.allocate(0), records.nioBuffer(0, records.capacity()))
+                .bytesProduced();
+        if (producedBytes > 0) {
+          context.writeAndFlush(records.writerIndex(producedBytes).retain(), context.voidPromise());
+        }
+      } finally {
+        records.release();
+      }
+    } while (producedBytes > 0);
   }
 }

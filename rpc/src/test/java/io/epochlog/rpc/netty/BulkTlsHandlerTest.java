@@ -1,0 +1,80 @@
+package io.epochlog.rpc.netty;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.epochlog.rpc.tls.CertificateAuthority;
+import io.epochlog.rpc.tls.Credentials;
+import io.epochlog.rpc.tls.Role;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.OpenSsl;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import javax.net.ssl.SSLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BulkTlsHandlerTest {
+  private final EmbeddedChannel client = new EmbeddedChannel();
+  private final EmbeddedChannel server = new EmbeddedChannel();
+
+  @BeforeEach
+  void completeHandshake(@TempDir Path directory) throws IOException {
+    assumeTrue(OpenSsl.isAvailable(), "BoringSSL loads");
+    Credentials credentials =
+        Credentials.readFiles(
+            CertificateAuthority.openOrCreate(directory, "cluster-a")
+                .issueCredentials(directory, "blob-0", Role.BLOB),
+            "cluster-a");
+    TlsContexts tls = new TlsContexts(credentials, true);
+    server.pipeline().addLast(tls.prepareServerHandlers(ByteBufAllocator.DEFAULT).get());
+    client.pipeline().addLast(tls.createClientHandler(ByteBufAllocator.DEFAULT));
+    while (!client.outboundMessages().isEmpty()) {
+      transferRecords(client, server);
+      transferRecords(server, client);
+    }
+    for (EmbeddedChannel sender : List.of(server, client)) {
+      EmbeddedChannel receiver = sender.equals(server) ? client : server;
+      sender.writeOutbound(Unpooled.copiedBuffer("intact", UTF_8));
+      transferRecords(sender, receiver);
+      ByteBuf received = receiver.readInbound();
+      assertThat(received.toString(UTF_8)).isEqualTo("intact");
+      received.release();
+    }
+  }
+
+  @AfterEach
+  void releaseBuffers() {
+    for (EmbeddedChannel channel : List.of(server, client)) {
+      channel.pipeline().removeFirst();
+      channel.finishAndReleaseAll();
+    }
+  }
+
+  @Test
+  void failsInTheReadThatEndsWithACorruptRecord() {
+    client.writeOutbound(Unpooled.copiedBuffer("corrupt", UTF_8));
+    ByteBuf records = client.readOutbound();
+    int lastIndex = records.writerIndex() - 1;
+    records.setByte(lastIndex, records.getByte(lastIndex) ^ 1);
+
+    assertThatThrownBy(() -> server.writeInbound(records)).isInstanceOf(SSLException.class);
+    assertThat(server.inboundMessages()).isEmpty();
+    assertThatThrownBy(() -> transferRecords(server, client))
+        .hasMessageContaining("BAD_RECORD_MAC");
+  }
+
+  private static void transferRecords(EmbeddedChannel sender, EmbeddedChannel receiver) {
+    while (!sender.outboundMessages().isEmpty()) {
+      receiver.writeInbound(sender.<ByteBuf>readOutbound());
+    }
+  }
+}
