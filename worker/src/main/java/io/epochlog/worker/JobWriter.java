@@ -34,6 +34,7 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(JobWriter.class);
 
   private final NodeRuntime runtime;
+  private final SourceThreads sourceThreads;
   private final WriterAssignment assignment;
   private final SourceOptions options;
   private final GuardedLoop loop;
@@ -50,16 +51,18 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
   JobWriter(
       NodeRuntime runtime,
       WriterContext context,
+      SourceThreads sourceThreads,
       WriterAssignment assignment,
       SourceOptions options) {
     this.runtime = runtime;
+    this.sourceThreads = sourceThreads;
     this.assignment = assignment;
     this.options = options;
     loop = context.createGuardedLoop();
     writer = new BarrierWriter(context, assignment, this);
     actors = createActors(writer.getActors(), assignment.getSplitsList());
     int threadCount = Math.clamp(actors.size(), 1, runtime.getProcessorCount());
-    executor = runtime.createExecutor("write-" + assignment.getJob().getName(), threadCount);
+    executor = createExecutor("write-", threadCount);
     scheduler = new ActorScheduler(loop, executor, threadCount, writer, actors, options);
   }
 
@@ -80,7 +83,10 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
   void startSource(Callable<Source> sourceCreator) {
     loop.submitTask(
         executor,
-        sourceCreator,
+        () -> {
+          sourceThreads.checkStuckCalls(assignment.getStartPhase().getLogId());
+          return sourceCreator.call();
+        },
         this::startPolling,
         failure -> {
           String error = "the source cannot be created on this worker: " + failure;
@@ -159,14 +165,19 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
     }
   }
 
+  private TaskExecutor createExecutor(String namePrefix, int threadCount) {
+    return sourceThreads.watchExecutor(
+        assignment.getStartPhase().getLogId(),
+        runtime.createExecutor(namePrefix + assignment.getJob().getName(), threadCount));
+  }
+
   private void startPolling(Source newSource) {
     source = newSource;
     creationError = "";
     setRowRate(rowsPerSecond);
     scheduler.startPolling(newSource);
     if (newSource.canAddSplits() && VnodeRanges.fromMessage(assignment.getVnodes()).contains(0)) {
-      TaskExecutor discoveryExecutor =
-          runtime.createExecutor("discover-" + assignment.getJob().getName(), 1);
+      TaskExecutor discoveryExecutor = createExecutor("discover-", 1);
       discovery =
           new SplitDiscovery(
               loop, discoveryExecutor, newSource, writer, options.discoveryInterval());

@@ -24,6 +24,7 @@ final class WriterHost {
   private final WriterContext context;
   private final ConnectorRegistry connectors;
   private final SourceOptions options;
+  private final SourceThreads sourceThreads;
 
   /** A fenced writer stays here while it is assigned, so that its generation never starts twice. */
   private Map<String, JobWriter> writersByLogId = new TreeMap<>();
@@ -37,6 +38,7 @@ final class WriterHost {
     this.context = context;
     this.connectors = connectors;
     this.options = options;
+    this.sourceThreads = new SourceThreads(context.createGuardedLoop());
   }
 
   void applyAssignments(List<WriterAssignment> assignments) {
@@ -58,7 +60,7 @@ final class WriterHost {
     if (previous != null) {
       previous.close();
     }
-    JobWriter writer = new JobWriter(runtime, context, assignment, options);
+    JobWriter writer = new JobWriter(runtime, context, sourceThreads, assignment, options);
     writer.startSource(() -> reusable != null ? reusable : createSource(job));
     LOG.info(
         "Job {}: started {} writer actors for vnodes {} in generation {}",
