@@ -198,7 +198,7 @@ public final class AdminClient implements AutoCloseable {
   }
 
   /** Returns the blobs of the epochs that {@code job} shows as committed, by blob id. */
-  Map<Long, BlobLocation> listBlobs(JobStatus job) {
+  public Map<Long, BlobLocation> listBlobs(JobStatus job) {
     Map<Long, BlobLocation> blobsById = new TreeMap<>();
     visitBlobPages(
         job.getName(),

@@ -16,10 +16,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,13 +35,15 @@ final class BlobWatcher {
   private record Block(long epoch, int checksum, BitSet vnodes) {}
 
   private static final class Contents {
-    private final SequencedSet<Block> blocks = new LinkedHashSet<>();
+    private final SequencedMap<Block, Long> endOffsets = new LinkedHashMap<>();
     private long scannedBytes;
     private int absentCount;
   }
 
   private final List<Path> dataDirectories;
   private final Map<String, Contents> blobs = new TreeMap<>();
+
+  private final Map<String, Long> committedLengths = new HashMap<>();
 
   /** The number of blobs that have ever held each block. */
   private final Multiset<Block> copyCounts = HashMultiset.create();
@@ -57,6 +60,11 @@ final class BlobWatcher {
     File[] files =
         dataDirectory.resolve("blobs").toFile().listFiles((_, name) -> name.endsWith(".blob"));
     return files == null ? List.of() : Stream.of(files).map(File::toPath).sorted().toList();
+  }
+
+  /** Records a length that the leader has acknowledged. */
+  void recordCommittedLength(long blobId, long length) {
+    committedLengths.merge(blobId + ".blob", length, Math::max);
   }
 
   /** Returns the deletions since the previous call. */
@@ -81,17 +89,21 @@ final class BlobWatcher {
   }
 
   /**
-   * A block that its writer resent has copies in several blobs, of which one is committed. The last
-   * copy always counts. So does a copy that precedes a saved block with no other copy, because the
-   * committed part of a blob is a prefix.
+   * A block that its writer resent has copies in several blobs, of which one is committed. A copy
+   * counts if it is the last one or lies within a recorded committed length. That record can miss a
+   * blob's last checkpoints, so a copy also counts if it precedes a saved block with no other copy:
+   * the committed part of a blob is a prefix.
    */
   private List<Observation.Deletion> findLostRows(String blobName, Contents deleted) {
     List<Observation.Deletion> deletions = new ArrayList<>();
-    Map<Long, BitSet> lastCopies = new TreeMap<>();
+    Map<Long, BitSet> lostRows = new TreeMap<>();
     Long laterEpoch = null;
-    for (Block block : deleted.blocks.reversed()) {
-      if (blobs.values().stream().noneMatch(other -> other.blocks.contains(block))) {
-        lastCopies.computeIfAbsent(block.epoch(), _ -> new BitSet()).or(block.vnodes());
+    long committedLength = committedLengths.getOrDefault(blobName, 0L);
+    for (Map.Entry<Block, Long> copy : deleted.endOffsets.reversed().entrySet()) {
+      Block block = copy.getKey();
+      if (copy.getValue() <= committedLength
+          || blobs.values().stream().noneMatch(other -> other.endOffsets.containsKey(block))) {
+        lostRows.computeIfAbsent(block.epoch(), _ -> new BitSet()).or(block.vnodes());
       } else if (laterEpoch != null) {
         deletions.add(
             new Observation.Deletion(blobName, Map.of(block.epoch(), block.vnodes()), laterEpoch));
@@ -100,7 +112,7 @@ final class BlobWatcher {
         laterEpoch = block.epoch();
       }
     }
-    deletions.add(new Observation.Deletion(blobName, lastCopies));
+    deletions.add(new Observation.Deletion(blobName, lostRows));
     return deletions;
   }
 
@@ -117,7 +129,8 @@ final class BlobWatcher {
           BitSet vnodes = new BitSet();
           IntStream.range(0, rows.getRowCount()).map(rows::getVnode).forEach(vnodes::set);
           Block block = new Block(epoch, frame.checksum(), vnodes);
-          if (contents.blocks.add(block)) {
+          if (contents.endOffsets.putIfAbsent(block, contents.scannedBytes + frame.getFrameBytes())
+              == null) {
             copyCounts.add(block);
           }
         }

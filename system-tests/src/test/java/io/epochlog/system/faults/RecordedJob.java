@@ -142,7 +142,10 @@ final class RecordedJob implements AutoCloseable {
   private void recordUntilShutdown() {
     while (!recorder.isShutdown()) {
       try {
-        recordStatus(recorderAdmin);
+        recorderAdmin
+            .listBlobs(recordStatus(recorderAdmin))
+            .forEach(
+                (id, blob) -> blobWatcher.recordCommittedLength(id, blob.getCommittedLength()));
       } catch (RpcException _) {
         // Without a leader nothing is acknowledged.
       }
@@ -156,7 +159,7 @@ final class RecordedJob implements AutoCloseable {
     }
   }
 
-  private void recordStatus(AdminClient client) {
+  private JobStatus recordStatus(AdminClient client) {
     JobStatus job = client.getDetailedJobStatus(NAME);
     TruncationPoints points = job.getSinks(0).getTruncation();
     history.add(
@@ -169,5 +172,6 @@ final class RecordedJob implements AutoCloseable {
                 .mapToObj(
                     vnode -> new Position(points.getEpochs(vnode), points.getNextSequences(vnode)))
                 .toList()));
+    return job;
   }
 }

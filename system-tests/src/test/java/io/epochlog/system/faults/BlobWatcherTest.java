@@ -1,0 +1,84 @@
+package io.epochlog.system.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.core.block.BlockEncoder;
+import io.epochlog.core.block.BlockTag;
+import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.LogId;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.Operation;
+import io.epochlog.core.row.RowBatch;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Blobs 1 and 2 hold the same block and nothing else, and a checkpoint names blob 2. */
+class BlobWatcherTest {
+  private static final long EPOCH = 7;
+
+  @TempDir private Path directory;
+  private BlobWatcher watcher;
+
+  @BeforeEach
+  void writeResentBlock() throws IOException {
+    byte[] frame = encodeBlock();
+    Files.createDirectory(directory.resolve("blobs"));
+    Files.write(getBlobFile(1), frame);
+    Files.write(getBlobFile(2), frame);
+    watcher = new BlobWatcher(List.of(directory));
+    watcher.recordCommittedLength(1, 0);
+    watcher.recordCommittedLength(2, frame.length);
+    assertThat(watcher.scanDisks()).isEmpty();
+  }
+
+  @Test
+  void countsTheCommittedCopyWhileTheAbandonedOneExists() throws IOException {
+    assertThat(deleteBlob(2)).containsExactly(EPOCH);
+  }
+
+  @Test
+  void ignoresTheAbandonedCopy() throws IOException {
+    assertThat(deleteBlob(1)).isEmpty();
+    assertThat(deleteBlob(2)).containsExactly(EPOCH);
+  }
+
+  /** Returns the epochs whose rows count as deleted. */
+  private List<Long> deleteBlob(long blobId) throws IOException {
+    Files.delete(getBlobFile(blobId));
+    watcher.scanDisks();
+    return watcher.scanDisks().stream()
+        .flatMap(deletion -> deletion.vnodesByEpoch().keySet().stream())
+        .toList();
+  }
+
+  private Path getBlobFile(long blobId) {
+    return directory.resolve("blobs/" + blobId + ".blob");
+  }
+
+  private static byte[] encodeBlock() {
+    RowBatch rows = new RowBatch(ChainedSourceFactory.SCHEMA);
+    rows.beginRow()
+        .setLong(0, 0)
+        .setLong(1, 0)
+        .setLong(2, 0)
+        .setLong(3, 0)
+        .setString(4, "")
+        .endRow(Operation.INSERT, 0);
+    BlockTag tag = new BlockTag(new LogId(new UUID(1, 1)), new Generation(1), EPOCH);
+    ByteBuffer frame =
+        new BlockEncoder()
+            .encodeBlocks(rows, tag, new VnodeRange(0, 1), new long[1], 1024)
+            .getFirst()
+            .frame();
+    byte[] bytes = new byte[frame.remaining()];
+    frame.get(bytes);
+    return bytes;
+  }
+}
