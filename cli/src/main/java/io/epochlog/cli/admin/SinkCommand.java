@@ -6,6 +6,7 @@ import io.epochlog.cli.jobfile.JobFileParser;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.NewSink;
+import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -57,10 +58,26 @@ public final class SinkCommand extends AdminCommand {
           Path file)
       throws IOException {
     try (AdminClient admin = createAdminClient(AdminClient.DEFAULT_TIMEOUT)) {
-      JobSpec job = admin.getJobStatus(jobName).getSpec();
-      NewSink sink = new JobFileParser(Plugins.loadConnectors()).parseSinkFile(file, job);
+      NewSink sink = parseSinkFile(admin, jobName, file);
       admin.addSink(jobName, sink);
       printLine("Added sink " + sink.getSpec().getName() + ".");
+    }
+  }
+
+  @Command(
+      name = "update",
+      description = "Replace a sink's options, such as its URL. It keeps its backlog.")
+  void replaceOptions(
+      @Parameters(paramLabel = "JOB") String jobName,
+      @Parameters(
+              paramLabel = "FILE",
+              description = "The sink's whole entry of a job file's sinks list.")
+          Path file)
+      throws IOException {
+    try (AdminClient admin = createAdminClient(AdminClient.DEFAULT_TIMEOUT)) {
+      SinkSpec spec = parseSinkFile(admin, jobName, file).getSpec();
+      admin.updateSink(createUpdate(jobName, spec.getName()).setSpec(spec).build());
+      printLine("Updated sink " + spec.getName() + ".");
     }
   }
 
@@ -99,6 +116,12 @@ public final class SinkCommand extends AdminCommand {
 
   static UpdateSinkRequest.Builder createUpdate(String jobName, String sinkName) {
     return UpdateSinkRequest.newBuilder().setJobName(jobName).setSinkName(sinkName);
+  }
+
+  private static NewSink parseSinkFile(AdminClient admin, String jobName, Path file)
+      throws IOException {
+    JobSpec job = admin.getJobStatus(jobName).getSpec();
+    return new JobFileParser(Plugins.loadConnectors()).parseSinkFile(file, job);
   }
 
   private void updateSink(UpdateSinkRequest.Builder update, String confirmation) {

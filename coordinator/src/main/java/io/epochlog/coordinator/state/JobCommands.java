@@ -147,8 +147,7 @@ final class JobCommands {
         spec.getShardCount(),
         1,
         log.getSpec().getVnodeCount());
-    checkRange("max_connections", spec.getMaxConnections(), 1, Integer.MAX_VALUE);
-    checkRange("rows_per_second", spec.getRowsPerSecond(), 0, Long.MAX_VALUE);
+    checkSinkLimits(spec);
     TruncationPoints start = findOldestPoints(log);
     log.addSink(
         new SinkState(
@@ -184,7 +183,33 @@ final class JobCommands {
       checkRange("parallelism", update.getParallelism(), 1, MAX_PARALLELISM);
     }
     checkRange("rows_per_second", update.getRowsPerSecond(), 0, Long.MAX_VALUE);
+    if (update.hasSpec()) {
+      checkReplacement(sink.getSpec(), update.getSpec());
+    }
     sink.applyUpdate(update);
+  }
+
+  /** The sink's progress records stay valid only under the same type and the same shards. */
+  private static void checkReplacement(SinkSpec current, SinkSpec next) {
+    checkSinkLimits(next);
+    require(
+        next.getName().equals(current.getName())
+            && next.getConnector().getType().equalsIgnoreCase(current.getConnector().getType())
+            && next.getShardCount() == current.getShardCount()
+            && next.getCoordinated() == current.getCoordinated(),
+        ErrorCode.FAILED_PRECONDITION,
+        "sink %s has type %s and %d shards, and cannot become sink %s with type %s and %d shards; add a new sink instead",
+        current.getName(),
+        current.getConnector().getType(),
+        current.getShardCount(),
+        next.getName(),
+        next.getConnector().getType(),
+        next.getShardCount());
+  }
+
+  private static void checkSinkLimits(SinkSpec spec) {
+    checkRange("max_connections", spec.getMaxConnections(), 1, Integer.MAX_VALUE);
+    checkRange("rows_per_second", spec.getRowsPerSecond(), 0, Long.MAX_VALUE);
   }
 
   void removeSink(RemoveSinkRequest request) {

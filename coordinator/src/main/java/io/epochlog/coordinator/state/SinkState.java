@@ -118,6 +118,10 @@ public final class SinkState {
     if (update.hasPaused()) {
       paused = update.getPaused();
     }
+    if (update.hasSpec() && !update.getSpec().equals(spec)) {
+      spec = update.getSpec();
+      readers.endGeneration();
+    }
     if (update.hasRowsPerSecond()) {
       spec = spec.toBuilder().setRowsPerSecond(update.getRowsPerSecond()).build();
     }

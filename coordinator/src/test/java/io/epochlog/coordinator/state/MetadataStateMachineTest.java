@@ -42,6 +42,7 @@ import io.epochlog.rpc.proto.SourceSpec;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.UpdateJobRequest;
+import io.epochlog.rpc.proto.UpdateSinkRequest;
 import io.epochlog.rpc.proto.VnodeCounts;
 import io.epochlog.rpc.proto.VnodeRangeMessage;
 import io.epochlog.rpc.proto.WorkerIdentity;
@@ -263,6 +264,26 @@ class MetadataStateMachineTest {
                     .setAddedColumn(ColumnMessage.newBuilder().setName("note").setType("string"))));
 
     assertRefused(Command.newBuilder().setTruncate(stale), "is not the current generation");
+  }
+
+  @Test
+  void fencesReadersOnceWhenTheSinkOptionsChange() {
+    commitEpoch();
+    Truncate.Builder stale = createTruncation(SINK_ID);
+    UpdateSinkRequest.Builder update =
+        UpdateSinkRequest.newBuilder()
+            .setJobName("job")
+            .setSinkName(SINK_ID)
+            .setSpec(createSink(SINK_ID).getSpec());
+    update.getSpecBuilder().getConnectorBuilder().addOptionsBuilder().setKey("url");
+    applyCommand(Command.newBuilder().setUpdateSink(update));
+    applyCommand(Command.newBuilder().setUpdateSink(update));
+
+    assertRefused(
+        Command.newBuilder().setTruncate(stale),
+        "is not the current generation " + (stale.getGeneration() + 1));
+    update.getSpecBuilder().getConnectorBuilder().setType("other");
+    assertRefused(Command.newBuilder().setUpdateSink(update), "add a new sink instead");
   }
 
   @Test
