@@ -13,6 +13,7 @@ import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.config.CoordinatorAddress;
+import io.epochlog.rpc.config.LocalPorts;
 import io.epochlog.rpc.config.NodeConfig;
 import io.epochlog.rpc.netty.NettyRuntime;
 import io.epochlog.rpc.proto.BlobHeartbeatResponse;
@@ -25,8 +26,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -48,7 +47,7 @@ final class TestCluster implements AutoCloseable {
   private int nodeCount;
 
   TestCluster() {
-    String address = findFreeAddress();
+    String address = LocalPorts.findFreeAddress();
     config =
         new ClusterConfig(
             "test", List.of(new CoordinatorAddress(new NodeId("coordinator-0"), address)), null);
@@ -83,7 +82,7 @@ final class TestCluster implements AutoCloseable {
   Replica createReplica() {
     return Replica.newBuilder()
         .setNodeId("blob-" + nodeCount++)
-        .setAddress(findFreeAddress())
+        .setAddress(LocalPorts.findFreeAddress())
         .build();
   }
 
@@ -170,13 +169,5 @@ final class TestCluster implements AutoCloseable {
   @Override
   public void close() {
     runtime.close();
-  }
-
-  private static String findFreeAddress() {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
-      return "127.0.0.1:" + socket.getLocalPort();
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
   }
 }

@@ -3,13 +3,13 @@ package io.epochlog.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochlog.coordinator.consensus.FreeAddresses;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.rpc.CoordinatorClient;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.config.CoordinatorAddress;
+import io.epochlog.rpc.config.LocalPorts;
 import io.epochlog.rpc.config.NodeConfig;
 import io.epochlog.rpc.netty.NettyRuntime;
 import io.epochlog.rpc.proto.GetStatusRequest;
@@ -43,7 +43,7 @@ class CoordinatorNodeTest {
     authority = CertificateAuthority.openOrCreate(root.resolve("authority"), "test");
     List<CoordinatorAddress> addresses = new ArrayList<>();
     for (int index = 0; index < 3; index++) {
-      String address = FreeAddresses.findFreeAddress();
+      String address = LocalPorts.findFreeAddress();
       addresses.add(new CoordinatorAddress(new NodeId("coordinator-" + index), address));
     }
     cluster = new ClusterConfig("test", addresses, null);

@@ -3,6 +3,7 @@ package io.epochlog.rpc;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.epochlog.rpc.config.ClusterConfig;
+import io.epochlog.rpc.config.LocalPorts;
 import io.epochlog.rpc.netty.NettyRuntime;
 import io.epochlog.rpc.netty.TransportOptions;
 import io.epochlog.rpc.proto.Empty;
@@ -11,8 +12,6 @@ import io.epochlog.rpc.proto.Response;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,15 +42,9 @@ public final class LoopbackNetwork implements AutoCloseable {
 
   /** Serves {@code handler} on a free port, and returns the address. */
   public static String startServer(Endpoint endpoint, RequestHandler handler) throws IOException {
-    String address = findFreeAddress();
+    String address = LocalPorts.findFreeAddress();
     endpoint.listen(address, handler);
     return address;
-  }
-
-  public static String findFreeAddress() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
-      return "127.0.0.1:" + socket.getLocalPort();
-    }
   }
 
   public static <T> CompletableFuture<T> runOnLoop(

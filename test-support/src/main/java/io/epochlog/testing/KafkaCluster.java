@@ -5,11 +5,10 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.epochlog.rpc.config.LocalPorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -212,24 +211,13 @@ public final class KafkaCluster implements AutoCloseable {
     process.onExit().join();
   }
 
-  private void choosePorts() throws IOException {
+  private void choosePorts() {
     List<String> listeners = new ArrayList<>(List.of(CONTROLLER, PLAINTEXT));
     listeners.addAll(options.listeners());
-    // The sockets stay open until all ports are chosen, so that no port is chosen twice.
-    List<ServerSocket> sockets = new ArrayList<>();
-    try {
-      for (String listener : listeners) {
-        int[] ports = new int[options.brokerCount()];
-        for (int broker = 0; broker < ports.length; broker++) {
-          sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-          ports[broker] = sockets.getLast().getLocalPort();
-        }
-        portsByListener.put(listener, ports);
-      }
-    } finally {
-      for (ServerSocket socket : sockets) {
-        socket.close();
-      }
+    for (String listener : listeners) {
+      int firstPort = LocalPorts.findFreeRange(options.brokerCount());
+      portsByListener.put(
+          listener, IntStream.range(firstPort, firstPort + options.brokerCount()).toArray());
     }
   }
 

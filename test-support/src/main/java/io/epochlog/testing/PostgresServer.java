@@ -1,10 +1,9 @@
 package io.epochlog.testing;
 
+import io.epochlog.rpc.config.LocalPorts;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,11 +50,7 @@ public final class PostgresServer implements AutoCloseable {
 
   /** Creates and starts a server. Each of {@code settings} is a line of postgresql.conf. */
   public static PostgresServer startNew(String... settings) throws IOException {
-    int port;
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = socket.getLocalPort();
-    }
-    PostgresServer server = new PostgresServer(port);
+    PostgresServer server = new PostgresServer(LocalPorts.findFreeRange(1));
     Runtime.getRuntime().addShutdownHook(server.shutdownHook);
     server.initializeData(settings);
     server.start();

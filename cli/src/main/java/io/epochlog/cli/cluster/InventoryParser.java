@@ -5,6 +5,7 @@ import com.google.common.net.InternetDomainName;
 import io.epochlog.cli.common.YamlValue;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.text.Suggestions;
+import io.epochlog.rpc.config.LocalPorts;
 import io.epochlog.rpc.tls.Role;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -7,6 +7,7 @@ import io.epochlog.core.storage.DurableFiles;
 import io.epochlog.core.text.Suggestions;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.config.ClusterConfig;
+import io.epochlog.rpc.config.LocalPorts;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.tls.Role;

@@ -13,6 +13,7 @@ import io.epochlog.cli.common.Plugins;
 import io.epochlog.cli.common.Polling;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.storage.DurableFiles;
+import io.epochlog.rpc.config.LocalPorts;
 import io.epochlog.rpc.config.NodeConfig;
 import io.epochlog.rpc.tls.Role;
 import java.io.File;

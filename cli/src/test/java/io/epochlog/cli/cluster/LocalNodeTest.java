@@ -3,6 +3,7 @@ package io.epochlog.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochlog.rpc.config.LocalPorts;
 import io.epochlog.rpc.tls.Role;
 import java.io.IOException;
 import java.nio.file.Files;

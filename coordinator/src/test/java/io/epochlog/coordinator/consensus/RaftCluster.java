@@ -13,6 +13,7 @@ import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.config.ClusterConfig;
+import io.epochlog.rpc.config.LocalPorts;
 import io.epochlog.rpc.netty.NettyRuntime;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.NodeStatus;
@@ -84,7 +85,7 @@ final class RaftCluster implements AutoCloseable {
 
   /** Members see the address when they next start. */
   void assignNewAddress(int index) {
-    addresses.put(new NodeId("c" + index), FreeAddresses.findFreeAddress());
+    addresses.put(new NodeId("c" + index), LocalPorts.findFreeAddress());
   }
 
   void startAll() throws IOException {

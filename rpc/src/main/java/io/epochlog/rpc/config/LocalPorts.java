@@ -1,6 +1,5 @@
-package io.epochlog.cli.cluster;
+package io.epochlog.rpc.config;
 
-import io.epochlog.cli.common.CommandException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -13,7 +12,7 @@ import java.util.stream.IntStream;
 
 /** Tests loopback ports by binding them; it never connects to another process. */
 public final class LocalPorts {
-  static final String HOST = "127.0.0.1";
+  public static final String HOST = "127.0.0.1";
 
   // Below the ephemeral range, so that no outgoing connection takes a stopped node's port.
   private static final int MIN_PORT = 20_000;
@@ -30,6 +29,10 @@ public final class LocalPorts {
    */
   private static final List<Socket> RESERVATIONS = new ArrayList<>();
 
+  // The reserved ports that no call has returned yet.
+  private static int nextPort;
+  private static int reservedEndPort;
+
   private LocalPorts() {}
 
   /**
@@ -38,23 +41,40 @@ public final class LocalPorts {
    */
   public static synchronized int findFreeRange(int portCount) {
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-      int slotCount = Math.ceilDiv(portCount, PORTS_PER_SLOT);
-      int firstSlot = ThreadLocalRandom.current().nextInt(SLOT_COUNT - slotCount);
-      int firstPort = MIN_PORT + SLOT_COUNT + firstSlot * PORTS_PER_SLOT;
-      if (IntStream.range(firstSlot, firstSlot + slotCount).allMatch(LocalPorts::reserveSlot)
-          && findUsedPort(firstPort, portCount).isEmpty()) {
-        return firstPort;
+      if (nextPort + portCount <= reservedEndPort || reservePorts(portCount)) {
+        int firstPort = nextPort;
+        nextPort += portCount;
+        if (findUsedPort(firstPort, portCount).isEmpty()) {
+          return firstPort;
+        }
       }
     }
-    throw new CommandException(
+    throw new ConfigException(
         "found no %s consecutive free ports from %s to %s"
             .formatted(portCount, MIN_PORT, MAX_PORT));
   }
 
-  static OptionalInt findUsedPort(int firstPort, int portCount) {
+  /** Returns {@code host:port} with a port from {@link #findFreeRange}. */
+  public static String findFreeAddress() {
+    return HOST + ":" + findFreeRange(1);
+  }
+
+  /** Returns the lowest port of a range that cannot be bound. */
+  public static OptionalInt findUsedPort(int firstPort, int portCount) {
     return IntStream.range(firstPort, firstPort + portCount)
         .filter(port -> !canBind(port))
         .findFirst();
+  }
+
+  private static boolean reservePorts(int portCount) {
+    int slotCount = (portCount + PORTS_PER_SLOT - 1) / PORTS_PER_SLOT;
+    int firstSlot = ThreadLocalRandom.current().nextInt(SLOT_COUNT - slotCount);
+    if (!IntStream.range(firstSlot, firstSlot + slotCount).allMatch(LocalPorts::reserveSlot)) {
+      return false;
+    }
+    nextPort = MIN_PORT + SLOT_COUNT + firstSlot * PORTS_PER_SLOT;
+    reservedEndPort = nextPort + slotCount * PORTS_PER_SLOT;
+    return true;
   }
 
   private static boolean reserveSlot(int slot) {
