@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -94,12 +95,20 @@ public final class DataDirectory implements AutoCloseable {
     List<String> identity = identityFile.readValues().orElse(null);
     if (identity == null) {
       checkEmpty(path);
+      restrictToOwner(path);
       identity = List.of(clusterId, nodeId.value(), UUID.randomUUID().toString());
       identityFile.writeValues(identity);
     }
     checkOwner(path, "cluster", identity.get(0), clusterId);
     checkOwner(path, "node", identity.get(1), nodeId.value());
     return identity.get(2);
+  }
+
+  /** Rows are stored unencrypted. An operator who owns the directory has chosen its mode. */
+  private static void restrictToOwner(Path path) throws IOException {
+    if (Files.getOwner(path).equals(Files.getOwner(path.resolve(LOCK_FILE)))) {
+      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
+    }
   }
 
   private static void checkEmpty(Path path) throws IOException {

@@ -8,6 +8,7 @@ import io.epochlog.core.id.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,6 +20,16 @@ class DataDirectoryTest {
     String diskId = readDiskId(path.resolve("a/data"));
     assertThat(readDiskId(path.resolve("a/data"))).isEqualTo(diskId);
     assertThat(readDiskId(path.resolve("b/data"))).isNotEqualTo(diskId);
+  }
+
+  @Test
+  void formatsDirectoryForItsOwnerOnly() throws IOException {
+    Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwxr-xr-x"));
+
+    readDiskId(path);
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+        .isEqualTo("rwx------");
   }
 
   @Test
