@@ -95,6 +95,7 @@ class RescaleIT {
       worker.freezeProcess();
     }
     await()
+        .atMost(Duration.ofMinutes(1))
         .pollInterval(Duration.ofMillis(10))
         .until(
             () ->

@@ -122,7 +122,6 @@ class DiskDamageTest extends RaftClusterTestBase {
     cluster.wipeDisk(follower);
     int sender = cluster.commitValues(100);
     RaftCluster.createWait()
-        .ignoreExceptions()
         .during(Duration.ofMillis(500))
         .until(() -> cluster.findFiles(sender, "snapshot.").size() == 1);
     cluster.corruptFile(sender, "snapshot.", "value-1");

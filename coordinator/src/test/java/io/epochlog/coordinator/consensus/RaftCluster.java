@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Bytes;
@@ -18,6 +19,7 @@ import io.epochlog.rpc.netty.NettyRuntime;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.RaftRequest;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -209,13 +211,15 @@ final class RaftCluster implements AutoCloseable {
   }
 
   /** Returns the member's files whose names start with {@code prefix}, oldest entries first. */
-  List<Path> findFiles(int index, String prefix) throws IOException {
-    try (Stream<Path> files = Files.walk(getDirectory(index).resolve("raft"))) {
-      return files
-          .filter(file -> file.getFileName().toString().startsWith(prefix))
-          .sorted()
-          .toList();
-    }
+  List<Path> findFiles(int index, String prefix) {
+    // Unlike Files.walk, this tolerates a file that a running member renames or deletes.
+    return Streams.stream(
+            com.google.common.io.Files.fileTraverser()
+                .breadthFirst(getDirectory(index).resolve("raft").toFile()))
+        .filter(file -> file.getName().startsWith(prefix))
+        .map(File::toPath)
+        .sorted()
+        .toList();
   }
 
   void wipeDisk(int index) throws IOException {

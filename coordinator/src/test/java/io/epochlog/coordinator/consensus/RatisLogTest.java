@@ -9,7 +9,6 @@ import io.epochlog.core.id.NodeId;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,7 +118,6 @@ class RatisLogTest extends RaftClusterTestBase {
     int follower = cluster.getOther(leader, 1);
     cluster.stopMember(follower);
     RaftCluster.createWait()
-        .ignoreExceptionsInstanceOf(UncheckedIOException.class)
         .until(() -> cluster.findFiles(cluster.commitValues(20), "log_0-").isEmpty());
     cluster.commitValues(100);
     cluster.startMember(follower);

@@ -51,7 +51,6 @@ class TransportTest {
   private static final TransportOptions SMALL_LIMITS =
       new TransportOptions(
           4 * MEBIBYTE, 3 * MEBIBYTE, 3 * MEBIBYTE, 8 * MEBIBYTE, Duration.ofMillis(500), true);
-  private static final TransportOptions SHORT_TICKS = createOptions(Duration.ofMillis(100), true);
 
   @AutoClose private final LoopbackNetwork network = new LoopbackNetwork();
   private final Endpoint client = network.createEndpoint(PLAINTEXT);
@@ -62,7 +61,7 @@ class TransportTest {
   void deliversPipelinedPayloadsInOrderAndReleasesThem(
       boolean tls, boolean nativeLibraries, @TempDir Path directory) throws IOException {
     CertificateAuthority authority = CertificateAuthority.openOrCreate(directory, "cluster-a");
-    TransportOptions options = createOptions(Duration.ofMillis(500), nativeLibraries);
+    TransportOptions options = createOptions(nativeLibraries);
     ClusterConfig blob = PLAINTEXT.withTls(authority.issueCredentials(directory, "b", Role.BLOB));
     ClusterConfig worker =
         PLAINTEXT.withTls(authority.issueCredentials(directory, "w", Role.WORKER));
@@ -99,7 +98,9 @@ class TransportTest {
       echoed.release();
     }
     assertThat(offsets).isEqualTo(LongStream.range(0, sizes.length).boxed().toList());
-    await().until(() -> payloads.stream().allMatch(payload -> payload.refCnt() == 1));
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> payloads.stream().allMatch(payload -> payload.refCnt() == 1));
     payloads.forEach(ByteBuf::release);
   }
 
@@ -148,7 +149,9 @@ class TransportTest {
               });
     }
 
-    await().untilAsserted(() -> assertThat(sizes).containsExactly(0, 40 * MEBIBYTE));
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() -> assertThat(sizes).containsExactly(0, 40 * MEBIBYTE));
   }
 
   @Test
@@ -174,12 +177,11 @@ class TransportTest {
   void timesOutOneCallAndKeepsConnectionForSlowerOne() throws IOException {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     String address = startServer(server, (request, payload) -> reply);
-    Endpoint caller = network.createEndpoint(PLAINTEXT, SHORT_TICKS);
-    CompletableFuture<Reply> slowCall = sendRequest(caller, address, APPEND);
+    CompletableFuture<Reply> slowCall = sendRequest(client, address, APPEND);
 
     // Longer than a silent connection lasts: only pings keep this one open.
     RpcException failure =
-        awaitFailure(runOnLoop(caller, () -> caller.call(address, APPEND, Duration.ofSeconds(2))));
+        awaitFailure(runOnLoop(client, () -> client.call(address, APPEND, Duration.ofSeconds(6))));
     reply.complete(new Reply(EMPTY));
 
     assertThat(failure.getCode()).isEqualTo(ErrorCode.TIMEOUT);
@@ -204,17 +206,16 @@ class TransportTest {
   @Test
   void replacesConnectionToSilentPeer() throws IOException {
     String address = startServer(server, ECHO);
-    Endpoint caller = network.createEndpoint(PLAINTEXT, SHORT_TICKS);
-    sendRequest(caller, address, APPEND).join();
+    sendRequest(client, address, APPEND).join();
     CompletableFuture<Void> resumed = new CompletableFuture<>();
     server.getLoop().execute(resumed::join);
 
-    RpcException failure = awaitFailure(sendRequest(caller, address, APPEND));
+    RpcException failure = awaitFailure(sendRequest(client, address, APPEND));
     resumed.complete(null);
 
     assertThat(failure.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(failure).hasMessageContaining("sent nothing");
-    assertThat(sendRequest(caller, address, APPEND).join().response()).isEqualTo(EMPTY);
+    assertThat(sendRequest(client, address, APPEND).join().response()).isEqualTo(EMPTY);
   }
 
   @Test
@@ -325,9 +326,10 @@ class TransportTest {
         .hasMessageContaining("cannot listen on " + address);
   }
 
-  private static TransportOptions createOptions(Duration tickInterval, boolean nativeLibraries) {
+  private static TransportOptions createOptions(boolean nativeLibraries) {
     int bytes = 64 * MEBIBYTE;
-    return new TransportOptions(bytes, bytes, bytes, bytes, tickInterval, nativeLibraries);
+    return new TransportOptions(
+        bytes, bytes, bytes, bytes, Duration.ofMillis(500), nativeLibraries);
   }
 
   private static Request createAppend(long offset) {

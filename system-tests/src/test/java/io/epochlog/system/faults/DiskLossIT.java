@@ -3,10 +3,10 @@ package io.epochlog.system.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.io.MoreFiles;
 import io.epochlog.cli.cluster.LocalNode;
 import io.epochlog.cli.common.Polling;
 import io.epochlog.client.admin.AdminClient;
+import io.epochlog.rpc.proto.BlobLocation;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.UpdateJobRequest;
@@ -19,8 +19,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -82,10 +80,18 @@ class DiskLossIT {
     job.waitForJob("a new generation", next -> next.getGeneration() > paused.getGeneration());
     job.waitForSavedRows();
     List<LocalNode> blobNodes = cluster.getNodes(Role.BLOB);
-    List<Path> copies = findCopiesOfNewestBlob(blobNodes);
+    // The newest file could be an uncommitted copy that a switch of blobs has left behind.
+    long blobId =
+        Collections.max(
+                job.admin().listBlobs(job.waitForSavedRows()).values(),
+                Comparator.comparingLong(BlobLocation::getGeneration)
+                    .thenComparingLong(BlobLocation::getCommittedLength))
+            .getBlobId();
     job.waitForSavedRows();
     job.waitForSavedRows();
     blobNodes.forEach(LocalNode::killProcess);
+    List<Path> copies =
+        listBlobFiles(blobNodes).stream().filter(file -> file.endsWith(blobId + ".blob")).toList();
     byte[] backup =
         Files.readAllBytes(
             Collections.max(copies, Comparator.comparingLong(copy -> copy.toFile().length())));
@@ -95,7 +101,6 @@ class DiskLossIT {
     cluster.startNodes(blobNodes);
     job.updateSink(UpdateSinkRequest.newBuilder().setPaused(false));
 
-    String blobId = MoreFiles.getNameWithoutExtension(copies.getFirst());
     GetStatusResponse status =
         job.waitForStatus(
             "an error that names blob " + blobId,
@@ -154,16 +159,5 @@ class DiskLossIT {
     return nodes.stream()
         .flatMap(node -> BlobWatcher.listBlobFiles(node.getDataDirectory()).stream())
         .toList();
-  }
-
-  private static List<Path> findCopiesOfNewestBlob(List<LocalNode> nodes) {
-    return listBlobFiles(nodes).stream()
-        .collect(
-            Collectors.groupingBy(
-                file -> Long.parseLong(MoreFiles.getNameWithoutExtension(file)),
-                TreeMap::new,
-                Collectors.toList()))
-        .lastEntry()
-        .getValue();
   }
 }

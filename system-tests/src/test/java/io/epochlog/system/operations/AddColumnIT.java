@@ -62,6 +62,7 @@ class AddColumnIT {
     cluster.assertCheckpointsWithinBound("while the column is added", changeMillis);
     assertThat(cluster.getJob().getSavedRows()).isLessThan(ROW_COUNT);
     cluster.getCluster().killNodes();
+    writeInput(true);
     cluster.getCluster().startNodes();
     cluster.waitForJob("all rows", job -> job.getSavedRows() == ROW_COUNT);
 
@@ -80,6 +81,9 @@ class AddColumnIT {
                     ? row.get("tip").isNull()
                     : row.get("tip").asDouble() == row.get("id").asInt() + 0.25);
 
+    for (String sinkName : List.of("warehouse", "local")) {
+      cluster.runCommand("sink", "set", "events", sinkName, "--rows-per-second", "none");
+    }
     postgres.start();
     cluster.runCommand("sink", "resume", "events", "local");
     cluster.runCommand("job", "wait", "events", "--timeout", "3m");
@@ -89,7 +93,8 @@ class AddColumnIT {
         SinkDatabase.createSqlite(cluster.getDirectory().resolve("local.db")), backlog);
   }
 
-  private void submitJob() throws IOException {
+  /** An invalid last row keeps the input from ending, however slowly the test runs. */
+  private void writeInput(boolean isLastRowValid) throws IOException {
     Files.write(
         cluster.getDirectory().resolve("input.jsonl"),
         IntStream.range(0, ROW_COUNT)
@@ -98,7 +103,13 @@ class AddColumnIT {
                     id < OLD_ROW_COUNT
                         ? "{\"id\": %d}".formatted(id)
                         : "{\"id\": %d, \"tip\": %d.25}".formatted(id, id))
+            .map(line -> isLastRowValid ? line : line.replace((ROW_COUNT - 1) + ".25", "true"))
             .toList());
+  }
+
+  /** The sinks' rate keeps most rows undelivered until the test has stopped both. */
+  private void submitJob() throws IOException {
+    writeInput(false);
     cluster.submitJob(
         """
         name: events
@@ -108,8 +119,9 @@ class AddColumnIT {
         schema: {key: [id], columns: [{name: id, type: int64}]}
         source: {type: file, path: input.jsonl, rows_per_second: 3000}
         sinks:
-          - {name: warehouse, type: postgres, url: "%s", user: postgres, table: events}
-          - {name: local, type: sqlite, path: local.db, table: events}
+          - {name: warehouse, type: postgres, url: "%s", user: postgres, table: events,
+             rows_per_second: 200}
+          - {name: local, type: sqlite, path: local.db, table: events, rows_per_second: 200}
         """
             .formatted(postgres.getUrl()));
   }

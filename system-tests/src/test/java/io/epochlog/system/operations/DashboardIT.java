@@ -21,6 +21,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.openqa.selenium.By;
+import org.openqa.selenium.NoSuchElementException;
+import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -91,7 +93,14 @@ class DashboardIT {
           .atMost(Duration.ofMinutes(1))
           .until(() -> hasSinkColor("backlog-plot") && hasSinkColor("vnode-plot"));
 
-      browser.findElement(By.linkText("invalid")).click();
+      // The link appears, and is replaced, as the state of its job changes.
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptionsMatching(
+              failure ->
+                  failure instanceof StaleElementReferenceException
+                      || failure instanceof NoSuchElementException)
+          .untilAsserted(() -> browser.findElement(By.linkText("invalid")).click());
       waitForText("summary", MARKUP);
       assertThat(browser.findElements(By.id("injected"))).isEmpty();
 

@@ -10,6 +10,8 @@ import io.epochlog.cli.cluster.LocalNode;
 import io.epochlog.cli.common.Plugins;
 import io.epochlog.cli.verify.SinkDatabase;
 import io.epochlog.client.connector.SinkFactory;
+import io.epochlog.core.frame.Frames;
+import io.epochlog.rpc.proto.BlobLocation;
 import io.epochlog.rpc.tls.Role;
 import io.epochlog.system.Programs;
 import io.epochlog.system.TestCluster;
@@ -24,12 +26,12 @@ import java.sql.ResultSet;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -103,22 +105,22 @@ class MaintenanceIT {
   /** Returns the node whose replica was damaged. */
   private LocalNode repairDamagedReplica() throws IOException {
     cluster.runCommand("log", "verify");
-    for (LocalNode node : cluster.getCluster().getNodes(Role.BLOB)) {
-      try (Stream<Path> files = Files.list(node.getDataDirectory().resolve("blobs"))) {
-        Optional<Path> replica = files.filter(file -> file.toFile().length() > 1000).findFirst();
-        if (replica.isPresent()) {
-          flipByte(replica.get(), 100);
-          CommandResult result = cluster.tryCommand("log", "verify", "events");
-          assertThat(result.exitCode()).isOne();
-          assertThat(result.output()).contains(" on " + node.getId() + ": only the first 0 of");
-          await("the repair")
-              .atMost(Duration.ofMinutes(1))
-              .until(() -> cluster.tryCommand("log", "verify").exitCode() == 0);
-          return node;
-        }
-      }
-    }
-    throw new AssertionError("no blob node has a replica");
+    // A file alone proves nothing: a writer that switches blobs leaves an uncommitted copy behind.
+    BlobLocation blob =
+        Collections.max(
+            cluster.getAdmin().listBlobs(cluster.getJob()).values(),
+            Comparator.comparingLong(BlobLocation::getCommittedLength));
+    LocalNode node = cluster.getCluster().getNode(blob.getReplicas(0).getNodeId());
+    flipByte(
+        node.getDataDirectory().resolve("blobs/" + blob.getBlobId() + ".blob"),
+        Frames.HEADER_BYTES);
+    CommandResult result = cluster.tryCommand("log", "verify", "events");
+    assertThat(result.exitCode()).isOne();
+    assertThat(result.output()).contains(" on " + node.getId() + ": only the first 0 of");
+    await("the repair")
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> cluster.tryCommand("log", "verify").exitCode() == 0);
+    return node;
   }
 
   private static void flipByte(Path file, long offset) throws IOException {

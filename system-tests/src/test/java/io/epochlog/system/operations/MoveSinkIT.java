@@ -68,7 +68,7 @@ class MoveSinkIT {
   /** Returns the number of saved rows. */
   private long pauseAndDrain() {
     cluster.runCommand("job", "pause", "events");
-    cluster.waitForCheckpoints(2);
+    cluster.waitForCheckpoints(3);
     return cluster
         .waitForJob(
             "an empty backlog",
