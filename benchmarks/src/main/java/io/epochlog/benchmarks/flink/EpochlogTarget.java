@@ -66,7 +66,8 @@ final class EpochlogTarget implements Target {
   public Sink<Payment> createSink() {
     return new EpochlogSink<Payment>(
             configFile.toString(), JOB_NAME, Payment::card, Payment::setColumns)
-        .withPartitionedInput();
+        .withPartitionedInput()
+        .withStartWithoutState();
   }
 
   @Override

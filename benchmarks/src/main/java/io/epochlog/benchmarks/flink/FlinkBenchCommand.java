@@ -1,10 +1,9 @@
 package io.epochlog.benchmarks.flink;
 
-import static java.util.Objects.requireNonNull;
+import static io.epochlog.benchmarks.flink.PaymentJobs.CHECKPOINT_INTERVAL;
+import static io.epochlog.benchmarks.flink.PaymentJobs.WRITTEN_ROWS;
 
 import com.google.common.collect.Lists;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.math.Quantiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochlog.client.embedded.Checkpoint;
@@ -12,44 +11,21 @@ import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.LogWriter;
 import io.epochlog.client.embedded.StagedCut;
 import io.epochlog.core.row.Operation;
-import java.io.IOException;
-import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.flink.api.common.JobID;
-import org.apache.flink.api.common.eventtime.WatermarkStrategy;
-import org.apache.flink.api.common.functions.OpenContext;
-import org.apache.flink.api.common.functions.RichMapFunction;
-import org.apache.flink.api.common.state.ValueState;
-import org.apache.flink.api.common.state.ValueStateDescriptor;
-import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.sink2.Sink;
-import org.apache.flink.api.connector.source.util.ratelimit.RateLimiterStrategy;
-import org.apache.flink.configuration.CheckpointingOptions;
-import org.apache.flink.configuration.Configuration;
-import org.apache.flink.connector.datagen.source.DataGeneratorSource;
-import org.apache.flink.core.execution.SavepointFormatType;
-import org.apache.flink.runtime.checkpoint.AbstractCheckpointStats;
-import org.apache.flink.runtime.minicluster.MiniCluster;
-import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
-import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
-import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -62,9 +38,6 @@ import picocli.CommandLine.Parameters;
     showDefaultValues = true,
     description = "Runs a keyed Flink job with a checkpoint each second, and prints one line.")
 public final class FlinkBenchCommand implements Callable<Integer> {
-  private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(1);
-  private static final LongAdder WRITTEN_ROWS = new LongAdder();
-
   private enum Mode {
     EPOCHLOG,
     KAFKA,
@@ -74,7 +47,7 @@ public final class FlinkBenchCommand implements Callable<Integer> {
 
   @Parameters(
       description =
-          "epochlog or kafka; discard is the job without a store, and bare is LogWriter without Flink.")
+          "epochlog or kafka; discard is the job with a sink that only reads each field, and bare is LogWriter without Flink.")
   private Mode mode = Mode.EPOCHLOG;
 
   @Option(names = "--parallelism", description = "Subtasks, or threads for bare.")
@@ -82,6 +55,11 @@ public final class FlinkBenchCommand implements Callable<Integer> {
 
   @Option(names = "--rate", description = "Flink's limit in rows per second; 0 is none.")
   private long rowsPerSecond = 0;
+
+  @Option(
+      names = "--rows",
+      description = "Repeats a bounded job of this many rows; 0 runs one unbounded job.")
+  private long jobRowCount = 0;
 
   @Option(names = "--warm-up", description = "Seconds before the measurement.")
   private int warmUpSeconds = 15;
@@ -106,95 +84,54 @@ public final class FlinkBenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     if (mode == Mode.DISCARD) {
-      printResult(runJob(new DiscardingSink<>()), WRITTEN_ROWS.sum());
+      printResult(runFlink(new ChecksumSink()), WRITTEN_ROWS.sum());
       return 0;
     }
     try (Target target =
         mode == Mode.KAFKA ? new KafkaTarget(directory) : new EpochlogTarget(directory)) {
-      List<Long> checkpointMillis =
-          mode == Mode.BARE ? runBareWriters((EpochlogTarget) target) : runJob(target.createSink());
+      List<Long> durationMillis =
+          mode == Mode.BARE
+              ? runBareWriters((EpochlogTarget) target)
+              : runFlink(target.createSink());
       long committedRows = target.countCommittedRows();
-      printResult(checkpointMillis, committedRows);
+      printResult(durationMillis, committedRows);
       return committedRows == WRITTEN_ROWS.sum() ? 0 : 1;
     }
   }
 
   /** Returns the durations of the checkpoints that were triggered during the measurement. */
   private List<Long> runJob(Sink<Payment> sink) throws Exception {
-    Configuration configuration =
-        Configuration.fromMap(
-            Map.of(
-                "rest.bind-port",
-                "0",
-                "web.checkpoints.history",
-                "10000",
-                "pipeline.object-reuse",
-                "true",
-                "restart-strategy.type",
-                "none",
-                "execution.checkpointing.storage",
-                "filesystem",
-                "execution.checkpointing.dir",
-                Files.createTempDirectory(directory, "checkpoints").toUri().toString()));
-    StreamExecutionEnvironment environment =
-        new StreamExecutionEnvironment(configuration)
-            .setParallelism(parallelism)
-            .enableCheckpointing(CHECKPOINT_INTERVAL.toMillis());
-    RateLimiterStrategy limit =
-        rowsPerSecond == 0
-            ? RateLimiterStrategy.noOp()
-            : RateLimiterStrategy.perSecond((double) rowsPerSecond);
-    environment
-        .fromSource(
-            new DataGeneratorSource<>(id -> id, Long.MAX_VALUE, limit, Types.LONG),
-            WatermarkStrategy.noWatermarks(),
-            "ids")
-        .keyBy(Payment::computeCard)
-        .map(new RunningTotal())
-        .sinkTo(sink);
-    try (MiniCluster flink =
-        new MiniCluster(
-            new MiniClusterConfiguration.Builder()
-                .setConfiguration(configuration)
-                .setNumSlotsPerTaskManager(parallelism)
-                .build())) {
-      flink.start();
-      JobID job = flink.submitJob(environment.getStreamGraph().getJobGraph()).get().getJobID();
+    try (PaymentJobs jobs = new PaymentJobs(directory, parallelism)) {
+      JobID job = jobs.submitJob(sink, Long.MAX_VALUE, rowsPerSecond);
       // The job never ends by itself, so a result at this point is a failure.
       CompletableFuture.anyOf(
-              CompletableFuture.runAsync(this::measureRates),
-              flink
-                  .requestJobResult(job)
-                  .thenAccept(
-                      result -> {
-                        throw new IllegalStateException(
-                            "the job ended", result.getSerializedThrowable().orElse(null));
-                      }))
+              CompletableFuture.runAsync(this::measureRates), jobs.requestCompletion(job))
           .get();
-      List<Long> checkpointMillis =
-          requireNonNull(flink.getArchivedExecutionGraph(job).get().getCheckpointStatsSnapshot())
-              .getHistory()
-              .getCheckpoints()
-              .stream()
-              .filter(
-                  checkpoint ->
-                      checkpoint.getStatus().isCompleted()
-                          && checkpoint.getTriggerTimestamp() >= startMillis)
-              .map(AbstractCheckpointStats::getEndToEndDuration)
-              .toList();
-      flink
-          .stopWithSavepoint(
-              job,
-              configuration.get(CheckpointingOptions.CHECKPOINTS_DIRECTORY),
-              false,
-              SavepointFormatType.CANONICAL)
-          .get();
+      List<Long> checkpointMillis = jobs.listCheckpointMillis(job, startMillis);
+      jobs.stopJob(job);
       return checkpointMillis;
-    } finally {
-      MoreFiles.deleteRecursively(
-          Path.of(URI.create(configuration.get(CheckpointingOptions.CHECKPOINTS_DIRECTORY))),
-          RecursiveDeleteOption.ALLOW_INSECURE);
     }
+  }
+
+  /** Returns the time of each bounded job after the warm-up, from its submission to its end. */
+  private List<Long> runBoundedJobs(Sink<Payment> sink) throws Exception {
+    try (PaymentJobs jobs = new PaymentJobs(directory, parallelism)) {
+      Future<?> measurement = CompletableFuture.runAsync(this::measureRates);
+      List<Long> jobMillis = new ArrayList<>();
+      while (!measurement.isDone() || jobMillis.isEmpty()) {
+        long submitMillis = System.currentTimeMillis();
+        boolean isMeasured = startMillis > 0;
+        jobs.requestCompletion(jobs.submitJob(sink, jobRowCount, rowsPerSecond)).get();
+        if (isMeasured) {
+          jobMillis.add(System.currentTimeMillis() - submitMillis);
+        }
+      }
+      return jobMillis;
+    }
+  }
+
+  private List<Long> runFlink(Sink<Payment> sink) throws Exception {
+    return jobRowCount == 0 ? runJob(sink) : runBoundedJobs(sink);
   }
 
   /** Writes the same rows with no source, shuffle or keyed state. */
@@ -262,35 +199,16 @@ public final class FlinkBenchCommand implements Callable<Integer> {
         .sum();
   }
 
-  private void printResult(List<Long> checkpointMillis, long committedRows) {
+  private void printResult(List<Long> durationMillis, long committedRows) {
     System.out.printf(
-        "%s: %s; %d checkpoints, median %.0f ms, max %d ms; %,d of %,d rows committed%n",
+        "%s: %s; %d %s, median %.0f ms, max %d ms; %,d of %,d rows committed%n",
         mode.name().toLowerCase(Locale.ROOT),
         rates,
-        checkpointMillis.size(),
-        Quantiles.median().compute(checkpointMillis),
-        Collections.max(checkpointMillis),
+        durationMillis.size(),
+        jobRowCount == 0 || mode == Mode.BARE ? "checkpoints" : "jobs",
+        Quantiles.median().compute(durationMillis),
+        Collections.max(durationMillis),
         committedRows,
         WRITTEN_ROWS.sum());
-  }
-
-  private static final class RunningTotal extends RichMapFunction<Long, Payment> {
-    private static final long serialVersionUID = 1L;
-
-    private transient @Nullable ValueState<Long> total;
-
-    @Override
-    public void open(OpenContext context) {
-      total = getRuntimeContext().getState(new ValueStateDescriptor<>("total", Types.LONG));
-    }
-
-    @Override
-    public Payment map(Long id) throws IOException {
-      ValueState<Long> state = requireNonNull(total);
-      Payment payment = Payment.create(id, Objects.requireNonNullElse(state.value(), 0L));
-      state.update(payment.totalCents());
-      WRITTEN_ROWS.increment();
-      return payment;
-    }
   }
 }
