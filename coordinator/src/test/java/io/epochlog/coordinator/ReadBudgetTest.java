@@ -3,6 +3,9 @@ package io.epochlog.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
+import io.epochlog.rpc.proto.CheckpointId;
+import io.epochlog.rpc.proto.ExternalCheckpoint;
+import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
@@ -11,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class ReadBudgetTest {
@@ -59,6 +63,22 @@ class ReadBudgetTest {
   }
 
   @Test
+  void lowersTheBudgetWhenAnExternalCutIsSlow() {
+    ScriptedCoordinator coordinator = new ScriptedCoordinator(JobSpec.Builder::clearSource);
+    ScriptedAttempt writer = new ScriptedAttempt(coordinator, "engine", 0, 8);
+    startLanes(coordinator);
+    coordinator.runFor(Duration.ofMillis(500));
+    long raisedBudget = coordinator.getStatus().getHistoricalReadBudget();
+
+    commitExternalEpoch(coordinator, writer, 1, Duration.ofMillis(10));
+    assertThat(coordinator.getStatus().getHistoricalReadBudget())
+        .isGreaterThanOrEqualTo(raisedBudget);
+
+    commitExternalEpoch(coordinator, writer, 2, Duration.ofMillis(500));
+    assertThat(coordinator.getStatus().getHistoricalReadBudget()).isLessThan(raisedBudget);
+  }
+
+  @Test
   void withholdsBudgetDuringACheckpointAndGrantsItAtTheCommit() {
     ScriptedCoordinator coordinator = new ScriptedCoordinator(job -> job);
     coordinator.sendReport(coordinator.awaitBarrier("worker-0"));
@@ -102,6 +122,20 @@ class ReadBudgetTest {
     coordinator.runFor(Duration.ofSeconds(1));
 
     assertThat(sumGrantedBytes()).isGreaterThan(bytesPerSecond);
+  }
+
+  private static void commitExternalEpoch(
+      ScriptedCoordinator coordinator, ScriptedAttempt writer, long epoch, Duration uploadTime) {
+    Request.Builder stage = writer.createStageRequest(1);
+    stage.getStageCutBuilder().setUploadMicros(TimeUnit.MICROSECONDS.convert(uploadTime));
+    coordinator.call(stage);
+    coordinator.call(
+        Request.newBuilder()
+            .setCommitCuts(
+                ExternalCheckpoint.newBuilder()
+                    .setLogId(ScriptedCoordinator.LOG_ID)
+                    .setId(CheckpointId.newBuilder().setEpoch(epoch))
+                    .addCuts(writer.getLastCut())));
   }
 
   private long sumGrantedBytes() {

@@ -2,6 +2,7 @@ package io.epochlog.simulation;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.SourceReader;
 import io.epochlog.client.connector.Split;
@@ -48,7 +49,7 @@ final class EngineRun implements StagingWriter.Listener {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(40);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
-  private static final int MAX_BATCH_ROWS = 30;
+  private static final int MAX_ROWS_PER_TICK = 30;
 
   private record Subtask(
       StagingWriter writer, VnodeRange vnodes, SourceReader source, RowBatch rows) {}
@@ -187,16 +188,27 @@ final class EngineRun implements StagingWriter.Listener {
     }
   }
 
-  /** Returns false if the source has failed. */
+  /**
+   * Writes batches while there is capacity, as {@code LogWriter} does, because a batch may hold a
+   * single wide row. Returns false if the source has failed.
+   */
   private boolean writeRows(Subtask subtask) {
-    if (subtask.writer().hasCapacity()) {
-      subtask.rows().clear();
+    RowBatch rows = subtask.rows();
+    int rowCount = 0;
+    while (rowCount < MAX_ROWS_PER_TICK && subtask.writer().hasCapacity()) {
+      rows.clear();
       try {
-        subtask.source().pollRows(subtask.rows(), MAX_BATCH_ROWS, subtask.writer().getBatchBytes());
+        subtask
+            .source()
+            .pollRows(rows, MAX_ROWS_PER_TICK - rowCount, subtask.writer().getBatchBytes());
       } catch (IllegalStateException injected) {
         return false;
       }
-      subtask.writer().writeRows(subtask.rows());
+      subtask.writer().writeRows(rows, MoreExecutors.directExecutor()).join();
+      if (rows.isEmpty()) {
+        break;
+      }
+      rowCount += rows.getRowCount();
     }
     return true;
   }

@@ -1,5 +1,7 @@
 package io.epochlog.client.embedded;
 
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.epochlog.client.writer.BufferOptions;
 import io.epochlog.client.writer.StagingWriter;
 import io.epochlog.client.writer.UploadOptions;
@@ -24,8 +26,12 @@ import io.epochlog.rpc.proto.StagedCutMessage;
 import io.epochlog.rpc.proto.WriterId;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +39,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes the rows of a vnode range. Rows are encoded on the calling thread and uploaded in the
- * background. For one thread at a time.
+ * Writes the rows of a vnode range. Full batches are encoded and uploaded in the background, while
+ * the caller fills the next. For one thread at a time.
  *
  * <p>A method that blocks has no timeout, and throws {@link InterruptedException} when its thread
  * is interrupted. After an {@link RpcException} the application restores its last checkpoint and
@@ -48,20 +54,41 @@ public final class LogWriter implements AutoCloseable {
   /** Measuring the batch takes a step for each column, so small rows are measured in groups. */
   private static final int MAX_UNMEASURED_ROWS = 16;
 
+  /**
+   * Rows are built in a group that fits the L1 cache, and copied to the batch in bulk. Stores into
+   * the batch miss the cache, and the caller's next memory fence would wait for each of them.
+   */
+  private static final int GROUP_BYTES = 8 << 10;
+
   private final Endpoint endpoint;
   private final CoordinatorClient coordinator;
   private final StagingWriter writer;
   private final VnodeRange vnodes;
-  private final RowBatch rows;
+  private final RowBatch group;
+  private final ExecutorService encoderThread;
   private final Semaphore events = new Semaphore(0);
   private volatile @Nullable RpcException failure;
+  private RowBatch rows;
+
+  /** Belongs to {@link #encoderThread} until {@link #encoding} is complete. */
+  private RowBatch previousRows;
+
+  private CompletableFuture<?> encoding = CompletableFuture.completedFuture(true);
   private int nextMeasuredRowCount;
   private boolean closed;
 
   LogWriter(
       NodeRuntime runtime, ClusterConfig cluster, WriterId id, Schema schema, VnodeRange vnodes) {
     this.vnodes = vnodes;
+    group = new RowBatch(schema);
     rows = new RowBatch(schema);
+    previousRows = new RowBatch(schema);
+    encoderThread =
+        Executors.newSingleThreadExecutor(
+            new ThreadFactoryBuilder()
+                .setNameFormat("epochlog-encoder-" + id.getGeneration())
+                .setDaemon(true)
+                .build());
     endpoint = runtime.createEndpoint("epochlog-writer-" + id.getGeneration());
     coordinator = new CoordinatorClient(endpoint, cluster, runtime.createRandom());
     WriterEvents listener = new WriterEvents();
@@ -113,18 +140,31 @@ public final class LogWriter implements AutoCloseable {
    */
   public void writeRow(Operation operation, int vnode, Consumer<RowBuilder> columns)
       throws InterruptedException {
+    writeRow(operation, vnode, columns, Consumer::accept);
+  }
+
+  /**
+   * Like {@link #writeRow(Operation, int, Consumer)}, but passes {@code record} to {@code columns},
+   * so that the caller allocates no capturing lambda for each row.
+   */
+  public <T> void writeRow(
+      Operation operation, int vnode, T record, BiConsumer<T, RowBuilder> columns)
+      throws InterruptedException {
     if (!vnodes.contains(vnode)) {
       throw new IllegalArgumentException("vnode " + vnode + " is outside the writer's " + vnodes);
     }
     RowBuilder row = beginRow();
-    columns.accept(row);
+    columns.accept(record, row);
     row.endRow(operation, vnode);
     flushIfFull();
   }
 
   /** Blocks until all rows so far are on three replicas and recorded. The cap does not delay it. */
   public StagedCut stageCut() throws InterruptedException {
-    flushRows();
+    flushGroup();
+    // The caller waits anyway, so the last rows need no hand-off to another thread.
+    flushRows(MoreExecutors.directExecutor());
+    checkFailure();
     long cutNumber = writer.endCut();
     waitUntil(() -> writer.getLastStagedCut() >= cutNumber);
     return new StagedCut(
@@ -143,6 +183,9 @@ public final class LogWriter implements AutoCloseable {
     }
     closed = true;
     failure = new RpcException(ErrorCode.FAILED_PRECONDITION, "the writer is closed");
+    // Frames that are encoded after the loop has ended would never be released.
+    encoderThread.shutdown();
+    encoding.join();
     endpoint.getLoop().execute(writer::close);
     try {
       BlockingCalls.callCoordinator(
@@ -162,33 +205,58 @@ public final class LogWriter implements AutoCloseable {
 
   /** Capacity admits a whole batch, so that a cut never has to wait for it. */
   private RowBuilder beginRow() throws InterruptedException {
-    if (rows.isEmpty() || failure != null) {
+    if ((group.isEmpty() && rows.isEmpty()) || failure != null) {
       waitUntil(writer::hasCapacity);
     }
-    return rows.beginRow();
+    return group.beginRow();
   }
 
   private void flushIfFull() {
-    int rowCount = rows.getRowCount();
+    int rowCount = group.getRowCount();
     if (rowCount >= nextMeasuredRowCount) {
       nextMeasuredRowCount = rowCount + Math.min(MAX_UNMEASURED_ROWS, rowCount / 8);
-      // The extra byte keeps rows without value bytes from being free.
-      if (rows.getValueBytes() + rowCount >= writer.getBatchBytes()) {
-        flushRows();
+      if (measureBytes(group) >= GROUP_BYTES) {
+        flushGroup();
+        if (measureBytes(rows) >= writer.getBatchBytes()) {
+          flushRows(encoderThread);
+        }
       }
     }
   }
 
-  private void flushRows() {
-    try {
-      writer.writeRows(rows);
-    } catch (RuntimeException invalid) {
-      // The batch holds rows that were accepted, so no later cut may succeed without them.
-      failure = RpcException.convertFailure(invalid);
-      throw invalid;
-    }
-    rows.clear();
+  /** The extra byte keeps rows without value bytes from being free. */
+  private static long measureBytes(RowBatch batch) {
+    return batch.getValueBytes() + batch.getRowCount();
+  }
+
+  private void flushGroup() {
+    rows.appendRows(group);
+    group.clear();
     nextMeasuredRowCount = 0;
+  }
+
+  /** Waits for the previous batch, which takes only CPU time, so the wait is uninterruptible. */
+  private void flushRows(Executor executor) {
+    encoding.join();
+    checkFailure();
+    RowBatch fullRows = rows;
+    encoding = writer.writeRows(fullRows, executor).exceptionally(this::recordEncodingFailure);
+    rows = previousRows;
+    previousRows = fullRows;
+    rows.clear();
+  }
+
+  /** The batch holds rows that were accepted, so no later cut may succeed without them. */
+  private @Nullable Void recordEncodingFailure(Throwable cause) {
+    failure = RpcException.convertFailure(cause);
+    return null;
+  }
+
+  private void checkFailure() {
+    RpcException cause = failure;
+    if (cause != null) {
+      throw new RpcException(cause.getError());
+    }
   }
 
   private void waitUntil(BooleanSupplier condition) throws InterruptedException {
@@ -196,10 +264,7 @@ public final class LogWriter implements AutoCloseable {
     long warningCount = 0;
     while (true) {
       events.drainPermits();
-      RpcException cause = failure;
-      if (cause != null) {
-        throw new RpcException(cause.getError());
-      }
+      checkFailure();
       if (condition.getAsBoolean()) {
         return;
       }

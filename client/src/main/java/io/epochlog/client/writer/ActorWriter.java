@@ -132,11 +132,10 @@ public final class ActorWriter {
     Arrays.fill(nextSequences, 0);
   }
 
-  /** Encodes rows that the caller has buffered itself. It needs no capacity and an empty buffer. */
+  /** Encodes rows that the caller has buffered and charged to the budget, with an empty buffer. */
   void writeBatch(RowBatch rows) {
     writer.validator.validateRows(rows, 0, vnodes);
     bufferedBytes = rows.getValueBytes();
-    writer.budget.settleReservation(0, bufferedBytes);
     writer.loop.runGuarded(() -> encodeRows(rows));
     bufferedBytes = 0;
   }

@@ -20,6 +20,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 
@@ -52,7 +57,11 @@ public final class StagingWriter implements AutoCloseable {
   private final CutWriter cuts;
   private final ActorWriter actor;
   private final ReentrantLock actorLock = new ReentrantLock();
-  private final Deque<CutReport> durableCuts = new ArrayDeque<>();
+  private final Deque<ReportPhaseRequest> durableCuts = new ArrayDeque<>();
+
+  /** When each cut that is not yet durable was ended, oldest first. */
+  private final Queue<Long> cutEndNanos = new ConcurrentLinkedQueue<>();
+
   private volatile long lastStagedCut;
   private volatile boolean waitingForCapacity;
   private volatile String error = "";
@@ -112,21 +121,29 @@ public final class StagingWriter implements AutoCloseable {
   }
 
   /**
-   * Encodes {@code rows} on the calling thread and queues them for upload. This needs no capacity.
+   * Charges {@code rows} to the credit at once, and then encodes them on {@code executor} and
+   * queues them for upload. This needs no capacity. The caller must not change {@code rows}, write
+   * other rows or end the cut until the result is complete.
    */
-  public void writeRows(RowBatch rows) {
-    actorLock.lock();
-    try {
-      actor.writeBatch(rows);
-    } finally {
-      actorLock.unlock();
-    }
+  public CompletableFuture<Void> writeRows(RowBatch rows, Executor executor) {
+    cuts.budget.settleReservation(0, rows.getValueBytes());
+    return CompletableFuture.runAsync(
+        () -> {
+          actorLock.lock();
+          try {
+            actor.writeBatch(rows);
+          } finally {
+            actorLock.unlock();
+          }
+        },
+        executor);
   }
 
   /** Ends the current cut and returns its number. */
   public long endCut() {
     actorLock.lock();
     try {
+      cutEndNanos.add(cuts.loop.getNanoTime());
       actor.endCut(List.of(), false);
       return actor.getCutNumber() - 1;
     } finally {
@@ -175,21 +192,28 @@ public final class StagingWriter implements AutoCloseable {
     }
   }
 
-  private void stageOldestCut() {
-    CutReport cut = durableCuts.element();
+  private ReportPhaseRequest createReport(CutReport cut) {
     WriterId writer = getWriterId();
     ReportPhaseRequest.Builder report =
-        ReportPhaseRequest.newBuilder().setWorker(writer.getWorker()).setCut(cut);
+        ReportPhaseRequest.newBuilder()
+            .setWorker(writer.getWorker())
+            .setCut(cut)
+            .setUploadMicros(
+                TimeUnit.NANOSECONDS.toMicros(cuts.loop.getNanoTime() - cutEndNanos.remove()));
     report
         .getPhaseBuilder()
         .setLogId(writer.getLogId())
         .setKind(PhaseKind.CHECKPOINT)
         .setGeneration(writer.getGeneration())
         .setEpoch(cut.getCutNumber());
+    return report.build();
+  }
+
+  private void stageOldestCut() {
     callCoordinator(
-        Request.newBuilder().setStageCut(report),
+        Request.newBuilder().setStageCut(durableCuts.element()),
         response -> {
-          lastStagedCut = durableCuts.remove().getCutNumber();
+          lastStagedCut = durableCuts.remove().getCut().getCutNumber();
           lastCutNanos = cuts.loop.getNanoTime();
           if (!durableCuts.isEmpty()) {
             stageOldestCut();
@@ -225,7 +249,7 @@ public final class StagingWriter implements AutoCloseable {
   private final class CutListener implements CutWriter.Listener {
     @Override
     public void handleDurableCut(CutReport report, List<Integer> endedActorIds) {
-      durableCuts.add(report);
+      durableCuts.add(createReport(report));
       if (durableCuts.size() == 1) {
         stageOldestCut();
       }

@@ -14,6 +14,7 @@ import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.RateMeter;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
+import io.epochlog.coordinator.write.CheckpointListener;
 import io.epochlog.coordinator.write.ExternalController;
 import io.epochlog.coordinator.write.WriterController;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -56,19 +57,14 @@ final class JobController {
     this.backgroundCommands = backgroundCommands;
     LogLocator logLocator = new LogLocator(term, log, blobNodes);
     locator = logLocator;
-    externalWriters = new ExternalController(term, log, blobNodes, logLocator::announceCheckpoint);
-    writers =
-        new WriterController(
-            term,
-            log,
-            workers,
-            blobNodes,
-            backgroundCommands,
-            (checkpointed, latency) -> {
-              readBudget.recordCheckpoint(checkpointed, latency);
-              logLocator.announceCheckpoint();
-              sinksById.values().forEach(entry -> entry.readers().advanceCommits());
-            });
+    CheckpointListener listener =
+        (checkpointed, latency) -> {
+          readBudget.recordCheckpoint(checkpointed, latency);
+          logLocator.announceCheckpoint();
+          sinksById.values().forEach(entry -> entry.readers().advanceCommits());
+        };
+    externalWriters = new ExternalController(term, log, blobNodes, listener);
+    writers = new WriterController(term, log, workers, blobNodes, backgroundCommands, listener);
   }
 
   void advance() {

@@ -3,6 +3,7 @@ package io.epochlog.coordinator.write;
 import static io.epochlog.coordinator.state.Refusals.require;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import io.epochlog.coordinator.blobs.BlobNodeRegistry;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.CommitCuts;
@@ -32,6 +33,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Serves the writers of an outside engine for one log. All that matters for safety is replicated,
@@ -65,21 +67,26 @@ public final class ExternalController {
   private final Term term;
   private final LogState log;
   private final BlobNodeRegistry blobNodes;
-  private final Runnable onCommit;
+  private final CheckpointListener listener;
   private final CommandQueue commands;
   private final LongPolls polls;
   private final SortedMap<Long, Session> sessions = new TreeMap<>();
   private List<Session> creditHolders = List.of();
   private CreditAllocator credit = new CreditAllocator(0);
   private long stagedBytes;
+  private long announcedEpoch;
 
-  /** Creates a controller that runs {@code onCommit} after each commit. */
+  /** The longest time from the end of a cut until it was staged, since the last commit. */
+  private Duration slowestStage = Duration.ZERO;
+
+  /** Creates a controller that tells {@code listener} of each new epoch. */
   public ExternalController(
-      Term term, LogState log, BlobNodeRegistry blobNodes, Runnable onCommit) {
+      Term term, LogState log, BlobNodeRegistry blobNodes, CheckpointListener listener) {
     this.term = term;
     this.log = log;
     this.blobNodes = blobNodes;
-    this.onCommit = onCommit;
+    this.listener = listener;
+    announcedEpoch = log.getCommittedEpoch().value();
     commands = new CommandQueue(term);
     polls = new LongPolls(term.getLoop(), PollTimeouts.SHORT_TIMEOUT);
   }
@@ -119,7 +126,15 @@ public final class ExternalController {
   /** Replicates a durable cut. */
   public CompletableFuture<Empty> stageCut(ReportPhaseRequest report) {
     blobNodes.recordGrowth(report.getCut().getExtentsList());
-    return runCommand(Command.newBuilder().setStageCut(report));
+    long cutEndNanos =
+        term.getLoop().getNanoTime() - TimeUnit.MICROSECONDS.toNanos(report.getUploadMicros());
+    return runCommand(Command.newBuilder().setStageCut(report.toBuilder().clearUploadMicros()))
+        .thenApply(
+            reply -> {
+              Duration latency = Duration.ofNanos(term.getLoop().getNanoTime() - cutEndNanos);
+              slowestStage = Comparators.max(slowestStage, latency);
+              return reply;
+            });
   }
 
   /** Ends an attempt and keeps its staged cuts. */
@@ -134,7 +149,7 @@ public final class ExternalController {
             .setCheckpoint(checkpoint)
             .setReceivedAtMs(term.getLoop().getWallTimeMillis());
     return runCommand(Command.newBuilder().setCommitCuts(commit))
-        .whenComplete((_, _) -> onCommit.run());
+        .whenComplete((_, _) -> announceEpoch());
   }
 
   /** Returns the range of an open attempt, and refuses any other caller. */
@@ -174,6 +189,18 @@ public final class ExternalController {
       status.addWarnings(
           status.getStagedRows()
               + " rows are staged and no writer is open; restore the engine's job to commit or discard them");
+    }
+  }
+
+  /**
+   * The latency is only the log's share of the engine's checkpoint, because historical reads do not
+   * cause the rest. It is zero if this leader has staged no cut since the last commit.
+   */
+  private void announceEpoch() {
+    if (log.getCommittedEpoch().value() > announcedEpoch && !term.isStopped()) {
+      announcedEpoch = log.getCommittedEpoch().value();
+      listener.recordCheckpoint(log, slowestStage);
+      slowestStage = Duration.ZERO;
     }
   }
 

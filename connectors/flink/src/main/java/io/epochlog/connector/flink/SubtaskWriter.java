@@ -2,9 +2,11 @@ package io.epochlog.connector.flink;
 
 import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.LogWriter;
+import io.epochlog.core.row.RowBuilder;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.apache.flink.api.common.TaskInfo;
 import org.apache.flink.api.connector.sink2.CommittingSinkWriter;
 import org.apache.flink.api.connector.sink2.WriterInitContext;
@@ -16,6 +18,7 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
   private final LogClient log;
   private final KeySelector<T, ?> keySelector;
   private final RowMapper<T> mapper;
+  private final BiConsumer<T, RowBuilder> columns;
   private final KeyPartitioning partitioning;
   private final Counter sentRecords;
   private final LogWriter writer;
@@ -29,6 +32,7 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
     this.log = log;
     this.keySelector = keySelector;
     this.mapper = mapper;
+    columns = mapper::setColumns;
     TaskInfo task = context.getTaskInfo();
     partitioning =
         new KeyPartitioning(
@@ -48,10 +52,7 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
     } catch (Exception failure) {
       throw new IOException("the key selector failed", failure);
     }
-    writer.writeRow(
-        mapper.getOperation(record),
-        partitioning.computeVnode(key),
-        row -> mapper.setColumns(record, row));
+    writer.writeRow(mapper.getOperation(record), partitioning.computeVnode(key), record, columns);
     sentRecords.inc();
   }
 
