@@ -8,6 +8,7 @@ import org.apache.flink.api.connector.sink2.Sink;
 import org.apache.flink.api.connector.sink2.SinkWriter;
 import org.apache.flink.api.connector.sink2.SupportsCommitter;
 import org.apache.flink.api.connector.sink2.WriterInitContext;
+import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.api.java.functions.KeySelector;
 import org.apache.flink.core.io.SimpleVersionedSerializer;
 import org.apache.flink.streaming.api.connector.sink2.CommittableMessage;
@@ -112,8 +113,12 @@ public final class EpochlogSink<T>
                 CommittableMessageTypeInfo.of(() -> Serializers.CHECKPOINT),
                 new CheckpointAssembler(address, startWithoutState))
             .forceNonParallel();
+    Transformation<?> writer = cuts.getTransformation().getInputs().get(0);
+    // Unless the parallelism counts as configured, the batch scheduler divides the key groups among
+    // the subtasks by data volume, and not into the equal ranges that the writers open.
+    writer.setParallelism(writer.getParallelism(), true);
     // Flink prefixes this uid with the sink's, and refuses it if the sink has none.
-    if (cuts.getTransformation().getInputs().stream().anyMatch(writer -> writer.getUid() != null)) {
+    if (writer.getUid() != null) {
       checkpoints.uid("checkpoint-assembler");
     }
     return checkpoints.global();

@@ -138,6 +138,20 @@ class CheckpointProtocolIT {
   }
 
   @Test
+  void batchSchedulerDoesNotDivideTheKeysByDataVolume() throws Exception {
+    configuration.removeKey("execution.checkpointing.interval");
+    configuration.setString("execution.runtime-mode", "BATCH");
+    configuration.setString("restart-strategy.type", "none");
+    configuration.setString("execution.batch.adaptive.auto-parallelism.max-parallelism", "16");
+    configuration.setString(
+        "execution.batch.adaptive.auto-parallelism.avg-data-volume-per-task", "48kb");
+
+    startJob(6000, 100_000, events -> events.sinkTo(createSink())).getJobExecutionResult().get();
+
+    assertThat(fixture.getJob(jobName).getSavedRows()).isEqualTo(6000);
+  }
+
+  @Test
   void inputThatIsNotPartitionedByKeyIsRefused() {
     configuration.setString("restart-strategy.type", "none");
 
