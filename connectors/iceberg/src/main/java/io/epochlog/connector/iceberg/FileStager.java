@@ -16,10 +16,8 @@ import java.util.Map;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.PartitionKey;
-import org.apache.iceberg.StructLike;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.data.parquet.InternalWriter;
 import org.apache.iceberg.io.CloseableGroup;
 import org.apache.iceberg.io.DataWriter;
 import org.apache.iceberg.io.OutputFile;
@@ -50,9 +48,10 @@ final class FileStager {
   private final Table table;
   private final RowView view;
   private final PartitionKey partition;
+  private final PartitionKey nextPartition;
   private final OutputFileFactory fileNames;
   private final long targetFileBytes;
-  private final Map<PartitionKey, DataWriter<StructLike>> openWriters = new LinkedHashMap<>();
+  private final Map<PartitionKey, DataWriter<RowView>> openWriters = new LinkedHashMap<>();
   private final List<String> locations = new ArrayList<>();
   private final List<DataFile> closedFiles = new ArrayList<>();
 
@@ -60,6 +59,7 @@ final class FileStager {
     this.table = table;
     view = new RowView(table, schema);
     partition = new PartitionKey(table.spec(), table.schema());
+    nextPartition = partition.copy();
     fileNames =
         OutputFileFactory.builderFor(table, claim.vnodes().start(), claim.generation().value())
             .format(FileFormat.PARQUET)
@@ -72,15 +72,14 @@ final class FileStager {
   }
 
   void writeRows(RowBatch rows) throws SinkException, IOException {
-    boolean isPartitioned = partition.size() > 0;
-    DataWriter<StructLike> writer = null;
-    for (int row = 0; row < rows.getRowCount(); row++) {
-      view.selectRow(rows, row);
-      if (writer == null || isPartitioned) {
-        partition.partition(view);
-        writer = getWriter();
+    view.selectBatch(rows);
+    for (int row = 0; row < rows.getRowCount(); ) {
+      int runEnd = selectPartition(row, rows.getRowCount());
+      DataWriter<RowView> writer = getWriter();
+      for (; row < runEnd; row++) {
+        view.selectRow(row, runEnd);
+        writer.write(view);
       }
-      writer.write(view);
     }
     long limitBytes =
         openWriters.size() > 1
@@ -110,8 +109,26 @@ final class FileStager {
     }
   }
 
-  private DataWriter<StructLike> getWriter() throws IOException {
-    DataWriter<StructLike> writer = openWriters.get(partition);
+  /** Sets {@link #partition} to that of {@code firstRow}, and returns the next row of another. */
+  private int selectPartition(int firstRow, int rowCount) {
+    if (partition.size() == 0) {
+      return rowCount;
+    }
+    view.selectRow(firstRow, rowCount);
+    partition.partition(view);
+    int row = firstRow + 1;
+    for (; row < rowCount; row++) {
+      view.selectRow(row, rowCount);
+      nextPartition.partition(view);
+      if (!nextPartition.equals(partition)) {
+        break;
+      }
+    }
+    return row;
+  }
+
+  private DataWriter<RowView> getWriter() throws IOException {
+    DataWriter<RowView> writer = openWriters.get(partition);
     if (writer == null) {
       if (openWriters.size() == MAX_OPEN_FILE_COUNT) {
         closeLargestFile();
@@ -123,17 +140,20 @@ final class FileStager {
     return writer;
   }
 
-  private DataWriter<StructLike> openFile(PartitionKey key) throws IOException {
+  private DataWriter<RowView> openFile(PartitionKey key) throws IOException {
     OutputFile file =
         (key.size() > 0 ? fileNames.newOutputFile(key) : fileNames.newOutputFile())
             .encryptingOutputFile();
     locations.add(file.location());
+    String chunkRowCount = Integer.toString(BatchWriter.CHUNK_ROW_COUNT);
     return Parquet.writeData(file)
         .set(TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES, Long.toString(DEFAULT_ROW_GROUP_BYTES))
         .set(TableProperties.PARQUET_DICT_SIZE_BYTES, Long.toString(DEFAULT_DICTIONARY_BYTES))
         .forTable(table)
+        .set(TableProperties.PARQUET_ROW_GROUP_CHECK_MIN_RECORD_COUNT, chunkRowCount)
+        .set(TableProperties.PARQUET_ROW_GROUP_CHECK_MAX_RECORD_COUNT, chunkRowCount)
         .withPartition(key)
-        .createWriterFunc(InternalWriter::createWriter)
+        .createWriterFunc((schema, fileSchema) -> new BatchWriter(schema, fileSchema, view))
         .build();
   }
 
@@ -143,7 +163,7 @@ final class FileStager {
                 openWriters.entrySet(),
                 Comparator.comparingLong(entry -> entry.getValue().length()))
             .getKey();
-    DataWriter<StructLike> writer = requireNonNull(openWriters.remove(largest));
+    DataWriter<RowView> writer = requireNonNull(openWriters.remove(largest));
     writer.close();
     closedFiles.add(writer.toDataFile());
   }

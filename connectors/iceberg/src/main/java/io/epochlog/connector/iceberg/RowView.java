@@ -5,7 +5,6 @@ import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Column;
-import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -13,82 +12,117 @@ import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import org.apache.avro.util.Utf8;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
-import org.apache.iceberg.util.ByteBuffers;
 import org.jspecify.annotations.Nullable;
 
 /** Presents one row of a batch as a row of a table, in Iceberg's internal representation. */
 final class RowView implements StructLike {
-  private interface ValueReader {
-    @Nullable Object readValue(RowBatch rows, int row);
-  }
+  // The source of a table's column is one of these, or the index of a column of the batch.
+  static final int NO_SOURCE = -1;
+  static final int OPERATION_SOURCE = -2;
+  private static final int EPOCH_SOURCE = -3;
+  private static final int VNODE_SOURCE = -4;
+  private static final int SEQUENCE_SOURCE = -5;
 
   private final List<Types.NestedField> fields;
-  private final ValueReader[] readers;
+  private final int[] sources;
   private final int[] requiredFieldIndexes;
   private final boolean recordsOperations;
 
   private RowBatch rows;
   private int row;
+  private int runEnd;
 
   /** {@code table} must have passed {@link TableSchemas#prepareTable}. */
   RowView(Table table, Schema schema) {
     rows = new RowBatch(schema);
     fields = table.schema().columns();
-    readers = new ValueReader[fields.size()];
-    Arrays.fill(readers, (ValueReader) (_, _) -> null);
-    setReader(table, TableSchemas.EPOCH, (batch, _) -> batch.getEpoch().value());
-    setReader(table, TableSchemas.VNODE, RowBatch::getVnode);
-    setReader(table, TableSchemas.SEQUENCE, RowBatch::getSequence);
-    setReader(table, TableSchemas.OPERATION, RowView::getOperationName);
+    sources = new int[fields.size()];
+    Arrays.fill(sources, NO_SOURCE);
+    setSource(table, TableSchemas.EPOCH, EPOCH_SOURCE);
+    setSource(table, TableSchemas.VNODE, VNODE_SOURCE);
+    setSource(table, TableSchemas.SEQUENCE, SEQUENCE_SOURCE);
+    setSource(table, TableSchemas.OPERATION, OPERATION_SOURCE);
     for (int index = 0; index < schema.getColumnCount(); index++) {
-      setReader(
-          table, schema.getColumn(index), createReader(index, schema.getColumn(index).type()));
+      setSource(table, schema.getColumn(index), index);
     }
     requiredFieldIndexes =
-        IntStream.range(0, fields.size()).filter(index -> fields.get(index).isRequired()).toArray();
+        IntStream.range(0, fields.size())
+            .filter(index -> fields.get(index).isRequired() && sources[index] >= 0)
+            .toArray();
     recordsOperations = TableSchemas.findField(table, TableSchemas.OPERATION) != null;
   }
 
-  /** Moves to a row, and throws if the table cannot hold it. */
-  void selectRow(RowBatch batch, int rowIndex) throws SinkException {
+  /** Returns the epoch, the vnode or the sequence of a row, whichever {@code source} names. */
+  static long getPosition(int source, RowBatch rows, int row) {
+    return switch (source) {
+      case EPOCH_SOURCE -> rows.getEpoch().value();
+      case VNODE_SOURCE -> rows.getVnode(row);
+      default -> rows.getSequence(row);
+    };
+  }
+
+  /** Moves to a batch, and throws if the table cannot hold one of its rows. */
+  void selectBatch(RowBatch batch) throws SinkException {
     rows = batch;
-    row = rowIndex;
-    Operation operation = rows.getOperation(row);
-    if (!recordsOperations
-        && (operation == Operation.DELETE || operation == Operation.UPDATE_BEFORE)) {
-      throw createRejection(
-          "is a retraction (%s); add a string column _op to the table to record each operation"
-              .formatted(getOperationName(rows, row)));
-    }
-    for (int index : requiredFieldIndexes) {
-      if (readers[index].readValue(rows, row) == null) {
-        throw createRejection("has a null in the required column " + fields.get(index).name());
+    for (row = 0; row < rows.getRowCount(); row++) {
+      Operation operation = rows.getOperation(row);
+      if (!recordsOperations
+          && (operation == Operation.DELETE || operation == Operation.UPDATE_BEFORE)) {
+        throw createRejection(
+            "is a retraction (%s); add a string column _op to the table to record each operation"
+                .formatted(getOperationName()));
+      }
+      for (int index : requiredFieldIndexes) {
+        if (rows.getColumn(sources[index]).isNull(row)) {
+          throw createRejection("has a null in the required column " + fields.get(index).name());
+        }
       }
     }
   }
 
-  @Override
-  public int size() {
-    return readers.length;
+  /** Moves to a row. The rows from there to {@code endRow}, exclusive, go to the same file next. */
+  void selectRow(int rowIndex, int endRow) {
+    row = rowIndex;
+    runEnd = endRow;
   }
 
-  /**
-   * The Parquet writer asks for an {@code Object}, and gets values that the next row overwrites. A
-   * partition key asks for a specific class and keeps the value, so it gets a copy.
-   */
+  RowBatch getRows() {
+    return rows;
+  }
+
+  int getRow() {
+    return row;
+  }
+
+  int getRunEnd() {
+    return runEnd;
+  }
+
+  int getSource(Types.NestedField field) {
+    return sources[fields.indexOf(field)];
+  }
+
+  @Override
+  public int size() {
+    return sources.length;
+  }
+
   @Override
   public <T> @Nullable T get(int position, Class<T> javaClass) {
-    Object value = readers[position].readValue(rows, row);
-    if (javaClass != Object.class && value instanceof Utf8 text) {
-      value = text.toString();
-    } else if (javaClass != Object.class && value instanceof ByteBuffer bytes) {
-      value = ByteBuffers.copy(bytes);
-    }
-    return javaClass.cast(value);
+    Types.NestedField field = fields.get(position);
+    int source = sources[position];
+    return javaClass.cast(
+        switch (source) {
+          case NO_SOURCE -> field.writeDefault();
+          case OPERATION_SOURCE -> getOperationName();
+          case EPOCH_SOURCE, VNODE_SOURCE, SEQUENCE_SOURCE ->
+              boxInteger(getPosition(source, rows, row), field.type());
+          default -> readValue(rows.getColumn(source), field.type());
+        });
   }
 
   @Override
@@ -96,44 +130,36 @@ final class RowView implements StructLike {
     throw new UnsupportedOperationException("a row view is read-only");
   }
 
-  private void setReader(Table table, Column column, ValueReader reader) {
+  private void setSource(Table table, Column column, int source) {
     Types.NestedField field = TableSchemas.findField(table, column);
     if (field != null) {
-      readers[fields.indexOf(field)] = reader;
+      sources[fields.indexOf(field)] = source;
     }
   }
 
-  private static ValueReader createReader(int columnIndex, ColumnType type) {
-    Utf8 text = new Utf8();
-    return (rows, row) -> {
-      ColumnVector values = rows.getColumn(columnIndex);
-      if (values.isNull(row)) {
-        return null;
-      }
-      return switch (type.kind()) {
-        case BOOLEAN -> values.getBoolean(row);
-        case INT8, INT16, INT32, DATE -> (int) values.getLong(row);
-        case INT64, TIMESTAMP -> values.getLong(row);
-        case FLOAT32 -> values.getFloat(row);
-        case FLOAT64 -> values.getDouble(row);
-        case DECIMAL -> values.getDecimal(row);
-        case UUID -> values.getUuid(row);
-        case STRING, JSON -> copyText(values, row, text);
-        case BYTES ->
-            ByteBuffer.wrap(values.getData(), values.getOffsets()[row], values.getLength(row));
-      };
+  private @Nullable Object readValue(ColumnVector values, Type type) {
+    if (values.isNull(row)) {
+      return null;
+    }
+    return switch (values.getDefinition().type().kind()) {
+      case INT8, INT16, INT32, DATE, INT64, TIMESTAMP -> boxInteger(values.getLong(row), type);
+      case FLOAT32 ->
+          type.typeId() == Type.TypeID.DOUBLE
+              ? Double.valueOf(values.getFloat(row))
+              : values.getObject(row);
+      case BYTES -> ByteBuffer.wrap(values.getBytes(row));
+      case BOOLEAN, FLOAT64, DECIMAL, UUID, STRING, JSON -> values.getObject(row);
     };
   }
 
-  /** Parquet takes the bytes of a {@link Utf8} without decoding them. */
-  private static Utf8 copyText(ColumnVector values, int row, Utf8 text) {
-    int length = values.getLength(row);
-    text.setByteLength(length);
-    System.arraycopy(values.getData(), values.getOffsets()[row], text.getBytes(), 0, length);
-    return text;
+  private static Object boxInteger(long value, Type type) {
+    if (type.typeId().javaClass() == Integer.class) {
+      return (int) value;
+    }
+    return value;
   }
 
-  private static String getOperationName(RowBatch rows, int row) {
+  private String getOperationName() {
     return rows.getOperation(row).name().toLowerCase(Locale.ROOT);
   }
 

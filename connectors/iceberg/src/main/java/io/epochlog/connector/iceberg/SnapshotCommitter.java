@@ -3,12 +3,14 @@ package io.epochlog.connector.iceberg;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
+import com.google.common.util.concurrent.MoreExecutors;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TableProgress;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.SinkId;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.HasTableOperations;
@@ -57,7 +59,14 @@ final class SnapshotCommitter {
   void commitFiles(TableProgress expected, TableProgress next, List<byte[]> descriptions)
       throws SinkException {
     checkProgress(operations.refresh(), expected);
-    AppendFiles append = table.newAppend().set(key, formatProgress(next));
+    // Iceberg polls for the tasks of a thread pool, with a sleep of 10 ms for each step.
+    ExecutorService sameThread = MoreExecutors.newDirectExecutorService();
+    AppendFiles append =
+        table
+            .newAppend()
+            .scanManifestsWith(sameThread)
+            .writeManifestsWith(sameThread, 1)
+            .set(key, formatProgress(next));
     for (byte[] description : descriptions) {
       for (DataFile file : StagedFiles.decodeFiles(description, table.specs())) {
         checkFileExists(file);

@@ -23,6 +23,7 @@ import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +108,7 @@ final class TableSchemas {
         Stream.concat(schema.columns().stream(), METADATA_COLUMNS.stream()).toList()) {
       Types.NestedField field = findField(table, column);
       Type type = getType(column.type());
-      if (field != null && !field.type().equals(type)) {
+      if (field != null && !canHoldValues(field.type(), type)) {
         throw createRejection(
             table,
             "has column %s of type %s; expected %s".formatted(field.name(), field.type(), type));
@@ -117,12 +118,22 @@ final class TableSchemas {
       }
     }
     for (Types.NestedField field : table.schema().columns()) {
-      if (field.isRequired() && !filledFieldIds.contains(field.fieldId())) {
+      if (field.isRequired()
+          && field.writeDefault() == null
+          && !filledFieldIds.contains(field.fieldId())) {
         throw createRejection(
             table,
             "requires column %s, which the job lacks; make it optional".formatted(field.name()));
       }
     }
+  }
+
+  /** Accepts the promotions of Iceberg's schema evolution that leave the values unchanged. */
+  private static boolean canHoldValues(Type actual, Type expected) {
+    return actual.equals(expected)
+        || (actual.isPrimitiveType()
+            && expected.typeId() != Type.TypeID.DATE
+            && TypeUtil.isPromotionAllowed(expected, actual.asPrimitiveType()));
   }
 
   private static void createNamespace(SupportsNamespaces catalog, Namespace namespace) {

@@ -154,6 +154,21 @@ abstract class IcebergContract extends SinkContract {
   }
 
   @Test
+  void ignoresOtherBranchesUntilOneReplacesMain() throws Exception {
+    SinkDriver driver = openDriver(1);
+    driver.addRow(0, 1, "a").commitRows();
+    loadTable().newFastAppend().toBranch("audit").commit();
+    driver.addRow(0, 2, "b").commitRows();
+    loadTable().newFastAppend().toBranch("audit").commit();
+    assertThat(openDriver(1).getCommittedRowCount()).isEqualTo(2);
+
+    loadTable().manageSnapshots().replaceBranch("main", "audit").commit();
+
+    assertFailure(SinkException.Kind.FENCED, () -> driver.addRow(0, 3, "c").commitRows());
+    assertThat(openDriver(2).getCommittedRowCount()).isEqualTo(1);
+  }
+
+  @Test
   void addsNewColumnToTheTable() throws Exception {
     openDriver(1).addRow(0, 1, "a").commitRows();
     Schema extended = createSchema("id int64", "name string", "score float64");

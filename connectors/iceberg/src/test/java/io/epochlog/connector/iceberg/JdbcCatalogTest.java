@@ -11,12 +11,20 @@ import io.epochlog.core.id.Epoch;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.SinkDriver;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.expressions.Literal;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +59,74 @@ class JdbcCatalogTest extends IcebergContract {
         .containsExactlyInAnyOrderElementsOf(expected);
     assertFailure(SinkException.Kind.REJECTED, () -> driver.addRow(0, 1, null).commitRows())
         .contains("required column NAME");
+  }
+
+  @Test
+  void continuesAfterTypesArePromotedAndDefaultsAreAdded() throws Exception {
+    Schema schema = createSchema("id int32", "score float32", "price decimal(5,2)");
+    SinkDriver driver = openDriver(createSink(schema), schema, 1);
+    BigDecimal price = new BigDecimal("1.25");
+    driver.addRow(0, 1, 0.5f, price).commitRows();
+    loadTable().updateProperties().set(TableProperties.FORMAT_VERSION, "3").commit();
+    loadTable()
+        .updateSchema()
+        .updateColumn("id", Types.LongType.get())
+        .updateColumn("score", Types.DoubleType.get())
+        .updateColumn("price", Types.DecimalType.of(30, 2))
+        .addColumn("region", Types.StringType.get(), Literal.of("eu"))
+        .addRequiredColumn("weight", Types.LongType.get(), Literal.of(7L))
+        .commit();
+    loadTable().updateSpec().addField("id").addField("score").commit();
+
+    driver.addRow(0, 2, 1.5f, price).commitRows();
+
+    assertThat(
+            readRows(
+                createSchema(
+                    "id int64",
+                    "score float64",
+                    "price decimal(30,2)",
+                    "region string",
+                    "weight int64")))
+        .containsExactlyInAnyOrder(
+            List.of(1L, 0.5, price, "eu", 7L), List.of(2L, 1.5, price, "eu", 7L));
+  }
+
+  @Test
+  void keepsColumnsAlignedAcrossPagesAndRowGroups() throws Exception {
+    Schema schema = createSchema("id int64", "name string", "score float64", "price decimal(9,0)");
+    SinkDriver driver = openDriver(createSink(schema), schema, 1);
+    loadTable()
+        .updateProperties()
+        .set(TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES, "10000")
+        .set(TableProperties.PARQUET_PAGE_ROW_LIMIT, "50")
+        .set(TableProperties.PARQUET_ROW_GROUP_CHECK_MIN_RECORD_COUNT, "7")
+        .commit();
+    List<List<Object>> expected = new ArrayList<>();
+    for (long id = 0; id < 3000; id++) {
+      Double score = id % 3 == 0 ? null : Double.valueOf(id % 3 == 1 ? Double.NaN : id);
+      Object[] values = {id, id % 7 == 0 ? null : "name " + id, score, new BigDecimal(id)};
+      expected.add(Arrays.asList(values));
+      driver.addRow(0, values);
+      if (id % 333 == 0) {
+        driver.writeRows();
+      }
+    }
+
+    driver.commitRows();
+
+    assertThat(readRows(schema)).isEqualTo(expected);
+    try (CloseableIterable<FileScanTask> tasks =
+        loadTable().newScan().includeColumnStats().planFiles()) {
+      DataFile file = Iterables.getOnlyElement(tasks).file();
+      assertThat(file.splitOffsets()).hasSizeGreaterThan(2);
+      assertThat(file.valueCounts()).containsEntry(3, 3000L);
+      assertThat(file.nullValueCounts()).containsEntry(2, 429L).containsEntry(3, 1000L);
+      assertThat(file.nanValueCounts()).containsEntry(3, 1000L);
+      assertThat(file.upperBounds())
+          .containsEntry(1, Conversions.toByteBuffer(Types.LongType.get(), 2999L))
+          .containsEntry(3, Conversions.toByteBuffer(Types.DoubleType.get(), 2999.0));
+    }
   }
 
   @Test
