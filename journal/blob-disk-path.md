@@ -24,7 +24,22 @@ One C thread, append + `fdatasync`, sizes 100 bytes short of the heading unless 
 - `fallocate` and `O_DSYNC` gain nothing with direct I/O. Zeroing saves 0.1 ms and doubles the bytes written, which a 200 MB/s disk cannot afford.
 - Alignment by the writer saves up to 0.18 ns per byte, but only if the transport also receives into aligned memory. Not built.
   The node pads the last block with zeros and rewrites it, so the stored format has no padding and the writer has no duty.
-- A shared write-ahead file was not built: it writes every byte twice.
+
+### A shared write-ahead file
+
+The harness of commit 7b0e533 lets several blobs append at the same moment, as at a barrier. They either sync their own files, or share
+one write and one sync and fill their own files afterwards in pieces of 1 MiB. Three alternating runs of 64 barriers, at a load of 25.
+
+| Blobs x append | Own files: p50, ms | CPU, ns a byte | Shared file: p50, ms | CPU, ns a byte |
+|---|---|---|---|---|
+| 3 x 64 KiB | 1.3-1.9 | 6.2-7.3 | 1.2-1.3 | 4.2-5.3 |
+| 3 x 1 MiB | 3.3-4.3 | 0.61-0.64 | 3.7-4.3 | 0.95-1.01 |
+| 27 x 16 KiB | 2.8-3.0 | 14-15 | 1.9-2.0 | 6.9-7.6 |
+| 27 x 128 KiB | 5.2-5.9 | 2.1-2.2 | 4.9-5.9 | 1.4 |
+
+A node of the full-scale cluster has about 3 open blobs and gets most of its bytes in large appends, where the shared file costs half as much CPU
+again and gains nothing. It saves a millisecond with many tiny appends. That does not pay for writing every byte twice, for a replay at start-up,
+or for reads that must look in two places.
 
 ## 2. Direct or buffered, in the node
 

@@ -42,11 +42,25 @@ The outage is short, to stay below the volume at which this disk stalls. A catch
 - The deletion pause appears to take about a third off the last checkpoint. The ranges overlap.
 - **The target of twice the healthy p99 was met in two runs of three**, and only against a healthy phase whose code was still cold. The outage's longest checkpoints were 35, 31 and 29 ms.
 
-Two things probably remain in the last checkpoint, and I did not separate them. The final 10 s of a backlog are tail reads, which need no budget and so do not pause; here they are 1.4 GB. And the disk may still be working on earlier discards. Pausing the tail reads of a lane that is several epochs behind is the next thing to try.
+Two things probably remain in the last checkpoint, and I did not separate them. The final 10 s of a backlog are tail reads, which need no budget and so do not pause; here they are 1.4 GB. And the disk may still be working on earlier discards.
 
 Feedback stays, although the pause alone did as well here. The pause cannot protect a worker whose only core is busy decoding blocks that it has already fetched.
 
 A job that runs at its `historical_read_limit` is not paused. The first version paused it, and it then fell short of its limit, because the skipped budget cannot be granted later.
+
+## Third series: pausing the last tail reads
+
+A tail read of an epoch older than 2 s now asks the coordinator too. It takes no budget, and waits only for the end of the pause. A
+healthy lane never asks. Plaintext, 30 s outage, an otherwise idle Zen 3 machine; the runs without the pause are from another machine of that type.
+
+| | Catch-up, s | Longest checkpoint in it, ms | Longest healthy checkpoint, ms |
+|---|---|---|---|
+| Without | 3.7, 4.3, 4.1 | 130, 49, 74 | 40, 31, 31 |
+| **With** | 4.2, 4.7 | 26, 27 | 35, 28 |
+
+On a Zen 5 machine, one run each after a 25 s outage: 45 ms and 3.6 s without, 24 ms and 4.5 s with. So the unpaused tail reads were what remained in the last
+checkpoint, and pausing them costs about half a second. Turning deletions off as well gained nothing visible (32 ms, in a noisier run), so I did not
+build the rate limit on deletions that I had planned.
 
 ## PostgreSQL
 

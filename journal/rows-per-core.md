@@ -69,7 +69,11 @@ process exceeded 600 MiB resident. Three earlier runs of `baseline` gave 835k to
 - **Appends of 2 MiB while four are in flight**: 1,040k against 1,043k on the shared machine.
 - **Huge pages for the heap**: 1,122k against 1,054k and 1,116k on the quiet machine. With
   `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` as well, 1,184k against 1,043k on the shared one, at a rate
-  15% higher. That is too little evidence to change a default, and worth alternating runs.
+  15% higher. Three alternating runs on a quiet machine did not confirm that: 1,027k, 1,061k and 1,159k with
+  both settings, against 1,109k, 1,225k and 1,000k without. With TLS they gave 974k, 984k and 941k against 917k,
+  945k and 791k. A gain of about 5% for TLS alone is within the spread of the plaintext runs, so the default stays.
+- **No `rep movsb` in glibc's `memmove`** (`x86_rep_movsb_threshold`). BoringSSL copies each record into and out of
+  its own buffer, which is 5% of all samples with TLS. The blob loop's part of that fell only from 2.8 to 2.4%.
 
 Wrong guesses: that gains in the one-thread harness would carry over in full (the generator fell by
 42 ns there, and actor threads by 32 to 46 of 358 on the quiet machine); that the quiet machine had
@@ -100,6 +104,18 @@ against 317; the cause is not known. The worst gap is text, where zstd dominates
 | `features_1k` | 289 | 537 | 230 | 42 |
 | `json_event` | 166 | 385 | 122 | 46 |
 | `incompressible` | 21 | 41 | 10 | 11 |
+
+## Allocation
+
+Allocation samples of every 256 KiB over 10 s, with TLS, one run each. Workers and blob nodes together allocated 14.7 MB/s at
+500,000 rows/s and 17.4 MB/s at 2M. The difference is 1.8 bytes for each further row, and the smallest object has 16. The rest is
+for each block, message and checkpoint; the largest part, a tenth, is the parsing of cut indexes.
+
+## What TLS costs
+
+Shared machine, at saturation, in ns a row: blob loop 128 to 227, writer loop 103 to 169, reader loop 47 to 73. A stored byte is
+encrypted and decrypted four times each. Of the 190 ns, about 90 are in the TLS library, mostly AES-GCM, and 55 in its copies. Removing the
+copies needs a record layer of our own on exported keys, which is not worth the risk of getting cryptography wrong.
 
 ## Roofline, and what is left
 
