@@ -11,6 +11,7 @@ import io.epochlog.core.id.NodeId;
 import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.config.CoordinatorAddress;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.GetHistoryRequest;
 import io.epochlog.rpc.proto.GetStatusRequest;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.Request;
@@ -33,6 +34,10 @@ class CoordinatorClientTest {
   private static final Request STATUS =
       Request.newBuilder().setGetStatus(GetStatusRequest.getDefaultInstance()).build();
 
+  /** Differs from an earlier call's request, whose abandoned attempt may arrive at any time. */
+  private static final Request COUNTED =
+      Request.newBuilder().setGetHistory(GetHistoryRequest.getDefaultInstance()).build();
+
   /** No attempt times out during a test, so only probes can find a new leader. */
   private static final CoordinatorClient.Options OPTIONS =
       new CoordinatorClient.Options(
@@ -47,7 +52,7 @@ class CoordinatorClientTest {
   private final Endpoint endpoint = network.createEndpoint(PLAINTEXT);
   private final List<Endpoint> servers = new ArrayList<>();
   private final Queue<ErrorCode> leaderErrors = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger statusCount = new AtomicInteger();
+  private final AtomicInteger countedRequestCount = new AtomicInteger();
   private final AtomicInteger probeCount = new AtomicInteger();
   private volatile String leaderId = "c2";
   private volatile String frozenId = "";
@@ -72,10 +77,9 @@ class CoordinatorClientTest {
   @Test
   void followsHintAndThenStaysWithLeader() {
     assertThat(callForLeader(TIMEOUT).join()).isEqualTo("c2");
-    statusCount.set(0);
 
-    assertThat(callForLeader(TIMEOUT).join()).isEqualTo("c2");
-    assertThat(statusCount).hasValue(1);
+    assertThat(callForLeader(COUNTED, TIMEOUT).join()).isEqualTo("c2");
+    assertThat(countedRequestCount).hasValue(1);
   }
 
   @Test
@@ -134,15 +138,14 @@ class CoordinatorClientTest {
   @Test
   void doesNotRepeatLongPollToHealthyLeader() {
     callForLeader(TIMEOUT).join();
-    statusCount.set(0);
     longPoll = new CompletableFuture<>();
-    CompletableFuture<String> call = callForLeader(TIMEOUT);
+    CompletableFuture<String> call = callForLeader(COUNTED, TIMEOUT);
     awaitProbes();
 
     longPoll.complete(null);
 
     assertThat(call.join()).isEqualTo("c2");
-    assertThat(statusCount).hasValue(1);
+    assertThat(countedRequestCount).hasValue(1);
   }
 
   @Test
@@ -174,16 +177,21 @@ class CoordinatorClientTest {
 
   private void awaitProbes() {
     probeCount.set(0);
-    await().until(() -> probeCount.get() >= 6);
+    await().atMost(TIMEOUT).until(() -> probeCount.get() >= 6);
   }
 
   private CompletableFuture<String> callForLeader(Duration timeout) {
-    return runOnLoop(endpoint, () -> client.call(STATUS, timeout))
+    return callForLeader(STATUS, timeout);
+  }
+
+  private CompletableFuture<String> callForLeader(Request request, Duration timeout) {
+    return runOnLoop(endpoint, () -> client.call(request, timeout))
         .thenApply(response -> response.getGetStatus().getLeader());
   }
 
   private CompletableFuture<Reply> serve(String id, Request request) {
-    (request.hasProbeLeader() ? probeCount : statusCount).incrementAndGet();
+    probeCount.addAndGet(request.hasProbeLeader() ? 1 : 0);
+    countedRequestCount.addAndGet(request.equals(COUNTED) ? 1 : 0);
     if (id.equals(frozenId)) {
       return new CompletableFuture<>();
     }

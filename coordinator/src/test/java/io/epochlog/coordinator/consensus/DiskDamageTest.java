@@ -3,6 +3,7 @@ package io.epochlog.coordinator.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.core.frame.CorruptDataException;
+import io.epochlog.rpc.proto.RaftRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -121,6 +122,10 @@ class DiskDamageTest extends RaftClusterTestBase {
     cluster.stopMember(follower);
     cluster.wipeDisk(follower);
     int sender = cluster.commitValues(100);
+    // After a stall of this machine the other member could win an election, and send its own
+    // snapshot.
+    cluster.dropRequests(
+        (candidate, voter, kind) -> candidate != sender && kind == RaftRequest.Kind.REQUEST_VOTE);
     RaftCluster.createWait()
         .during(Duration.ofMillis(500))
         .until(() -> cluster.findFiles(sender, "snapshot.").size() == 1);
@@ -129,6 +134,7 @@ class DiskDamageTest extends RaftClusterTestBase {
     assertThat(cluster.getMember(sender).log().getFailure())
         .succeedsWithin(RaftCluster.TIMEOUT)
         .isInstanceOf(CorruptDataException.class);
+    cluster.isolateMembers();
     cluster.stopMember(sender);
     cluster.startMember(sender);
     cluster.waitForConvergence();

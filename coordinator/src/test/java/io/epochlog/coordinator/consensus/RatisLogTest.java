@@ -19,6 +19,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RatisLogTest extends RaftClusterTestBase {
+  /** For tests that an election would fail: a busy machine stalls for less than this timeout. */
+  private static final RaftOptions STABLE_LEADER_OPTIONS =
+      new RaftOptions(Duration.ofSeconds(2), 64 << 20, 4 << 20);
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 5})
   void keepsCommitsAcrossRestartOfAllMembers(int memberCount) throws IOException {
@@ -50,7 +54,7 @@ class RatisLogTest extends RaftClusterTestBase {
 
   @Test
   void appliesConcurrentCommandsInSubmissionOrder() throws IOException {
-    RaftCluster.Member leader = startAndGetLeader(3, RaftOptions.DEFAULTS);
+    RaftCluster.Member leader = startAndGetLeader(3, STABLE_LEADER_OPTIONS);
     int baseCount = leader.state().getValues().size();
     List<CompletableFuture<byte[]>> results =
         IntStream.range(0, 500).mapToObj(index -> leader.appendValue("burst-" + index)).toList();
@@ -62,8 +66,7 @@ class RatisLogTest extends RaftClusterTestBase {
 
   @Test
   void acceptsLargestCommandAndRejectsLargerOne() throws IOException {
-    RaftOptions options = new RaftOptions(Duration.ofSeconds(2), 64 << 20, 4 << 20);
-    RaftCluster.Member leader = startAndGetLeader(3, options);
+    RaftCluster.Member leader = startAndGetLeader(3, STABLE_LEADER_OPTIONS);
     String largest = "large\n" + "x".repeat(RaftOptions.MAX_COMMAND_BYTES - 6);
     leader.appendValue(largest).join();
     assertFailure(leader.appendValue(largest + "x"), ErrorCode.INVALID_ARGUMENT);
@@ -75,7 +78,7 @@ class RatisLogTest extends RaftClusterTestBase {
 
   @Test
   void followerRejectsCommandsAndNamesLeader() throws IOException {
-    int leader = startCluster(3);
+    int leader = startCluster(3, STABLE_LEADER_OPTIONS);
     RaftCluster.Member follower = cluster.getMember(cluster.getOther(leader, 1));
     assertFailure(follower.appendValue("rejected"), ErrorCode.NOT_LEADER);
     assertFailure(follower.callLog(RatisLog::confirmLeadership), ErrorCode.NOT_LEADER);
