@@ -130,8 +130,13 @@ final class CutFinder {
   private void listCuts(UnopenedBlob blob) {
     Cut lastCut = blob.lastCut();
     List<Cut> candidates = new ArrayList<>(List.of(lastCut));
-    for (IndexLocation location : lastCut.getIndex().getEarlierIndexesList()) {
-      candidates.add(new Cut(lastCut.blob, location));
+    CutIndex lastIndex = lastCut.getIndex();
+    for (int position = 0; position < lastIndex.getEarlierIndexesCount(); position++) {
+      Cut cut = new Cut(lastCut.blob, lastIndex.getEarlierIndexes(position));
+      if (lastIndex.getEarlierCutsCount() > 0) {
+        cut.index = lastIndex.getEarlierCuts(position);
+      }
+      candidates.add(cut);
     }
     candidates.stream()
         .filter(cut -> cut.epoch > blob.afterEpoch() && cut.epoch <= throughEpoch)

@@ -11,6 +11,11 @@ import java.util.List;
 
 /** The frame that ends a cut. It is encoded at each send, because a switch moves its blocks. */
 final class IndexFrame extends Frame {
+  /** Off by default until it is measured; see journal/finding-blocks.md. */
+  private static final boolean WRITES_BLOB_INDEX = Boolean.getBoolean("epochlog.blobIndex");
+
+  private static final long MAX_BLOB_INDEX_BYTES = 4 << 20;
+
   private final CutIndex summary;
   private final List<BlockFrame> blocks;
 
@@ -23,7 +28,7 @@ final class IndexFrame extends Frame {
 
   @Override
   ByteBuf retainBytes(TargetBlob target) {
-    CutIndex.Builder index = summary.toBuilder().addAllEarlierIndexes(target.indexes);
+    CutIndex.Builder index = summary.toBuilder();
     for (BlockFrame block : blocks) {
       index
           .addBlockBlobIds(block.getBlob().id.value())
@@ -33,6 +38,10 @@ final class IndexFrame extends Frame {
           .addBlockVnodeStarts(block.vnodes.start())
           .addBlockVnodeEnds(block.vnodes.end());
     }
+    if (WRITES_BLOB_INDEX) {
+      addBlobIndex(index, target);
+    }
+    index.addAllEarlierIndexes(target.indexes);
     ByteBuffer frame =
         Frames.createFrame(FrameType.CUT_INDEX, ByteBuffer.wrap(index.build().toByteArray()));
     target.indexes.add(createLocation(target.sentLength, frame.remaining()));
@@ -50,6 +59,19 @@ final class IndexFrame extends Frame {
 
   @Override
   void releaseBytes() {}
+
+  private static void addBlobIndex(CutIndex.Builder index, TargetBlob target) {
+    if (target.cutBytes > MAX_BLOB_INDEX_BYTES) {
+      target.cuts.clear();
+      return;
+    }
+    CutIndex cut = index.build();
+    if (target.indexes.size() + 1 == UploadOptions.DEFAULT.maxCutsPerBlob()) {
+      index.addAllEarlierCuts(target.cuts);
+    }
+    target.cuts.add(cut);
+    target.cutBytes += cut.getSerializedSize();
+  }
 
   private IndexLocation createLocation(long offset, int length) {
     return IndexLocation.newBuilder()

@@ -2,6 +2,7 @@ package io.epochlog.client.writer;
 
 import io.epochlog.core.id.BlobId;
 import io.epochlog.rpc.proto.BlobPlacement;
+import io.epochlog.rpc.proto.CutIndex;
 import io.epochlog.rpc.proto.IndexLocation;
 import io.epochlog.rpc.proto.Replica;
 import java.util.ArrayList;
@@ -21,6 +22,11 @@ final class TargetBlob {
   final boolean[] resendScheduled;
 
   final List<IndexLocation> indexes = new ArrayList<>();
+
+  /** The contents of {@link #indexes}, kept for the blob-level index. */
+  final List<CutIndex> cuts = new ArrayList<>();
+
+  long cutBytes;
   long sentLength;
   int inFlightAppendCount;
 
