@@ -117,7 +117,8 @@ class DiskDamageTest extends RaftClusterTestBase {
 
   @Test
   void stopsLeaderInsteadOfSendingCorruptSnapshot() throws IOException {
-    int leader = startCluster(3, RaftCluster.SNAPSHOT_OPTIONS);
+    // An election appends an entry, which could cause a new snapshot in place of the corrupt one.
+    int leader = startCluster(3, new RaftOptions(Duration.ofSeconds(2), 10_000, 512));
     int follower = cluster.getOther(leader, 1);
     cluster.stopMember(follower);
     cluster.wipeDisk(follower);
