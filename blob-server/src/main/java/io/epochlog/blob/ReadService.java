@@ -28,9 +28,6 @@ final class ReadService {
   private final ReadScheduler scheduler;
   private final long[] servedBytesByClass = new long[ReadClass.values().length];
 
-  private long requestCount;
-  private long extentCount;
-
   ReadService(
       BlobContext context,
       TaskExecutor executor,
@@ -48,8 +45,6 @@ final class ReadService {
     if (extents.isEmpty()) {
       return CompletableFuture.completedFuture(Unpooled.EMPTY_BUFFER);
     }
-    requestCount++;
-    extentCount += extents.size();
     ReadClass readClass =
         switch (request.getPriority()) {
           case TAIL -> ReadClass.TAIL;
@@ -72,8 +67,6 @@ final class ReadService {
   /** Returns the bytes served to clients. */
   BlobNodeCounters.Builder getCounters() {
     return BlobNodeCounters.newBuilder()
-        .setReadRequestCount(requestCount)
-        .setReadExtentCount(extentCount)
         .setTailReadBytes(servedBytesByClass[ReadClass.TAIL.ordinal()])
         .setRepairReadBytes(servedBytesByClass[ReadClass.REPAIR.ordinal()])
         .setHistoricalReadBytes(servedBytesByClass[ReadClass.HISTORICAL.ordinal()]);

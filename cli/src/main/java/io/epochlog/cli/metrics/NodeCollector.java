@@ -90,9 +90,6 @@ final class NodeCollector implements MultiCollector {
         "blob_free_bytes", "The room for more replicas.", labels, (double) status.getFreeBytes());
     metrics.addCounter(
         "blob_appended_bytes", "Bytes appended by writers.", labels, counters.getAppendedBytes());
-    metrics.addCounter(
-        "blob_read_requests", "Read requests.", labels, counters.getReadRequestCount());
-    metrics.addCounter("blob_read_extents", "Disk reads.", labels, counters.getReadExtentCount());
     Map.of(
             "tail",
             counters.getTailReadBytes(),

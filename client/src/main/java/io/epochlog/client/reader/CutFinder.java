@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the cut indexes that one poll of the log refers to, a window of epochs at a time. A blob is
- * opened by reading its last index, which lists the earlier ones. Confined to the reader loop.
+ * opened by reading its last index, which lists the earlier ones and may hold copies of them.
+ * Confined to the reader loop.
  */
 final class CutFinder {
   private static final int BLOBS_OPENED_AT_ONCE = 16;
@@ -69,6 +70,7 @@ final class CutFinder {
   private final Map<Long, StoredBlob> blobsById = new HashMap<>();
   private final ArrayDeque<UnopenedBlob> unopenedBlobs;
   private final PriorityQueue<Cut> cuts = new PriorityQueue<>(Cut.LOG_ORDER);
+  private long copiedBytes;
 
   /** Ignores what {@code position} has passed, because that may have been deleted. */
   CutFinder(FrameFetcher fetcher, String logId, PollLogResponse response, LogPosition position) {
@@ -122,20 +124,25 @@ final class CutFinder {
       UnopenedBlob blob = unopenedBlobs.remove();
       indexBytes += blob.lastCut().location.getLength();
       reads.add(
-          readIndexes(List.of(blob.lastCut()), blob.firstEpoch()).thenRun(() -> listCuts(blob)));
+          readIndexes(List.of(blob.lastCut()), blob.firstEpoch())
+              .thenRun(() -> listCuts(blob, targetIndexBytes)));
     }
     return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
   }
 
-  private void listCuts(UnopenedBlob blob) {
+  /** Copies of earlier indexes are kept up to {@code maxCopiedBytes} for all blobs of the poll. */
+  private void listCuts(UnopenedBlob blob, long maxCopiedBytes) {
     Cut lastCut = blob.lastCut();
     List<Cut> candidates = new ArrayList<>(List.of(lastCut));
     CutIndex lastIndex = lastCut.getIndex();
+    lastCut.index = lastIndex.toBuilder().clearEarlierCuts().build();
+    boolean keepsCopies =
+        lastIndex.getEarlierCutsCount() == lastIndex.getEarlierIndexesCount()
+            && copiedBytes + lastCut.location.getLength() <= maxCopiedBytes;
+    copiedBytes += keepsCopies ? lastCut.location.getLength() : 0;
     for (int position = 0; position < lastIndex.getEarlierIndexesCount(); position++) {
       Cut cut = new Cut(lastCut.blob, lastIndex.getEarlierIndexes(position));
-      if (lastIndex.getEarlierCutsCount() > 0) {
-        cut.index = lastIndex.getEarlierCuts(position);
-      }
+      cut.index = keepsCopies ? checkIndex(cut, lastIndex.getEarlierCuts(position)) : null;
       candidates.add(cut);
     }
     candidates.stream()
@@ -188,12 +195,15 @@ final class CutFinder {
 
   private CutIndex parseIndex(Cut cut, ByteBuf frames) {
     ByteBuf frame = frames.readSlice(cut.location.getLength());
-    CutIndex index;
     try {
-      index = CutIndex.parseFrom(Frames.readPayload(frame.nioBuffer(), 0, FrameType.CUT_INDEX));
+      return checkIndex(
+          cut, CutIndex.parseFrom(Frames.readPayload(frame.nioBuffer(), 0, FrameType.CUT_INDEX)));
     } catch (InvalidProtocolBufferException | CorruptDataException failure) {
       throw createIndexFailure(cut, String.valueOf(failure.getMessage()));
     }
+  }
+
+  private CutIndex checkIndex(Cut cut, CutIndex index) {
     if (!index.getLogId().equals(logId)
         || index.getGeneration() != cut.blob.getGeneration()
         || index.getCutNumber() != cut.location.getCutNumber()) {

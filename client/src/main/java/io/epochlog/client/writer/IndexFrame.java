@@ -11,11 +11,6 @@ import java.util.List;
 
 /** The frame that ends a cut. It is encoded at each send, because a switch moves its blocks. */
 final class IndexFrame extends Frame {
-  /** Off by default until it is measured; see journal/finding-blocks.md. */
-  private static final boolean WRITES_BLOB_INDEX = Boolean.getBoolean("epochlog.blobIndex");
-
-  private static final long MAX_BLOB_INDEX_BYTES = 4 << 20;
-
   private final CutIndex summary;
   private final List<BlockFrame> blocks;
 
@@ -38,9 +33,7 @@ final class IndexFrame extends Frame {
           .addBlockVnodeStarts(block.vnodes.start())
           .addBlockVnodeEnds(block.vnodes.end());
     }
-    if (WRITES_BLOB_INDEX) {
-      addBlobIndex(index, target);
-    }
+    index.addAllEarlierCuts(target.blobIndex.addCut(index.build()));
     index.addAllEarlierIndexes(target.indexes);
     ByteBuffer frame =
         Frames.createFrame(FrameType.CUT_INDEX, ByteBuffer.wrap(index.build().toByteArray()));
@@ -59,19 +52,6 @@ final class IndexFrame extends Frame {
 
   @Override
   void releaseBytes() {}
-
-  private static void addBlobIndex(CutIndex.Builder index, TargetBlob target) {
-    if (target.cutBytes > MAX_BLOB_INDEX_BYTES) {
-      target.cuts.clear();
-      return;
-    }
-    CutIndex cut = index.build();
-    if (target.indexes.size() + 1 == UploadOptions.DEFAULT.maxCutsPerBlob()) {
-      index.addAllEarlierCuts(target.cuts);
-    }
-    target.cuts.add(cut);
-    target.cutBytes += cut.getSerializedSize();
-  }
 
   private IndexLocation createLocation(long offset, int length) {
     return IndexLocation.newBuilder()

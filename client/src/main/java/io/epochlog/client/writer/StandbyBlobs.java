@@ -197,7 +197,7 @@ final class StandbyBlobs {
 
   private void addStandbys(List<BlobPlacement> placements, int constraintCount) {
     for (BlobPlacement placement : placements) {
-      TargetBlob standby = new TargetBlob(placement);
+      TargetBlob standby = new TargetBlob(placement, context.uploadOptions.maxCutsPerBlob());
       standbys.add(standby);
       connectToReplicas(standby);
     }

@@ -2,7 +2,6 @@ package io.epochlog.client.writer;
 
 import io.epochlog.core.id.BlobId;
 import io.epochlog.rpc.proto.BlobPlacement;
-import io.epochlog.rpc.proto.CutIndex;
 import io.epochlog.rpc.proto.IndexLocation;
 import io.epochlog.rpc.proto.Replica;
 import java.util.ArrayList;
@@ -22,11 +21,7 @@ final class TargetBlob {
   final boolean[] resendScheduled;
 
   final List<IndexLocation> indexes = new ArrayList<>();
-
-  /** The contents of {@link #indexes}, kept for the blob-level index. */
-  final List<CutIndex> cuts = new ArrayList<>();
-
-  long cutBytes;
+  final BlobIndex blobIndex;
   long sentLength;
   int inFlightAppendCount;
 
@@ -38,7 +33,8 @@ final class TargetBlob {
 
   boolean expired;
 
-  TargetBlob(BlobPlacement placement) {
+  TargetBlob(BlobPlacement placement, int maxCutCount) {
+    blobIndex = new BlobIndex(maxCutCount);
     id = new BlobId(placement.getBlobId());
     replicas = placement.getReplicasList();
     nodeIds = replicas.stream().map(Replica::getNodeId).toList();

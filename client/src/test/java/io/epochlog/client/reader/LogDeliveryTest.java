@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.IndexLocation;
 import io.epochlog.rpc.proto.LaneState;
 import io.epochlog.rpc.proto.TruncationPoints;
 import java.time.Duration;
@@ -12,6 +13,31 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LogDeliveryTest extends LaneFixture {
+  @Test
+  void readsNoEarlierIndexThatTheLastOneCarries() {
+    log.copiesIndexes = true;
+    log.commitEpochs(20, 1);
+    long earlierIndexBytes =
+        log.blobs.get(0).indexes.subList(0, 19).stream().mapToLong(IndexLocation::getLength).sum();
+
+    startLane();
+
+    assertDeliveredWithin(5);
+    assertThat(server.readBytes).isEqualTo(log.getTotalBytes() - earlierIndexBytes);
+  }
+
+  @Test
+  void readsEachIndexIfTheCopiesExceedItsMemory() {
+    options = SMALL_MEMORY;
+    log.copiesIndexes = true;
+    log.commitEpochs(20, 1);
+
+    startLane();
+
+    assertDeliveredWithin(5);
+    assertThat(server.readBytes).isEqualTo(log.getTotalBytes());
+  }
+
   @Test
   void commitsEachEpochAtTheHead() {
     startLane();

@@ -44,6 +44,7 @@ final class ScriptedLog {
     final BlobLocation.Builder location = BlobLocation.newBuilder();
     final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     final List<IndexLocation> indexes = new ArrayList<>();
+    final List<CutIndex> cuts = new ArrayList<>();
     long lastEpoch;
   }
 
@@ -54,6 +55,7 @@ final class ScriptedLog {
   int blockBytes = 400;
   boolean absoluteSequences = true;
   boolean zeroPadding;
+  boolean copiesIndexes;
 
   /** If positive, a blob ends after this many frames, also inside a cut. */
   int framesPerBlob;
@@ -157,6 +159,9 @@ final class ScriptedLog {
 
   private void appendIndex(CutIndex.Builder index) {
     Blob blob = selectBlob();
+    CutIndex copy = index.build();
+    index.addAllEarlierCuts(copiesIndexes ? blob.cuts : List.of());
+    blob.cuts.add(copy);
     indexEditor.accept(index.addAllEarlierIndexes(blob.indexes));
     ByteBuffer frame =
         Frames.createFrame(FrameType.CUT_INDEX, ByteBuffer.wrap(index.build().toByteArray()));

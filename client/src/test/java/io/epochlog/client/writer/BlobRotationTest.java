@@ -3,9 +3,11 @@ package io.epochlog.client.writer;
 import static io.epochlog.client.writer.WriterFixture.getBlobIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.rpc.proto.CutIndex;
 import io.epochlog.rpc.proto.CutReport;
 import io.epochlog.rpc.proto.Request;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -29,6 +31,30 @@ class BlobRotationTest {
       assertThat(blobIds).hasSizeBetween(9, 11);
       assertThat(fixture.blobNodes.getBlobCount()).isLessThanOrEqualTo(blobIds.size() + 4);
     }
+  }
+
+  @Test
+  void copiesEarlierIndexesOnlyIntoTheCutAtTheLimit() {
+    try (WriterFixture fixture = createFixture(4, 1 << 20, 3)) {
+      List<CutIndex> indexes = new ArrayList<>();
+      for (int epoch = 0; epoch < 4; epoch++) {
+        fixture.appendRow(0, 10);
+        indexes.add(fixture.blobNodes.readIndex(fixture.completeCheckpoint()));
+      }
+
+      assertThat(indexes).map(CutIndex::getEarlierCutsCount).containsExactly(0, 0, 2, 0);
+      assertThat(indexes.get(2).getEarlierCutsList())
+          .containsExactly(
+              indexes.get(0), indexes.get(1).toBuilder().clearEarlierIndexes().build());
+    }
+  }
+
+  @Test
+  void copiesNoIndexOfABlobWhoseIndexesAreLarge() {
+    BlobIndex blobIndex = new BlobIndex(3);
+    CutIndex large = CutIndex.newBuilder().setLogId("x".repeat(BlobIndex.MAX_BYTES / 2)).build();
+
+    assertThat(List.of(large, large, large)).flatMap(blobIndex::addCut).isEmpty();
   }
 
   @Test
