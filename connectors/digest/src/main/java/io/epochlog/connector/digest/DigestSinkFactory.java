@@ -32,7 +32,7 @@ public final class DigestSinkFactory implements SinkFactory {
       throw new InvalidOptionException("mode", "mode: a digest sink has no modes; remove the key");
     }
     boolean postgres =
-        options.getList("url").stream().anyMatch(url -> url.startsWith("jdbc:postgresql:"));
+        options.getList("url").stream().anyMatch(url -> url.matches("(jdbc:)?postgres(ql)?:.*"));
     Sink store =
         ConnectorRegistry.load()
             .getSinkFactory(postgres ? "postgres" : "sqlite")

@@ -19,6 +19,7 @@ import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.BlackHoleProxy;
 import io.epochlog.testing.PostgresServer;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -56,6 +57,29 @@ class DigestSinkTest {
               .withOption("url", server.getUrl())
               .withOption("user", PostgresServer.USER),
           database);
+    }
+  }
+
+  @Test
+  void endsCommitOnBrokenPostgresConnectionOnceServerIsReachable() throws Exception {
+    try (PostgresServer server = PostgresServer.startNew();
+        BlackHoleProxy proxy = new BlackHoleProxy(server.getPort())) {
+      ConnectorOptions options =
+          ConnectorOptions.create("digest", directory)
+              .withOption("url", proxy.getUrl().replace("jdbc:", ""))
+              .withOption("user", PostgresServer.USER)
+              .withOption("timeout", "2m");
+      Sink sink = new DigestSinkFactory().createSink(options, SCHEMA);
+      try (SinkConnection broken = claimVnode(sink, 1)) {
+        proxy.abandonConnections();
+        proxy.resumeForwarding();
+        assertThatExceptionOfType(SinkException.class)
+            .isThrownBy(() -> commitRows(broken, 0, "a"))
+            .withMessageContaining("the connection is broken");
+      }
+      try (SinkConnection replacement = claimVnode(sink, 1)) {
+        commitRows(replacement, 0, "a");
+      }
     }
   }
 

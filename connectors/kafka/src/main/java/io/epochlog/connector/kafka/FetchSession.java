@@ -20,6 +20,7 @@ import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.ClusterResource;
 import org.apache.kafka.common.ClusterResourceListener;
@@ -110,7 +111,7 @@ final class FetchSession implements AutoCloseable {
       records = consumer.poll(POLL_TIMEOUT);
     } catch (OffsetOutOfRangeException e) {
       admin.describeTopic();
-      e.partitions().forEach(partition -> rejectPosition(partition, e));
+      e.offsetOutOfRangePartitions().forEach((partition, offset) -> rejectPosition(partition, offset, e));
       return;
     }
     // A consumer follows the name of a recreated topic, at the old offsets and without an error.
@@ -118,22 +119,31 @@ final class FetchSession implements AutoCloseable {
     if (metadata.updated.getAndSet(false)) {
       admin.describeTopic();
     }
-    records
-        .nextOffsets()
-        .forEach(
-            (partition, next) -> {
-              idlePartitions.remove(partition);
-              fetcher.addChunk(
-                  requireNonNull(assignment.get(partition)),
-                  RecordChunk.copyRecords(
-                      records.records(partition), PartitionPosition.fromKafka(next)));
-            });
+    records.nextOffsets().forEach((partition, next) -> queueRecords(partition, records, next));
   }
 
-  private void rejectPosition(TopicPartition partition, OffsetOutOfRangeException failure) {
+  private void queueRecords(
+      TopicPartition partition,
+      ConsumerRecords<ByteBuffer, ByteBuffer> records,
+      OffsetAndMetadata next) {
     ChunkQueue queue = requireNonNull(assignment.get(partition));
-    String location =
-        options.describePosition(partition.partition(), queue.getFetchPosition().offset());
+    // An empty response repeats the offset without the leader epoch that detects a truncation.
+    if (next.offset() > queue.getFetchPosition().offset()) {
+      idlePartitions.remove(partition);
+      fetcher.addChunk(
+          queue,
+          RecordChunk.copyRecords(records.records(partition), PartitionPosition.fromKafka(next)));
+    }
+  }
+
+  private void rejectPosition(
+      TopicPartition partition, long offset, OffsetOutOfRangeException failure) {
+    ChunkQueue queue = assignment.get(partition);
+    // The consumer throws a truncation in the poll after its detection, whatever is assigned then.
+    if (queue == null || queue.getFetchPosition().offset() != offset) {
+      return;
+    }
+    String location = options.describePosition(partition.partition(), offset);
     String cause =
         failure instanceof LogTruncationException
             ? "the broker's log was truncated below this offset, so it has lost saved records"

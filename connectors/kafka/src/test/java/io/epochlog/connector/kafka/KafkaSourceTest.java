@@ -52,6 +52,10 @@ class KafkaSourceTest extends SourceContract {
   void closeClients() {
     drivers.forEach(SourceDriver::close);
     topic.close();
+    waitForEndOfFetchThreads();
+  }
+
+  private static void waitForEndOfFetchThreads() {
     await("the end of the fetch threads")
         .atMost(Duration.ofSeconds(30))
         .until(() -> countFetchThreads() == 0);
@@ -137,6 +141,38 @@ class KafkaSourceTest extends SourceContract {
     assertThat(error.inputRejected()).isTrue();
     assertThat(driver.pollRows(2).getLongs(0)).containsExactly(20L, 21L);
     assertThat(driver.getReader().getUnfinishedSplitCount()).isEqualTo(1);
+  }
+
+  /** Kafka reports an idle partition's position without a leader epoch. */
+  @Test
+  void keepsLeaderEpochOfIdlePartition() throws Exception {
+    Source source = createTopic(2).setOption("consumers", "1").createSource(SCHEMA);
+    topic.sendValues(0, formatRows(0, 2));
+    SourceDriver first = openReader(source).pollRows(2);
+    Map<String, ByteString> offsets = first.getReader().getOffsets();
+    first.close();
+    waitForEndOfFetchThreads();
+    topic.sendValues(1, formatRows(2, 3));
+    Map<String, ByteString> startOffsets =
+        Map.of("0", offsets.get("0"), "1", new PartitionPosition(0, 0).encode());
+
+    drivers.add(new SourceDriver(source, SCHEMA, List.of("0", "1"), startOffsets));
+    SourceDriver resumed = drivers.getLast().pollRows(1);
+    topic.sendValues(1, formatRows(3, 4));
+
+    assertThat(PartitionPosition.decode(resumed.pollRows(2).getReader().getOffsets().get("0")))
+        .isEqualTo(new PartitionPosition(2, 0));
+  }
+
+  @Test
+  void offsetBeyondTheEndOfItsLeaderEpochIsATruncation() throws Exception {
+    Source source = createTopic(1).createSource(SCHEMA);
+    topic.sendValues(0, formatRows(0, 3));
+    Map<String, ByteString> offsets = Map.of("0", new PartitionPosition(5, 0).encode());
+
+    drivers.add(new SourceDriver(source, SCHEMA, List.of("0"), offsets));
+
+    assertThat(drivers.getLast().pollUntilError().message()).contains("offset 5", "truncated");
   }
 
   @Test

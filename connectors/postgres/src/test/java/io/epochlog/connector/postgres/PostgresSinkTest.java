@@ -18,6 +18,7 @@ import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.BlackHoleProxy;
 import io.epochlog.testing.PostgresServer;
 import io.epochlog.testing.SinkDriver;
 import io.epochlog.testing.SqlSinkContract;

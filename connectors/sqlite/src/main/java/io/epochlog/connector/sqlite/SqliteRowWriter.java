@@ -43,7 +43,10 @@ final class SqliteRowWriter implements RowWriter {
     this.columns = columns;
     this.options = options;
     keyColumns = columns.stream().filter(column -> options.isKey(column.source())).toList();
-    converters = columns.stream().map(SqliteValues::new).toArray(SqliteValues[]::new);
+    converters =
+        columns.stream()
+            .map(column -> new SqliteValues(column, options.isSummed(column.source())))
+            .toArray(SqliteValues[]::new);
     org.sqlite.Function.create(connection, ExactAddFunction.NAME, new ExactAddFunction());
     // Fails the claim if a keyed mode has no unique index.
     prepareStatement(buildInsertSql()).close();

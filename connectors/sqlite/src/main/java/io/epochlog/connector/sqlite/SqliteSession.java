@@ -76,6 +76,8 @@ final class SqliteSession implements SqlSession {
       enableWriteAheadLog(opened);
       Statements.executeSql(opened, "PRAGMA synchronous = FULL");
       Statements.executeSql(opened, "PRAGMA fullfsync = ON");
+      // SQLite ignores foreign keys unless each connection asks for them.
+      Statements.executeSql(opened, "PRAGMA foreign_keys = ON");
       fileKey = readFileKey();
     } catch (SQLException e) {
       opened.close();
@@ -117,7 +119,12 @@ final class SqliteSession implements SqlSession {
   public List<TableColumn> describeTable(TableName table) throws SQLException {
     return Statements.queryRows(
         requireNonNull(connection),
-        "SELECT name, type FROM pragma_table_info(?) ORDER BY cid",
+        // In a STRICT table, ANY has no affinity, like a column without a type.
+        """
+        SELECT name, CASE WHEN type = 'ANY' THEN
+            iif((SELECT strict FROM pragma_table_list(?1)), '', type) ELSE type END
+        FROM pragma_table_info(?1) ORDER BY cid
+        """,
         row -> new TableColumn(row.getString(1), row.getString(2)),
         table.name());
   }

@@ -15,13 +15,17 @@ import org.jspecify.annotations.Nullable;
 final class SqliteValues {
   private static final int REAL_DIGIT_COUNT = 15;
   private static final long MAX_EXACT_REAL_INTEGER = 1L << 53;
+
+  /** SQLite's conversion of text to a number ignores whatever follows a NUL character. */
   private static final Pattern NUMBER_PATTERN =
-      Pattern.compile("\\s*+[+-]?(\\d++\\.?+\\d*+|\\.\\d++)([eE][+-]?\\d++)?\\s*+");
+      Pattern.compile("\\s*+[+-]?(\\d++\\.?+\\d*+|\\.\\d++)([eE][+-]?\\d++)?\\s*+(?s:\\x00.*+)?");
+
   private static final Pattern CANONICAL_INTEGER_PATTERN = Pattern.compile("0|-?[1-9]\\d{0,14}");
 
   private final TimestampFormatter timestamps = new TimestampFormatter();
   private final ColumnMapping column;
   private final Affinity affinity;
+  private final boolean isSummed;
 
   private enum Affinity {
     NUMERIC,
@@ -30,7 +34,8 @@ final class SqliteValues {
     REAL
   }
 
-  SqliteValues(ColumnMapping column) {
+  SqliteValues(ColumnMapping column, boolean isSummed) {
+    this.isSummed = isSummed;
     this.column = column;
     this.affinity = getAffinity(column.target().typeName().toUpperCase(Locale.ROOT));
   }
@@ -72,6 +77,10 @@ final class SqliteValues {
   }
 
   private Object convertDouble(double value) throws SQLException {
+    if (isSummed && !Double.isFinite(value)) {
+      // Opposite infinities would add up to NaN, and so reset the sum to null.
+      throw column.createMisfitError(value);
+    }
     if (hasTextAffinity()) {
       return Double.toString(value);
     }

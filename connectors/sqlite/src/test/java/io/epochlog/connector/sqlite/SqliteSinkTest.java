@@ -4,6 +4,7 @@ import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
 import static io.epochlog.client.connector.SinkException.Kind.RETRYABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
@@ -21,11 +22,13 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
@@ -139,5 +142,64 @@ final class SqliteSinkTest extends SqlSinkContract {
         .isEqualTo(
             IntStream.range(0, 1000).filter(id -> id != 300).mapToObj(String::valueOf).toList());
     assertThat(queryText("SELECT _seq FROM rejects")).containsExactly("300");
+  }
+
+  @Test
+  void continuesWaitingCommitWhenLockIsReleased() throws Exception {
+    SinkDriver driver = openDriver(SCHEMA, Map.of("lock_timeout", "10m")).addRow(0, 1, "a");
+    FutureTask<?> commit =
+        new FutureTask<>(
+            () -> {
+              driver.commitRows();
+              return true;
+            });
+    try (Connection holder = openConnection()) {
+      Statements.executeSql(holder, "BEGIN EXCLUSIVE");
+      Thread committer = Thread.ofPlatform().start(commit);
+      await().until(() -> committer.getState() == Thread.State.TIMED_WAITING);
+    }
+    commit.get();
+    assertThat(readIds()).containsExactly(1L);
+  }
+
+  @Test
+  void enforcesForeignKeys() throws Exception {
+    executeSql("CREATE TABLE parents AS SELECT 1 AS id");
+    executeSql("CREATE UNIQUE INDEX parent_ids ON parents (id)");
+    executeSql("CREATE TABLE events (id integer REFERENCES parents (id), name text)");
+    SinkDriver driver = openDriver(1).addRow(0, 1, "a").addRow(0, 2, "orphan");
+    assertFailure(REJECTED, driver::commitRows).contains("sequence 1", "FOREIGN KEY");
+  }
+
+  @Test
+  void keepsNumericTextInAnyColumnOfStrictTable() throws Exception {
+    executeSql("CREATE TABLE events (id integer, name any) STRICT");
+    openDriver(1).addRow(0, 1, "007").commitRows();
+    assertThat(queryText("SELECT name FROM events")).containsExactly("007");
+  }
+
+  @Test
+  void storesTextInNumericColumnUnchangedOrRejectsIt() throws Exception {
+    executeSql("CREATE TABLE events (id integer, name numeric)");
+    List<String> names =
+        List.of("12\0", "12\0x", "a\0b", "0x10", "1_000", "1e", " 1", "1.", "+1", "-0", "Inf", "١");
+    SinkDriver driver = openDriver(SCHEMA, Map.of("dead_letter_table", "rejects"));
+    names.forEach(name -> driver.addRow(0, names.indexOf(name), name));
+    driver.commitRows();
+    assertThat(readRows(SCHEMA))
+        .isNotEmpty()
+        .allSatisfy(
+            row ->
+                assertThat(row)
+                    .isEqualTo(
+                        List.of(row.getFirst(), names.get(((Long) row.getFirst()).intValue()))));
+  }
+
+  @Test
+  void rejectsInfiniteIncrement() throws Exception {
+    SinkDriver driver =
+        openDriver(createSchema("id int64", "total float64"), Map.of("mode", "increment"));
+    driver.addRow(0, 1, Double.POSITIVE_INFINITY).addRow(0, 1, Double.NEGATIVE_INFINITY);
+    assertFailure(REJECTED, driver::commitRows).contains("sequence 0", "Infinity");
   }
 }

@@ -1,4 +1,4 @@
-package io.epochlog.connector.postgres;
+package io.epochlog.testing;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -9,30 +9,32 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A loopback proxy whose connections can stay open and discard their bytes for good. */
-final class BlackHoleProxy implements AutoCloseable {
+public final class BlackHoleProxy implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final AtomicInteger outageCount = new AtomicInteger();
   private final int serverPort;
   private volatile boolean forwarding = true;
 
-  BlackHoleProxy(int serverPort) throws IOException {
+  /** Listens on a free port, and forwards to the PostgreSQL server on {@code serverPort}. */
+  public BlackHoleProxy(int serverPort) throws IOException {
     this.serverPort = serverPort;
     Thread.startVirtualThread(this::acceptConnections);
   }
 
-  String getUrl() {
+  /** Returns the JDBC URL of the database {@code postgres} through this proxy. */
+  public String getUrl() {
     return "jdbc:postgresql://127.0.0.1:" + listener.getLocalPort() + "/postgres";
   }
 
   /** Abandons the open connections, and those that arrive before {@link #resumeForwarding}. */
-  void abandonConnections() {
+  public void abandonConnections() {
     forwarding = false;
     outageCount.incrementAndGet();
   }
 
-  void resumeForwarding() {
-
+  /** Forwards the connections that arrive from now on. */
+  public void resumeForwarding() {
     forwarding = true;
   }
 
