@@ -1,5 +1,7 @@
 package io.epochlog.benchmarks.connectors;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.math.Quantiles;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
@@ -23,7 +25,10 @@ public final class ConnectorTimings {
               new Column("merchant", ColumnType.STRING)),
           List.of("card_id"));
 
-  private static final int ROUND_COUNT = 5;
+  private static final int MIN_ROUND_COUNT = 5;
+
+  /** Short runs are repeated for this long, because their times vary more. */
+  private static final Duration MIN_DURATION = Duration.ofSeconds(5);
 
   /** One row of {@link #SCHEMA}, whose count of payments is 1. */
   record Payment(String cardId, long amount, String merchant) {
@@ -60,22 +65,34 @@ public final class ConnectorTimings {
    */
   static void compareCandidates(String title, Map<String, Callable<Duration>> candidates)
       throws Exception {
-    Map<String, List<Long>> millis = new LinkedHashMap<>();
-    for (int round = 0; round <= ROUND_COUNT; round++) {
+    Map<String, List<Double>> millis = new LinkedHashMap<>();
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    for (int round = 0;
+        round <= MIN_ROUND_COUNT || stopwatch.elapsed().compareTo(MIN_DURATION) < 0;
+        round++) {
       for (Map.Entry<String, Callable<Duration>> candidate : candidates.entrySet()) {
         Duration elapsed = candidate.getValue().call();
         if (round > 0) {
           millis
               .computeIfAbsent(candidate.getKey(), _ -> new ArrayList<>())
-              .add(elapsed.toMillis());
+              .add(elapsed.toNanos() / 1e6);
         }
       }
     }
-    millis.values().forEach(Collections::sort);
-    millis.forEach((name, times) -> System.out.printf("%s, %s: %s ms%n", title, name, times));
-    List<Long> medians = millis.values().stream().map(times -> times.get(ROUND_COUNT / 2)).toList();
+    printComparison(title, millis);
+  }
+
+  private static void printComparison(String title, Map<String, List<Double>> millis) {
+    List<Double> medians = new ArrayList<>();
+    millis.forEach(
+        (name, times) -> {
+          medians.add(Quantiles.median().compute(times));
+          System.out.printf(
+              "%s, %s: median %.1f ms, range %.1f-%.1f, %d runs%n",
+              title, name, medians.getLast(), Collections.min(times), Collections.max(times), times.size());
+        });
     System.out.printf(
-        "%s: %d%% of the speed of the fastest bare client%n",
+        "%s: %.0f%% of the speed of the fastest bare client%n",
         title, 100 * Collections.min(medians.subList(1, medians.size())) / medians.getFirst());
   }
 }

@@ -45,7 +45,7 @@ final class SqliteSinkTiming {
     SplittableRandom random = new SplittableRandom();
     Path directory = Files.createTempDirectory("epochlog-timing");
     try {
-      for (int commitRowCount : new int[] {100_000, 2000}) {
+      for (int commitRowCount : new int[] {100_000, 2000, 500}) {
         List<List<Object>> rows =
             IntStream.range(0, Math.max(2 * commitRowCount, 40_000))
                 .mapToObj(row -> FileSourceTiming.drawRow(random, row))

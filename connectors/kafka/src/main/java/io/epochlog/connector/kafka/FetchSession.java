@@ -13,9 +13,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -37,7 +38,7 @@ final class FetchSession implements AutoCloseable {
   private final KafkaOptions options;
   private final Fetcher fetcher;
   private final TopicAdmin admin;
-  private final MetadataWatcher metadata = new MetadataWatcher();
+  private final MetadataWatcher metadata;
   private final KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
   private final Map<ChunkQueue, Long> rejectionNanos = new HashMap<>();
   private final Set<TopicPartition> idlePartitions = new HashSet<>();
@@ -45,14 +46,31 @@ final class FetchSession implements AutoCloseable {
   private CompletableFuture<?> probe = CompletableFuture.completedFuture(null);
   private long probeNanos = System.nanoTime();
 
-  /** Kafka tells a deserializer of each metadata update, if it implements the listener. */
+  /**
+   * Requests the topic's id at each metadata update, so that the answer arrives during the fetch.
+   * Kafka tells a deserializer of those updates, if it implements the listener.
+   */
   private static final class MetadataWatcher extends ByteBufferDeserializer
       implements ClusterResourceListener {
-    private final AtomicBoolean updated = new AtomicBoolean();
+    private final TopicAdmin admin;
+    private final AtomicReference<@Nullable CompletableFuture<TopicDescription>> description =
+        new AtomicReference<>();
+
+    MetadataWatcher(TopicAdmin admin) {
+      this.admin = admin;
+    }
 
     @Override
     public void onUpdate(ClusterResource cluster) {
-      updated.set(true);
+      description.set(admin.requestDescription());
+    }
+
+    /** Waits for the id that was requested at the last update, unless it has been checked. */
+    void verifyTopicId() throws IOException {
+      CompletableFuture<TopicDescription> requested = description.getAndSet(null);
+      if (requested != null) {
+        admin.verifyTopicId(requested.join());
+      }
     }
   }
 
@@ -60,6 +78,7 @@ final class FetchSession implements AutoCloseable {
     this.options = options;
     this.fetcher = fetcher;
     this.admin = admin;
+    metadata = new MetadataWatcher(admin);
     consumer =
         new KafkaConsumer<>(
             options.client().loadProperties(), metadata, new ByteBufferDeserializer());
@@ -116,9 +135,7 @@ final class FetchSession implements AutoCloseable {
     }
     // A consumer follows the name of a recreated topic, at the old offsets and without an error.
     // It learns the new id only from a metadata update, so no record passes one unchecked.
-    if (metadata.updated.getAndSet(false)) {
-      admin.describeTopic();
-    }
+    metadata.verifyTopicId();
     records.nextOffsets().forEach((partition, next) -> queueRecords(partition, records, next));
   }
 

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -24,7 +25,9 @@ import org.apache.kafka.common.TopicPartition;
 /** Asks the brokers about the topic. A failure is unchecked, for {@link KafkaErrors}. */
 final class TopicAdmin implements AutoCloseable {
   private final KafkaOptions options;
-  private final Admin admin;
+
+  /** Created on another thread, so that a consumer can start meanwhile. */
+  private final CompletableFuture<Admin> admin;
 
   /** The topic's name now belongs to another topic, in which the stored offsets mean nothing. */
   static final class RecreatedTopicException extends IOException {
@@ -49,7 +52,7 @@ final class TopicAdmin implements AutoCloseable {
     properties.put(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, timeoutMillis);
     // The other half is for a second broker, if the first is frozen.
     properties.put(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, Math.ceilDiv(timeoutMillis, 2));
-    admin = Admin.create(properties);
+    admin = CompletableFuture.supplyAsync(() -> Admin.create(properties), task -> Thread.ofPlatform().daemon().name("kafka-admin-start").start(task));
   }
 
   /** Runs {@code query} on a connection of its own. */
@@ -64,13 +67,20 @@ final class TopicAdmin implements AutoCloseable {
 
   /** Describes the topic, and checks that it is the one that the job was submitted for. */
   TopicDescription describeTopic() throws RecreatedTopicException {
-    TopicDescription topic =
-        waitForResult(
+    return verifyTopicId(requestDescription().join());
+  }
+
+  /** Asks for the topic's description, without waiting. */
+  CompletableFuture<TopicDescription> requestDescription() {
+    return admin.thenCompose(
+        client ->
             requireNonNull(
-                admin
-                    .describeTopics(List.of(options.topic()))
-                    .topicNameValues()
-                    .get(options.topic())));
+                    client.describeTopics(List.of(options.topic())).topicNameValues().get(options.topic()))
+                .toCompletionStage());
+  }
+
+  /** Returns {@code topic} if it is the one that the job was submitted for. */
+  TopicDescription verifyTopicId(TopicDescription topic) throws RecreatedTopicException {
     String topicId = topic.topicId().toString();
     if (!options.topicId().isEmpty() && !options.topicId().equals(topicId)) {
       throw new RecreatedTopicException(options.topicId(), topicId);
@@ -98,14 +108,18 @@ final class TopicAdmin implements AutoCloseable {
 
   /** Asks each partition's leader, without waiting. */
   ListOffsetsResult requestOffsets(Collection<TopicPartition> partitions, OffsetSpec position) {
-    return admin.listOffsets(
+    return admin.join().listOffsets(
         partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> position)),
         new ListOffsetsOptions(IsolationLevel.READ_COMMITTED));
   }
 
   @Override
   public void close() {
-    admin.close(Duration.ZERO);
+    // A failed creation has nothing to close, and its users have received the failure.
+    Admin client = admin.exceptionally(_ -> null).join();
+    if (client != null) {
+      client.close(Duration.ZERO);
+    }
   }
 
   private static <T> T waitForResult(KafkaFuture<T> future) {
