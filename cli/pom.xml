@@ -56,7 +56,6 @@
     <dependency>
       <groupId>io.epochlog</groupId>
       <artifactId>epochlog-postgres</artifactId>
-      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>io.epochlog</groupId>

@@ -89,7 +89,12 @@ public final class ConnectorTimings {
           medians.add(Quantiles.median().compute(times));
           System.out.printf(
               "%s, %s: median %.1f ms, range %.1f-%.1f, %d runs%n",
-              title, name, medians.getLast(), Collections.min(times), Collections.max(times), times.size());
+              title,
+              name,
+              medians.getLast(),
+              Collections.min(times),
+              Collections.max(times),
+              times.size());
         });
     System.out.printf(
         "%s: %.0f%% of the speed of the fastest bare client%n",

@@ -1,5 +1,6 @@
 package io.epochlog.cli.verify;
 
+import io.epochlog.connector.postgres.PostgresConnections;
 import io.epochlog.connector.sql.Statements;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -46,7 +47,9 @@ public record SinkDatabase(
     if (passwordVariable != null) {
       properties.setProperty("password", System.getenv().getOrDefault(passwordVariable, ""));
     }
-    return DriverManager.getConnection(url, properties);
+    return url.startsWith(SQLITE_PREFIX)
+        ? DriverManager.getConnection(url, properties)
+        : PostgresConnections.openConnection(url, properties);
   }
 
   /** Executes {@code sql} in every shard. */

@@ -130,7 +130,8 @@ final class FetchSession implements AutoCloseable {
       records = consumer.poll(POLL_TIMEOUT);
     } catch (OffsetOutOfRangeException e) {
       admin.describeTopic();
-      e.offsetOutOfRangePartitions().forEach((partition, offset) -> rejectPosition(partition, offset, e));
+      e.offsetOutOfRangePartitions()
+          .forEach((partition, offset) -> rejectPosition(partition, offset, e));
       return;
     }
     // A consumer follows the name of a recreated topic, at the old offsets and without an error.

@@ -52,7 +52,10 @@ final class TopicAdmin implements AutoCloseable {
     properties.put(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, timeoutMillis);
     // The other half is for a second broker, if the first is frozen.
     properties.put(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, Math.ceilDiv(timeoutMillis, 2));
-    admin = CompletableFuture.supplyAsync(() -> Admin.create(properties), task -> Thread.ofPlatform().daemon().name("kafka-admin-start").start(task));
+    admin =
+        CompletableFuture.supplyAsync(
+            () -> Admin.create(properties),
+            task -> Thread.ofPlatform().daemon().name("kafka-admin-start").start(task));
   }
 
   /** Runs {@code query} on a connection of its own. */
@@ -75,7 +78,10 @@ final class TopicAdmin implements AutoCloseable {
     return admin.thenCompose(
         client ->
             requireNonNull(
-                    client.describeTopics(List.of(options.topic())).topicNameValues().get(options.topic()))
+                    client
+                        .describeTopics(List.of(options.topic()))
+                        .topicNameValues()
+                        .get(options.topic()))
                 .toCompletionStage());
   }
 
@@ -108,9 +114,11 @@ final class TopicAdmin implements AutoCloseable {
 
   /** Asks each partition's leader, without waiting. */
   ListOffsetsResult requestOffsets(Collection<TopicPartition> partitions, OffsetSpec position) {
-    return admin.join().listOffsets(
-        partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> position)),
-        new ListOffsetsOptions(IsolationLevel.READ_COMMITTED));
+    return admin
+        .join()
+        .listOffsets(
+            partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> position)),
+            new ListOffsetsOptions(IsolationLevel.READ_COMMITTED));
   }
 
   @Override

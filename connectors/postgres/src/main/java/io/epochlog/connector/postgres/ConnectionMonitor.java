@@ -1,7 +1,8 @@
 package io.epochlog.connector.postgres;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochlog.connector.sql.Statements;
 import java.sql.Connection;
@@ -11,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.Driver;
 import org.postgresql.PGProperty;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +32,14 @@ final class ConnectionMonitor {
       SELECT application_name FROM pg_stat_activity
       WHERE application_name LIKE 'epochlog/%' AND wait_event_type IS DISTINCT FROM 'Client'
       """;
+
+  /** A worker creates a sink for each lane, and all of them share one probe connection. */
+  private static final LoadingCache<Login, ConnectionMonitor> MONITORS =
+      CacheBuilder.newBuilder()
+          .weakValues()
+          .build(CacheLoader.from(login -> new ConnectionMonitor(login.url())));
+
+  private record Login(String url, @Nullable String user, @Nullable String passwordVariable) {}
 
   private static final class Entry {
     private final TrackedSocket socket;
@@ -60,8 +68,13 @@ final class ConnectionMonitor {
   /** A very slow network looks broken, so each closure without a commit doubles the threshold. */
   private int doublingCount;
 
-  ConnectionMonitor(String url) {
+  private ConnectionMonitor(String url) {
     this.url = url;
+  }
+
+  /** Returns this process's monitor of the shard at {@code url}. */
+  static ConnectionMonitor getMonitor(String url, PostgresOptions options) {
+    return MONITORS.getUnchecked(new Login(url, options.user(), options.passwordVariable()));
   }
 
   /**
@@ -93,7 +106,7 @@ final class ConnectionMonitor {
     PGProperty.SOCKET_TIMEOUT.set(properties, PROBE_TIMEOUT_SECONDS);
     while (continueRunning()) {
       if (!listBlockedOperations().isEmpty()) {
-        try (Connection probe = requireNonNull(new Driver().connect(url, properties))) {
+        try (Connection probe = PostgresConnections.openConnection(url, properties)) {
           probeWhileBlocked(probe);
         } catch (SQLException | RuntimeException e) {
           LOG.debug("the probe failed, so the blocked connections keep their timeouts", e);
@@ -116,7 +129,6 @@ final class ConnectionMonitor {
   /** Two consecutive probes must agree, because a reply may be in flight during the first. */
   private synchronized void closeBrokenSockets(
       List<BlockedOperation> blocked, List<String> busyNames) {
-
     for (BlockedOperation operation : blocked) {
       Entry entry = operation.entry();
       Long startNanos = operation.startNanos();

@@ -3,7 +3,8 @@ package io.epochlog.connector.postgres;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * What a sink's connections on one worker have observed, and avoid from then on at a cost in speed.
+ * What the successive connections of a lane have observed, and avoid from then on at a cost in
+ * speed.
  *
  * @param hasDeadlocked whether transactions have deadlocked on each other's keys
  * @param hasReceivedMessages whether the server has sent messages during a COPY

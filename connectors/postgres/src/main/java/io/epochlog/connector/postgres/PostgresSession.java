@@ -26,7 +26,6 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.Driver;
 import org.postgresql.PGProperty;
 import org.postgresql.util.PSQLException;
 import org.slf4j.Logger;
@@ -107,7 +106,7 @@ final class PostgresSession implements SqlSession {
         };
     Connection opened =
         ScopedValue.where(AbortableSocketFactory.SOCKET_LISTENER, listener)
-            .call(() -> requireNonNull(new Driver().connect(url, properties)));
+            .call(() -> PostgresConnections.openConnection(url, properties));
     try {
       opened.setNetworkTimeout(Runnable::run, (int) options.timeout().toMillis());
       evictPredecessors(opened);

@@ -20,7 +20,9 @@ public final class PostgresSinkFactory implements SinkFactory {
   public Sink createSink(ConnectorOptions options, Schema schema) {
     PostgresOptions parsed = PostgresOptions.parse(options, schema);
     return new PostgresSink(
-        parsed, new ObservedHazards(), parsed.urls().stream().map(ConnectionMonitor::new).toList());
+        parsed,
+        new ObservedHazards(),
+        parsed.urls().stream().map(url -> ConnectionMonitor.getMonitor(url, parsed)).toList());
   }
 
   /**

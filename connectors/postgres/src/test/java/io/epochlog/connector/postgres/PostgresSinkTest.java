@@ -366,6 +366,23 @@ final class PostgresSinkTest extends SqlSinkContract {
     assertThat(queryText("SELECT hits FROM events")).containsExactly("2", "2");
   }
 
+  /** The host 127.1 reaches the test's server, and is not spelled like a loopback address. */
+  @Test
+  void requiresVerifiedTlsOfRemoteHostByDefault() throws Exception {
+    String url = server.getUrl().replace("127.0.0.1", "127.1");
+    assertFailure(RETRYABLE, () -> openDriver(SCHEMA, Map.of("url", url)))
+        .contains("does not support SSL", "sslmode=verify-full", "sslmode=disable");
+    openDriver(SCHEMA, Map.of("url", url + "?sslmode=disable")).addRow(0, 1, "a").commitRows();
+  }
+
+  @Test
+  void sharesOneMonitorBetweenTheSinksOfAShard() {
+    PostgresOptions options =
+        PostgresOptions.parse(getConnectionOptions().withOption("table", "events"), SCHEMA);
+    assertThat(ConnectionMonitor.getMonitor(server.getUrl(), options))
+        .isSameAs(ConnectionMonitor.getMonitor(server.getUrl(), options));
+  }
+
   @Test
   void readsPasswordFromTheEnvironment() throws Exception {
     String password = System.getenv("PATH");
