@@ -28,6 +28,7 @@ final class LightLane {
   LightLane(PollingClient client, WorkerIdentity worker, ReaderAssignment assignment) {
     this.client = client;
     this.assignment = assignment;
+    epoch = Collections.min(assignment.getTruncation().getEpochsList());
     PhaseId phase = assignment.getStartPhase();
     id =
         LaneId.newBuilder()

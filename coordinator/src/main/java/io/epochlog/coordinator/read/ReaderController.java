@@ -1,5 +1,7 @@
 package io.epochlog.coordinator.read;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.ArrayListMultimap;
 import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 
@@ -56,6 +58,7 @@ public final class ReaderController {
   private final WorkerRegistry workers;
   private final CommandQueue commands;
   private final CommandQueue backgroundCommands;
+  private final ListMultimap<WorkerIdentity, Integer> laneIndexesByWorker = ArrayListMultimap.create();
   private List<LaneSession> lanes = List.of();
   private PhaseId startPhase = PhaseId.getDefaultInstance();
 
@@ -153,10 +156,12 @@ public final class ReaderController {
   /** Returns the lanes that {@code worker} should run, from the current truncation points. */
   public List<ReaderAssignment> getAssignments(WorkerIdentity worker) {
     followGeneration();
+    if (delivered) {
+      return List.of();
+    }
     List<ReaderAssignment> assignments = new ArrayList<>();
-    for (int i = 0; i < lanes.size() && !delivered; i++) {
+    for (int i : laneIndexesByWorker.get(worker)) {
       LaneSession lane = lanes.get(i);
-      if (lane.getGroup().getWorker().equals(worker)) {
         assignments.add(
             ReaderAssignment.newBuilder()
                 .setStartPhase(startPhase)
@@ -168,7 +173,6 @@ public final class ReaderController {
                 .setTruncation(sink.getTruncationPoints(lane.getRange()))
                 .addAllStartingSequences(sink.getStartingSequences(lane.getRange()))
                 .build());
-      }
     }
     return assignments;
   }
@@ -338,6 +342,10 @@ public final class ReaderController {
         readers.getPlan().getGroupsList().stream()
             .map(group -> new LaneSession(group, term.getActiveNanos()))
             .toList();
+    laneIndexesByWorker.clear();
+    for (int i = 0; i < lanes.size(); i++) {
+      laneIndexesByWorker.put(lanes.get(i).getGroup().getWorker(), i);
+    }
     startTracker = lanes.isEmpty() ? null : readers.createTracker(startPhase);
     commits =
         lanes.isEmpty() || !sink.getSpec().getCoordinated()
