@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A coordinator on real sockets and files. */
 public final class CoordinatorNode implements AutoCloseable {
-  private static final int MAX_IO_THREAD_COUNT = 6;
+  private static final int MAX_IO_THREAD_COUNT = 8;
 
   private final DataDirectory directory;
   private final NodeRuntime runtime;

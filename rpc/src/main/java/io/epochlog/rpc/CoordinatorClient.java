@@ -59,7 +59,7 @@ public final class CoordinatorClient implements AutoCloseable {
             MAX_POLL_DURATION.plusMillis(200),
             DEFAULT.probeDelay(),
             MAX_POLL_DURATION,
-            DEFAULT.probeInterval(),
+            Duration.ofMillis(250),
             DEFAULT.initialRetryDelay(),
             DEFAULT.maxRetryDelay());
 

@@ -20,6 +20,7 @@ import io.epochlog.rpc.netty.NettyRuntime;
 import io.epochlog.rpc.proto.ClusterEvent;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.SourceSpec;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.proto.UpdateJobRequest;
@@ -29,11 +30,13 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -85,6 +88,9 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
   @Option(names = "--failovers", paramLabel = "N", description = "How often to kill the leader.")
   int failoverCount = 3;
 
+  @Option(names = "--base-port", paramLabel = "PORT", description = "By default a free range.")
+  @Nullable Integer basePort;
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -105,9 +111,10 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
   public Integer call() throws IOException {
     try (TemporaryCluster temporary =
         new TemporaryCluster(null, "epochlog-headroom-", this::printNotice)) {
+      LocalClusterOptions options =
+          new LocalClusterOptions().setNodeCount(Role.BLOB, 3).setNodeCount(Role.WORKER, 1);
       LocalCluster cluster =
-          temporary.startCluster(
-              new LocalClusterOptions().setNodeCount(Role.BLOB, 3).setNodeCount(Role.WORKER, 1));
+          temporary.startCluster(basePort == null ? options : options.setBasePort(basePort));
       // Only their credentials are used.
       Iterables.concat(cluster.getNodes(Role.WORKER), cluster.getNodes(Role.BLOB))
           .forEach(LocalNode::killProcess);
@@ -115,15 +122,7 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
           cluster.getNode("blob-0").readConfig().cluster(),
           cluster.getNode("worker-0").readConfig().cluster());
       try (AdminClient admin = cluster.createAdminClient()) {
-        waitForStatus(
-            admin,
-            status ->
-                status.getNodesList().stream()
-                        .filter(
-                            node ->
-                                node.getId().startsWith("light-") && node.getState().equals("up"))
-                        .count()
-                    == workerCount + blobNodeCount);
+        waitForStatus(admin, this::areOnlyLightNodesUp);
         submitJob(admin);
         measureCheckpoints(admin, cluster, "at the start");
         if (backlog.isPositive()) {
@@ -137,6 +136,17 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
       temporary.markSucceeded();
     }
     return ExitCode.OK;
+  }
+
+  /** A plan or a blob on one of the killed real nodes would cause a recovery. */
+  private boolean areOnlyLightNodesUp(GetStatusResponse status) {
+    List<String> upNodeIds =
+        status.getNodesList().stream()
+            .filter(node -> node.getState().equals("up") && !node.getRole().equals("coordinator"))
+            .map(NodeStatus::getId)
+            .toList();
+    return upNodeIds.size() == workerCount + blobNodeCount
+        && upNodeIds.stream().allMatch(nodeId -> nodeId.startsWith("light-"));
   }
 
   /** The nodes' threads are daemons, and end with the process. */

@@ -21,19 +21,21 @@ final class PollingClient {
   private static final LongAdder REQUEST_COUNT = new LongAdder();
 
   private final EventLoop loop;
-  private final CoordinatorClient coordinator;
-
-  /** For the requests of writers and lanes. */
-  private final CoordinatorClient pollCoordinator;
+  private final CoordinatorClient heartbeatClient;
+  private final CoordinatorClient writerClient;
+  private final CoordinatorClient laneClient;
 
   PollingClient(NodeRuntime runtime, ClusterConfig cluster, String name) {
     Endpoint endpoint = runtime.createEndpoint(name);
     loop = endpoint.getLoop();
-    coordinator = new CoordinatorClient(endpoint, cluster, runtime.createRandom());
-    pollCoordinator =
+    heartbeatClient = new CoordinatorClient(endpoint, cluster, runtime.createRandom());
+    writerClient =
         new CoordinatorClient(
             endpoint, cluster, runtime.createRandom(), CoordinatorClient.Options.FOLLOWER);
-    coordinator.addFollower(pollCoordinator);
+    heartbeatClient.addFollower(writerClient);
+    laneClient =
+        new CoordinatorClient(
+            endpoint, cluster, runtime.createRandom(), CoordinatorClient.Options.BACKGROUND);
   }
 
   /** Returns the number of calls that all clients have made. */
@@ -49,7 +51,7 @@ final class PollingClient {
   void sendRequest(Supplier<Request.Builder> request, Consumer<Response> onResponse) {
     REQUEST_COUNT.increment();
     Request message = request.get().build();
-    (message.hasPollAssignments() || message.hasBlobHeartbeat() ? coordinator : pollCoordinator)
+    chooseClient(message)
         .call(message, CALL_TIMEOUT)
         .whenComplete(
             (response, failure) -> {
@@ -59,6 +61,15 @@ final class PollingClient {
                 loop.schedule(RETRY_DELAY, () -> sendRequest(request, onResponse));
               }
             });
+  }
+
+  /** Follows a real worker, whose three clients retry and probe at different rates. */
+  private CoordinatorClient chooseClient(Request request) {
+    return switch (request.getBodyCase()) {
+      case POLL_ASSIGNMENTS, BLOB_HEARTBEAT -> heartbeatClient;
+      case POLL_LOG, REPORT_LANE -> laneClient;
+      default -> writerClient;
+    };
   }
 
   /** Sends a long poll again after each answer, until the caller is fenced. */

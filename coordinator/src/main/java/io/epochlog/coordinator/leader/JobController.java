@@ -1,6 +1,7 @@
 package io.epochlog.coordinator.leader;
 
 import static io.epochlog.coordinator.state.Refusals.createError;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochlog.coordinator.blobs.BlobNodeRegistry;
 import io.epochlog.coordinator.phase.RejectionReason;
@@ -19,12 +20,14 @@ import io.epochlog.coordinator.write.ExternalController;
 import io.epochlog.coordinator.write.WriterController;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.LaneId;
+import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.ReportPhaseResponse;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** The leader's components for one job. */
 final class JobController {
@@ -99,7 +102,7 @@ final class JobController {
   }
 
   /** Counts a report, or counts its rejection. A rejected report never affects a phase. */
-  ReportPhaseResponse recordReport(ReportPhaseRequest report) {
+  CompletableFuture<ReportPhaseResponse> recordReport(ReportPhaseRequest report) {
     String sinkId = report.getPhase().getSinkId();
     SinkState sink = log.findSink(sinkId);
     ReportResult result =
@@ -108,9 +111,13 @@ final class JobController {
             : getSinkEntry(sink).readers().recordReport(report);
     if (result instanceof ReportResult.Rejected(RejectionReason reason)) {
       rejectedReportCount++;
-      return ReportPhaseResponse.newBuilder().setRejectionReason(reason.name()).build();
+      return completedFuture(
+          ReportPhaseResponse.newBuilder().setRejectionReason(reason.name()).build());
     }
-    return ReportPhaseResponse.getDefaultInstance();
+    return result instanceof ReportResult.Accepted
+            && report.getPhase().getKind() == PhaseKind.CHECKPOINT
+        ? writers.answerAcceptedCut()
+        : completedFuture(ReportPhaseResponse.getDefaultInstance());
   }
 
   void addAssignments(WorkerIdentity worker, PollAssignmentsResponse.Builder response) {

@@ -95,7 +95,7 @@ public final class Leader {
       case ALLOCATE_BLOBS ->
           allocateBlobs(request.getAllocateBlobs()).thenApply(response::setAllocateBlobs);
       case REPORT_PHASE ->
-          completedFuture(response.setReportPhase(reportPhase(request.getReportPhase())));
+          reportPhase(request.getReportPhase()).thenApply(response::setReportPhase);
       case ADD_SPLITS -> addSplits(request.getAddSplits());
       case POLL_LOG -> pollLog(request.getPollLog()).thenApply(response::setPollLog);
       case ACQUIRE_READ_BUDGET ->
@@ -211,15 +211,16 @@ public final class Leader {
     return cluster.getJob(logId).getExternalWriters();
   }
 
-  private ReportPhaseResponse reportPhase(ReportPhaseRequest report) {
+  private CompletableFuture<ReportPhaseResponse> reportPhase(ReportPhaseRequest report) {
     return cluster
         .findJob(report.getPhase().getLogId())
         .map(job -> job.recordReport(report))
         .orElseGet(
             () ->
-                ReportPhaseResponse.newBuilder()
-                    .setRejectionReason(RejectionReason.WRONG_LOG_OR_SINK.name())
-                    .build());
+                completedFuture(
+                    ReportPhaseResponse.newBuilder()
+                        .setRejectionReason(RejectionReason.WRONG_LOG_OR_SINK.name())
+                        .build()));
   }
 
   private CompletableFuture<Response.Builder> addSplits(AddSplitsRequest request) {

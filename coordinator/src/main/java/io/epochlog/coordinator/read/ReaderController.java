@@ -1,10 +1,10 @@
 package io.epochlog.coordinator.read;
 
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.ArrayListMultimap;
 import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.epochlog.coordinator.phase.PhaseTracker;
 import io.epochlog.coordinator.phase.RejectionReason;
 import io.epochlog.coordinator.phase.ReportResult;
@@ -58,7 +58,8 @@ public final class ReaderController {
   private final WorkerRegistry workers;
   private final CommandQueue commands;
   private final CommandQueue backgroundCommands;
-  private final ListMultimap<WorkerIdentity, Integer> laneIndexesByWorker = ArrayListMultimap.create();
+  private final ListMultimap<WorkerIdentity, Integer> laneIndexesByWorker =
+      ArrayListMultimap.create();
   private List<LaneSession> lanes = List.of();
   private PhaseId startPhase = PhaseId.getDefaultInstance();
 
@@ -162,17 +163,17 @@ public final class ReaderController {
     List<ReaderAssignment> assignments = new ArrayList<>();
     for (int i : laneIndexesByWorker.get(worker)) {
       LaneSession lane = lanes.get(i);
-        assignments.add(
-            ReaderAssignment.newBuilder()
-                .setStartPhase(startPhase)
-                .setJob(log.getSpec())
-                .setSink(sink.getSpec())
-                .setLaneIndex(i)
-                .setShardIndex(lane.getGroup().getShardIndex())
-                .addAllActors(lane.getGroup().getActorsList())
-                .setTruncation(sink.getTruncationPoints(lane.getRange()))
-                .addAllStartingSequences(sink.getStartingSequences(lane.getRange()))
-                .build());
+      assignments.add(
+          ReaderAssignment.newBuilder()
+              .setStartPhase(startPhase)
+              .setJob(log.getSpec())
+              .setSink(sink.getSpec())
+              .setLaneIndex(i)
+              .setShardIndex(lane.getGroup().getShardIndex())
+              .addAllActors(lane.getGroup().getActorsList())
+              .setTruncation(sink.getTruncationPoints(lane.getRange()))
+              .addAllStartingSequences(sink.getStartingSequences(lane.getRange()))
+              .build());
     }
     return assignments;
   }

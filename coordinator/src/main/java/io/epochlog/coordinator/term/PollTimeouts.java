@@ -36,6 +36,11 @@ public record PollTimeouts(Duration periodPerCaller) {
     return scalePeriod(writerCount, SHORT_TIMEOUT, MAX_PERIOD);
   }
 
+  /** Returns whether so many writers report that the replies would delay a checkpoint. */
+  public boolean shouldHoldReportReplies(int writerCount) {
+    return getWriterTimeout(writerCount).equals(MAX_PERIOD);
+  }
+
   /** Returns how long a lane's poll for the next epoch is held. */
   public Duration getLogTimeout(int laneCount) {
     return scalePeriod(laneCount, LANE_TIMEOUT, MAX_PERIOD);

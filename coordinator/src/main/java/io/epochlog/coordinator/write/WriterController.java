@@ -24,6 +24,7 @@ import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.PollWriterResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.ReportPhaseResponse;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.rpc.proto.WriterId;
@@ -154,6 +155,11 @@ public final class WriterController {
       advance();
     }
     return result;
+  }
+
+  /** Answers a report that {@link #recordReport} has just accepted for the open checkpoint. */
+  public CompletableFuture<ReportPhaseResponse> answerAcceptedCut() {
+    return polls.answerAcceptedCut();
   }
 
   /** Returns whether a checkpoint is between its barrier and its commit. */
@@ -290,6 +296,7 @@ public final class WriterController {
     generation = null;
     cancelBarrierTimer();
     polls.releaseAll();
+    polls.releaseReportReplies();
   }
 
   private boolean needsRescale() {
@@ -400,6 +407,7 @@ public final class WriterController {
     backgroundCommands.deferCommand(Command.newBuilder().setRecordCompletion(lastCompletion));
     listener.recordCheckpoint(
         log, Duration.ofNanos(term.getLoop().getNanoTime() - barrierCutNanos));
+    polls.releaseReportReplies();
     if (log.hasInputEnded()) {
       term.recordEvent(
           "job "

@@ -6,6 +6,7 @@ import io.epochlog.coordinator.term.LongPolls;
 import io.epochlog.coordinator.term.PollTimeouts;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.rpc.proto.PollWriterResponse;
+import io.epochlog.rpc.proto.ReportPhaseResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -18,23 +19,33 @@ final class WriterPolls {
   /** What a writer must learn within a tick. */
   record Conditions(List<String> unusableNodeIds, double rowsPerSecond, boolean hasRoom) {}
 
+  private final PollTimeouts timeouts;
   private final LogState log;
   private final BlobNodeRegistry blobNodes;
   private final LongPolls lowCreditPolls;
   private final LongPolls ampleCreditPolls;
+  private final LongPolls reportReplies;
   private Conditions conditions = new Conditions(List.of(), 0, true);
 
   WriterPolls(Term term, LogState log, BlobNodeRegistry blobNodes) {
     this.log = log;
     this.blobNodes = blobNodes;
+    timeouts = term.getOptions().pollTimeouts();
+    reportReplies = new LongPolls(term.getLoop(), PollTimeouts.SHORT_TIMEOUT);
     lowCreditPolls = new LongPolls(term.getLoop(), PollTimeouts.SHORT_TIMEOUT);
     ampleCreditPolls =
-        new LongPolls(
-            term.getLoop(),
-            () ->
-                term.getOptions()
-                    .pollTimeouts()
-                    .getWriterTimeout(log.getWriters().getPlan().getGroupsCount()));
+        new LongPolls(term.getLoop(), () -> timeouts.getWriterTimeout(getWriterCount()));
+  }
+
+  /** In a large cluster, the reply to a cut's report waits until its checkpoint has ended. */
+  CompletableFuture<ReportPhaseResponse> answerAcceptedCut() {
+    return reportReplies.answerPoll(
+        !timeouts.shouldHoldReportReplies(getWriterCount()),
+        ReportPhaseResponse::getDefaultInstance);
+  }
+
+  void releaseReportReplies() {
+    reportReplies.releaseAll();
   }
 
   /** Answers now if {@code hasNews}, and otherwise holds the poll. */
@@ -62,6 +73,7 @@ final class WriterPolls {
     }
     lowCreditPolls.releaseExpired();
     ampleCreditPolls.releaseExpired();
+    reportReplies.releaseExpired();
   }
 
   void releaseLowCreditPolls() {
@@ -76,5 +88,10 @@ final class WriterPolls {
   void failAll() {
     lowCreditPolls.failAll();
     ampleCreditPolls.failAll();
+    reportReplies.failAll();
+  }
+
+  private int getWriterCount() {
+    return log.getWriters().getPlan().getGroupsCount();
   }
 }
