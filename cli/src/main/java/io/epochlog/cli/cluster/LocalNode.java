@@ -278,10 +278,11 @@ public final class LocalNode {
             .collect(Collectors.joining(File.pathSeparator));
     return Files.writeString(
         directory.resolve("jvm.options"),
-        "%s\n%s\n-cp \"%s\"\n"
+        "%s\n%s\n%s\n-cp \"%s\"\n"
             .formatted(
                 readResource("common.options"),
                 readResource("node.options"),
+                getRole() == Role.COORDINATOR ? readResource("coordinator.options") : "",
                 classPath.replace("\\", "\\\\").replace("\"", "\\\"")));
   }
 

@@ -9,12 +9,13 @@ import java.time.Duration;
  *     election. Heartbeats are sent at half of it, and a failover takes one to three times as long.
  * @param snapshotThresholdBytes the log growth that causes a snapshot, unless the last snapshot was
  *     larger, in which case its size applies
- * @param segmentBytes the size of a log file, which is the unit of compaction and caching
+ * @param segmentBytes the size of a log file, which is the unit of compaction and caching. Starting
+ *     a file adds fsyncs to one commit.
  */
 public record RaftOptions(Duration electionTimeout, long snapshotThresholdBytes, int segmentBytes) {
   /** See journal/coordinator-consensus.md for the measurements behind these values. */
   public static final RaftOptions DEFAULTS =
-      new RaftOptions(Duration.ofMillis(350), 16 << 20, 4 << 20);
+      new RaftOptions(Duration.ofMillis(350), 16 << 20, 16 << 20);
 
   /** The largest command that {@link ReplicatedLog#appendCommand} accepts. */
   public static final int MAX_COMMAND_BYTES = 8 << 20;
