@@ -2,6 +2,7 @@ package io.epochlog.system;
 
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.testing.PostgresServer;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ExecutorService;
 import java.util.function.Predicate;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
@@ -44,7 +46,7 @@ class IcebergTimingIT {
   @Test
   void timesSmallCommits() throws Exception {
     Table bareTable = startJob(20_000);
-    for (int repeat = 0; repeat < 5 * REPEAT_COUNT; repeat++) {
+    for (int repeat = 0; repeat < 10 * REPEAT_COUNT; repeat++) {
       long epoch = cluster.getJob().getCommittedEpoch();
       JobStatus saved = pollJob(status -> status.getCommittedEpoch() > epoch);
       long startNanos = System.nanoTime();
@@ -99,23 +101,19 @@ class IcebergTimingIT {
 
   private void printResult(long rowCount, long sinkNanos, Table bareTable) throws IOException {
     System.out.printf(
-        "%d rows: sink %d ms, bare writer %d ms, bare writer with the sink's dictionary size %d ms%n",
-        rowCount,
-        sinkNanos / 1_000_000,
-        timeBareWriter(bareTable, rowCount, TableProperties.PARQUET_DICT_SIZE_BYTES_DEFAULT)
-            / 1_000_000,
-        timeBareWriter(bareTable, rowCount, 64 << 10) / 1_000_000);
+        "%d rows: sink %d ms, bare writer %d ms%n",
+        rowCount, sinkNanos / 1_000_000, timeBareWriter(bareTable, rowCount) / 1_000_000);
   }
 
-  /** Creating the records is not timed. */
-  private long timeBareWriter(Table table, long rowCount, int dictionaryBytes) throws IOException {
+  /** Has the sink's dictionary size and executor. Creating the records is not timed. */
+  private long timeBareWriter(Table table, long rowCount) throws IOException {
     long startNanos = System.nanoTime();
     long untimedNanos = 0;
     String location = table.locationProvider().newDataLocation(UUID.randomUUID() + ".parquet");
     DataWriter<Record> writer =
         Parquet.writeData(table.io().newOutputFile(location))
             .forTable(table)
-            .set(TableProperties.PARQUET_DICT_SIZE_BYTES, Integer.toString(dictionaryBytes))
+            .set(TableProperties.PARQUET_DICT_SIZE_BYTES, Integer.toString(64 << 10))
             .createWriterFunc(GenericParquetWriter::create)
             .build();
     try (writer) {
@@ -127,7 +125,13 @@ class IcebergTimingIT {
         records.forEach(writer::write);
       }
     }
-    table.newAppend().appendFile(writer.toDataFile()).commit();
+    ExecutorService sameThread = MoreExecutors.newDirectExecutorService();
+    table
+        .newAppend()
+        .scanManifestsWith(sameThread)
+        .writeManifestsWith(sameThread, 1)
+        .appendFile(writer.toDataFile())
+        .commit();
     return System.nanoTime() - startNanos - untimedNanos;
   }
 
