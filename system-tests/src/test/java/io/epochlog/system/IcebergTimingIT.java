@@ -3,6 +3,7 @@ package io.epochlog.system;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import io.epochlog.connector.iceberg.DictionaryAdvisor;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.testing.PostgresServer;
@@ -14,12 +15,14 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Predicate;
+import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.data.parquet.GenericParquetWriter;
+import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.DataWriter;
 import org.apache.iceberg.parquet.Parquet;
 import org.junit.jupiter.api.AutoClose;
@@ -101,18 +104,32 @@ class IcebergTimingIT {
 
   private void printResult(long rowCount, long sinkNanos, Table bareTable) throws IOException {
     System.out.printf(
-        "%d rows: sink %d ms, bare writer %d ms%n",
-        rowCount, sinkNanos / 1_000_000, timeBareWriter(bareTable, rowCount) / 1_000_000);
+        "%d rows: sink %d ms, bare writer %d ms, bare writer without useless dictionaries %d ms%n",
+        rowCount,
+        sinkNanos / 1_000_000,
+        timeBareWriter(bareTable, rowCount, Map.of()) / 1_000_000,
+        timeBareWriter(bareTable, rowCount, createPlainProperties(bareTable)) / 1_000_000);
+  }
+
+  /** Returns the properties that the sink would derive from the last file of {@code table}. */
+  private static Map<String, String> createPlainProperties(Table table) throws IOException {
+    DictionaryAdvisor advisor = new DictionaryAdvisor();
+    try (CloseableIterable<FileScanTask> tasks = table.newScan().includeColumnStats().planFiles()) {
+      advisor.recordFile(table.schema(), tasks.iterator().next().file());
+    }
+    return advisor.getProperties(table.schema());
   }
 
   /** Has the sink's dictionary size and executor. Creating the records is not timed. */
-  private long timeBareWriter(Table table, long rowCount) throws IOException {
+  private long timeBareWriter(Table table, long rowCount, Map<String, String> properties)
+      throws IOException {
     long startNanos = System.nanoTime();
     long untimedNanos = 0;
     String location = table.locationProvider().newDataLocation(UUID.randomUUID() + ".parquet");
     DataWriter<Record> writer =
         Parquet.writeData(table.io().newOutputFile(location))
             .forTable(table)
+            .setAll(properties)
             .set(TableProperties.PARQUET_DICT_SIZE_BYTES, Integer.toString(64 << 10))
             .createWriterFunc(GenericParquetWriter::create)
             .build();

@@ -46,6 +46,7 @@ final class FileStager {
   private static final long MAX_OPEN_PARTITION_BYTES = 32L << 20;
 
   private final Table table;
+  private final DictionaryAdvisor dictionaries;
   private final RowView view;
   private final PartitionKey partition;
   private final PartitionKey nextPartition;
@@ -55,8 +56,9 @@ final class FileStager {
   private final List<String> locations = new ArrayList<>();
   private final List<DataFile> closedFiles = new ArrayList<>();
 
-  FileStager(Table table, Schema schema, SinkClaim claim) {
+  FileStager(Table table, Schema schema, SinkClaim claim, DictionaryAdvisor dictionaries) {
     this.table = table;
+    this.dictionaries = dictionaries;
     view = new RowView(table, schema);
     partition = new PartitionKey(table.spec(), table.schema());
     nextPartition = partition.copy();
@@ -149,6 +151,7 @@ final class FileStager {
     return Parquet.writeData(file)
         .set(TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES, Long.toString(DEFAULT_ROW_GROUP_BYTES))
         .set(TableProperties.PARQUET_DICT_SIZE_BYTES, Long.toString(DEFAULT_DICTIONARY_BYTES))
+        .setAll(dictionaries.getProperties(table.schema()))
         .forTable(table)
         .set(TableProperties.PARQUET_ROW_GROUP_CHECK_MIN_RECORD_COUNT, chunkRowCount)
         .set(TableProperties.PARQUET_ROW_GROUP_CHECK_MAX_RECORD_COUNT, chunkRowCount)
@@ -166,5 +169,6 @@ final class FileStager {
     DataWriter<RowView> writer = requireNonNull(openWriters.remove(largest));
     writer.close();
     closedFiles.add(writer.toDataFile());
+    dictionaries.recordFile(table.schema(), writer.toDataFile());
   }
 }

@@ -33,6 +33,7 @@ final class IcebergConnection implements CoordinatedConnection {
   private final IcebergOptions options;
   private final Schema schema;
   private final SinkClaim claim;
+  private final DictionaryAdvisor dictionaries = new DictionaryAdvisor();
 
   /**
    * Runs catalog calls. Neither catalog client can be aborted, but an interrupt closes the socket
@@ -130,7 +131,7 @@ final class IcebergConnection implements CoordinatedConnection {
     Table current = getTable();
     current.refresh();
     TableSchemas.prepareTable(current, schema);
-    return new FileStager(current, schema, claim);
+    return new FileStager(current, schema, claim, dictionaries);
   }
 
   private void closeCatalog() {
