@@ -25,7 +25,9 @@ import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.StagedCutMessage;
 import io.epochlog.rpc.proto.WriterId;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -67,6 +69,7 @@ public final class LogWriter implements AutoCloseable {
   private final RowBatch group;
   private final ExecutorService encoderThread;
   private final Semaphore events = new Semaphore(0);
+  private final Map<Long, CompletableFuture<Long>> stagingsByCut = new ConcurrentHashMap<>();
   private volatile @Nullable RpcException failure;
   private RowBatch rows;
 
@@ -161,18 +164,29 @@ public final class LogWriter implements AutoCloseable {
 
   /** Blocks until all rows so far are on three replicas and recorded. The cap does not delay it. */
   public StagedCut stageCut() throws InterruptedException {
+    PendingCut pending = beginStaging();
+    waitUntil(() -> writer.getLastStagedCut() >= pending.cut().message.getCutNumber());
+    return pending.cut();
+  }
+
+  /** Like {@link #stageCut}, but returns at once, so that writing goes on during the staging. */
+  public PendingCut beginStaging() {
     flushGroup();
-    // The caller waits anyway, so the last rows need no hand-off to another thread.
+    // The cut must follow the last rows, so another thread would only add a hand-off.
     flushRows(MoreExecutors.directExecutor());
     checkFailure();
     long cutNumber = writer.endCut();
-    waitUntil(() -> writer.getLastStagedCut() >= cutNumber);
-    return new StagedCut(
-        StagedCutMessage.newBuilder()
-            .setWriter(writer.getWriterId())
-            .setVnodes(VnodeRanges.toMessage(vnodes))
-            .setCutNumber(cutNumber)
-            .build());
+    CompletableFuture<Long> staging = new CompletableFuture<>();
+    stagingsByCut.put(cutNumber, staging);
+    completeStagings();
+    return new PendingCut(
+        new StagedCut(
+            StagedCutMessage.newBuilder()
+                .setWriter(writer.getWriterId())
+                .setVnodes(VnodeRanges.toMessage(vnodes))
+                .setCutNumber(cutNumber)
+                .build()),
+        staging);
   }
 
   /** Drops the rows after the last cut. Staged cuts can still be committed, at any later time. */
@@ -182,7 +196,7 @@ public final class LogWriter implements AutoCloseable {
       return;
     }
     closed = true;
-    failure = new RpcException(ErrorCode.FAILED_PRECONDITION, "the writer is closed");
+    recordFailure(new RpcException(ErrorCode.FAILED_PRECONDITION, "the writer is closed"));
     // Frames that are encoded after the loop has ended would never be released.
     encoderThread.shutdown();
     encoding.join();
@@ -248,8 +262,28 @@ public final class LogWriter implements AutoCloseable {
 
   /** The batch holds rows that were accepted, so no later cut may succeed without them. */
   private @Nullable Void recordEncodingFailure(Throwable cause) {
-    failure = RpcException.convertFailure(cause);
+    recordFailure(RpcException.convertFailure(cause));
     return null;
+  }
+
+  private void recordFailure(RpcException cause) {
+    failure = cause;
+    completeStagings();
+    events.release();
+  }
+
+  /** Runs on any thread, after a change of the last staged cut, the failure or the map. */
+  private void completeStagings() {
+    stagingsByCut.forEach(
+        (cutNumber, staging) -> {
+          RpcException cause = failure;
+          if (writer.getLastStagedCut() >= cutNumber) {
+            staging.complete(cutNumber);
+          } else if (cause != null) {
+            staging.completeExceptionally(cause);
+          }
+        });
+    stagingsByCut.values().removeIf(CompletableFuture::isDone);
   }
 
   private void checkFailure() {
@@ -284,6 +318,7 @@ public final class LogWriter implements AutoCloseable {
   private final class WriterEvents implements StagingWriter.Listener {
     @Override
     public void handleProgress() {
+      completeStagings();
       if (events.availablePermits() == 0) {
         events.release();
       }
@@ -291,8 +326,7 @@ public final class LogWriter implements AutoCloseable {
 
     @Override
     public void handleRefusal(RpcException refusal) {
-      failure = refusal;
-      events.release();
+      recordFailure(refusal);
     }
 
     void handleFailure(Throwable cause) {

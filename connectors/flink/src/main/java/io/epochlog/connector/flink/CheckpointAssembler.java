@@ -6,8 +6,10 @@ import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.StagedCut;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.apache.flink.api.common.state.ListState;
 import org.apache.flink.api.common.state.ListStateDescriptor;
@@ -44,11 +46,11 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
   private transient ListState<Checkpoint> checkpointState;
   private transient ListState<Integer> keyGroupCountState;
   private transient Map<Integer, StagedCut> cutsByFirstVnode;
+  private transient NavigableMap<Long, List<StagedCut>> newCutsByBarrierId;
   private transient Checkpoint lastCheckpoint;
   private transient int vnodeCount;
   private transient int keyGroupCount;
   private transient long lastBarrierId;
-  private transient boolean hasNewCuts;
 
   CheckpointAssembler(LogAddress address, boolean startWithoutState) {
     this.address = address;
@@ -68,6 +70,7 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
         store.getListState(new ListStateDescriptor<>("key-group-count", IntSerializer.INSTANCE));
     keyGroupCountState.get().forEach(stored -> keyGroupCount = stored);
     cutsByFirstVnode = new TreeMap<>();
+    newCutsByBarrierId = new TreeMap<>();
     lastBarrierId = context.getRestoredCheckpointId().orElse(0);
     try (LogClient log = address.connect()) {
       vnodeCount = log.getVnodes().getSize();
@@ -86,21 +89,23 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
                     .formatted(keyGroupCount, next.keyGroupCount(), keyGroupCount)));
       }
       keyGroupCount = next.keyGroupCount();
-      cutsByFirstVnode.put(next.cut().getVnodes().start(), next.cut());
-      hasNewCuts = true;
+      newCutsByBarrierId
+          .computeIfAbsent(message.getCheckpointId(), barrierId -> new ArrayList<>())
+          .add(next.cut());
     }
   }
 
+  /** Without alignment, a later barrier's cut can come first, and may not be staged in time. */
   @Override
   public void prepareSnapshotPreBarrier(long checkpointId) {
     lastBarrierId = checkpointId;
-    emitCheckpoint(checkpointId);
+    emitCheckpoint(checkpointId, newCutsByBarrierId.headMap(checkpointId, true));
   }
 
   /** The final checkpoint's id is unknown here, but it is above that of the last barrier. */
   @Override
   public void finish() {
-    emitCheckpoint(lastBarrierId + 1);
+    emitCheckpoint(lastBarrierId + 1, newCutsByBarrierId);
   }
 
   @Override
@@ -132,9 +137,12 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
     }
   }
 
-  private void emitCheckpoint(long checkpointId) {
-    if (hasNewCuts) {
-      hasNewCuts = false;
+  private void emitCheckpoint(long checkpointId, Map<Long, List<StagedCut>> newCuts) {
+    if (!newCuts.isEmpty()) {
+      for (List<StagedCut> cuts : newCuts.values()) {
+        cuts.forEach(cut -> cutsByFirstVnode.put(cut.getVnodes().start(), cut));
+      }
+      newCuts.clear();
       lastCheckpoint = lastCheckpoint.createNext(cutsByFirstVnode.values(), vnodeCount);
       output.collect(new StreamRecord<>(new CommittableSummary<>(0, 1, checkpointId, 1, 0)));
       output.collect(

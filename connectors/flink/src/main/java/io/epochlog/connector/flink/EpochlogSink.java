@@ -106,8 +106,11 @@ public final class EpochlogSink<T>
   @Override
   public DataStream<CommittableMessage<Checkpoint>> addPreCommitTopology(
       DataStream<CommittableMessage<WriterCut>> cuts) {
+    SingleOutputStreamOperator<CommittableMessage<WriterCut>> gatedCuts =
+        cuts.transform("Staging gate", cuts.getType(), new StagingGate());
     SingleOutputStreamOperator<CommittableMessage<Checkpoint>> checkpoints =
-        cuts.global()
+        gatedCuts
+            .global()
             .transform(
                 "Checkpoint assembler",
                 CommittableMessageTypeInfo.of(() -> Serializers.CHECKPOINT),
@@ -117,8 +120,9 @@ public final class EpochlogSink<T>
     // Unless the parallelism counts as configured, the batch scheduler divides the key groups among
     // the subtasks by data volume, and not into the equal ranges that the writers open.
     writer.setParallelism(writer.getParallelism(), true);
-    // Flink prefixes this uid with the sink's, and refuses it if the sink has none.
+    // Flink prefixes these uids with the sink's, and refuses them if the sink has none.
     if (writer.getUid() != null) {
+      gatedCuts.uid("staging-gate");
       checkpoints.uid("checkpoint-assembler");
     }
     return checkpoints.global();

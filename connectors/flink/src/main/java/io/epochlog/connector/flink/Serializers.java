@@ -2,11 +2,11 @@ package io.epochlog.connector.flink;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Futures;
 import io.epochlog.client.embedded.Checkpoint;
 import io.epochlog.client.embedded.StagedCut;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.function.Function;
 import org.apache.flink.core.io.SimpleVersionedSerializer;
 import org.apache.flink.util.function.FunctionWithException;
 
@@ -17,7 +17,7 @@ final class Serializers {
 
   static final SimpleVersionedSerializer<WriterCut> WRITER_CUT =
       new Versioned<>(
-          cut -> Bytes.concat(Ints.toByteArray(cut.keyGroupCount()), cut.cut().toBytes()),
+          Serializers::serializeCut,
           bytes ->
               new WriterCut(
                   StagedCut.fromBytes(Arrays.copyOfRange(bytes, Integer.BYTES, bytes.length)),
@@ -27,8 +27,15 @@ final class Serializers {
 
   private Serializers() {}
 
+  /** The bytes cannot carry the pending staging, so it must end first. */
+  private static byte[] serializeCut(WriterCut cut) throws IOException {
+    Futures.getChecked(cut.staging(), IOException.class);
+    return Bytes.concat(Ints.toByteArray(cut.keyGroupCount()), cut.cut().toBytes());
+  }
+
   private record Versioned<T>(
-      Function<T, byte[]> writer, FunctionWithException<byte[], T, IOException> parser)
+      FunctionWithException<T, byte[], IOException> writer,
+      FunctionWithException<byte[], T, IOException> parser)
       implements SimpleVersionedSerializer<T> {
     @Override
     public int getVersion() {
@@ -36,7 +43,7 @@ final class Serializers {
     }
 
     @Override
-    public byte[] serialize(T value) {
+    public byte[] serialize(T value) throws IOException {
       return writer.apply(value);
     }
 

@@ -2,6 +2,7 @@ package io.epochlog.connector.flink;
 
 import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.LogWriter;
+import io.epochlog.client.embedded.PendingCut;
 import io.epochlog.core.row.RowBuilder;
 import java.io.IOException;
 import java.util.Collection;
@@ -22,6 +23,7 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
   private final KeyPartitioning partitioning;
   private final Counter sentRecords;
   private final LogWriter writer;
+  private boolean inputEnded;
 
   /** Takes ownership of {@code log}. */
   SubtaskWriter(
@@ -58,11 +60,19 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
 
   /** Flink calls {@link #prepareCommit} next, which does the work. */
   @Override
-  public void flush(boolean endOfInput) {}
+  public void flush(boolean endOfInput) {
+    inputEnded = endOfInput;
+  }
 
   @Override
   public Collection<WriterCut> prepareCommit() throws InterruptedException {
-    return List.of(new WriterCut(writer.stageCut(), partitioning.getKeyGroupCount()));
+    if (inputEnded) {
+      // Without checkpoints, nothing else would wait before the commit and the close.
+      return List.of(new WriterCut(writer.stageCut(), partitioning.getKeyGroupCount()));
+    }
+    PendingCut pending = writer.beginStaging();
+    return List.of(
+        new WriterCut(pending.cut(), partitioning.getKeyGroupCount(), pending.staging()));
   }
 
   @Override

@@ -1,8 +1,16 @@
 package io.epochlog.connector.flink;
 
 import io.epochlog.client.embedded.StagedCut;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /**
- * What a subtask has staged at a barrier, and the number of key groups that it divided keys among.
+ * A subtask's cut at a barrier, and the number of key groups that it divided keys among. Whoever
+ * drops {@code staging} must keep the checkpoint from completing before it has succeeded.
  */
-public record WriterCut(StagedCut cut, int keyGroupCount) {}
+public record WriterCut(StagedCut cut, int keyGroupCount, Future<?> staging) {
+  /** Creates a cut that nobody has to wait for. */
+  WriterCut(StagedCut cut, int keyGroupCount) {
+    this(cut, keyGroupCount, CompletableFuture.completedFuture(cut));
+  }
+}
