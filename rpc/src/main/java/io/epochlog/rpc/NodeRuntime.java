@@ -12,6 +12,14 @@ public interface NodeRuntime extends AutoCloseable {
   /** Creates an executor with at most {@code threadCount} threads. */
   TaskExecutor createExecutor(String name, int threadCount);
 
+  /**
+   * Creates an executor for work that no checkpoint waits for. Its threads have the lowest
+   * priority, which HotSpot on Linux applies only with {@code -XX:ThreadPriorityPolicy=1}.
+   */
+  default TaskExecutor createBackgroundExecutor(String name, int threadCount) {
+    return createExecutor(name, threadCount);
+  }
+
   /** Creates an independent generator for use by one thread. */
   RandomGenerator createRandom();
 

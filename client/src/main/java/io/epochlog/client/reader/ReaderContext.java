@@ -78,7 +78,7 @@ public final class ReaderContext {
   }
 
   TaskExecutor createLaneExecutor(String name) {
-    return runtime.createExecutor(name, 1);
+    return runtime.createBackgroundExecutor(name, 1);
   }
 
   /** Keeps a future from swallowing an exception of {@code callback}, which would hang a lane. */

@@ -1,5 +1,7 @@
 package io.epochlog.client.writer;
 
+import com.google.common.primitives.Booleans;
+import com.google.common.primitives.Ints;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +18,9 @@ final class Append {
   final long endOffset;
   final long sentNanos;
   final Duration timeout;
+
+  /** Whether the frames include an index, for which a checkpoint waits. */
+  final boolean endsCut;
 
   /** By replica index, identifies the only request whose failure counts. */
   final int[] attemptNumbers;
@@ -41,6 +46,7 @@ final class Append {
     this.endOffset = blob.sentLength;
     this.sentNanos = sentNanos;
     this.timeout = timeout;
+    this.endsCut = frames.stream().anyMatch(IndexFrame.class::isInstance);
     this.missingReplicaCount = blob.replicas.size();
     this.attemptNumbers = new int[missingReplicaCount];
     this.withheld = new boolean[missingReplicaCount];
@@ -48,6 +54,11 @@ final class Append {
 
   long getLength() {
     return endOffset - offset;
+  }
+
+  /** Returns whether a replica has refused this append or an earlier one for lack of room. */
+  boolean wasWithheld() {
+    return Booleans.contains(withheld, true) || Ints.max(attemptNumbers) > 0;
   }
 
   boolean isAwaiting(int replicaIndex) {

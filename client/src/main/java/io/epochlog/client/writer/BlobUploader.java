@@ -33,8 +33,8 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
 
   private static final Logger LOG = LoggerFactory.getLogger(BlobUploader.class);
 
-  /** A timer that is this late means that this process was paused, and has replies to read. */
-  private static final Duration PAUSE_THRESHOLD = Duration.ofMillis(20);
+  /** Lets a checkpoint finish before the allocation and the TLS handshakes of a rotation start. */
+  private static final Duration ROTATION_DELAY = Duration.ofMillis(100);
 
   private final WriterContext context;
   private final UploadOptions options;
@@ -42,17 +42,17 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   private final Listener listener;
   private final StandbyBlobs standbys;
   private final AppendSender sender;
-  private final HedgeDelay hedgeDelay;
+  private final HedgeTimer hedgeTimer;
   private final Deque<Frame> queuedFrames = new ArrayDeque<>();
   private final Deque<Append> inFlightAppends = new ArrayDeque<>();
   private final List<TargetBlob> endedBlobs = new ArrayList<>();
   private @Nullable TargetBlob openBlob;
   private @Nullable ScheduledTask lingerTimer;
-  private @Nullable ScheduledTask hedgeTimer;
   private long queuedBytes;
   private long inFlightBytes;
   private boolean flushRequested;
   private boolean openedFirstBlob;
+  private boolean sentFirstAppend;
   private boolean progressedSinceSwitch;
   private String lastSwitchReason = "";
 
@@ -63,7 +63,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     this.listener = listener;
     this.standbys = new StandbyBlobs(context, loop, writer, this);
     this.sender = new AppendSender(context, loop, inFlightAppends, this);
-    this.hedgeDelay = new HedgeDelay(options);
+    this.hedgeTimer = new HedgeTimer(loop, options, inFlightAppends, this::switchFromSlowReplicas);
   }
 
   /** Allocates the first blob and its standbys ahead of the first frame. */
@@ -95,7 +95,9 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     }
     flushRequested = false;
     if (queuedFrames.isEmpty()) {
-      cancelTimer(lingerTimer);
+      if (lingerTimer != null) {
+        lingerTimer.cancel();
+      }
       lingerTimer = null;
     } else if (lingerTimer == null) {
       lingerTimer = loop.schedule(options.lingerDelay(), this::flushFrames);
@@ -150,7 +152,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
       findOpenBlob();
     }
     sendFrames();
-    restartHedgeTimer();
+    hedgeTimer.restartTimer();
   }
 
   @Override
@@ -198,6 +200,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   private void sendAppend(TargetBlob blob) {
     if (blob.sentLength == 0) {
       loop.schedule(options.maxBlobAge(), () -> expireBlob(blob));
+      blob.rotationNanos = loop.getNanoTime() + drawRotationAgeNanos();
     }
     List<Frame> frames = new ArrayList<>();
     CompositeByteBuf payload = context.endpoint.getAllocator().compositeBuffer(Integer.MAX_VALUE);
@@ -216,35 +219,64 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     inFlightAppends.add(append);
     blob.inFlightAppendCount++;
     sender.sendAppend(append);
+    if (append.endsCut) {
+      hedgeTimer.restartTimer();
+    }
+  }
+
+  /** The writers of a generation start together, so the first age is random to spread them out. */
+  private long drawRotationAgeNanos() {
+    long ageNanos = options.maxBlobAge().toNanos() / 20 * 19;
+    boolean first = !sentFirstAppend;
+    sentFirstAppend = true;
+    return first ? context.random.nextLong(ageNanos / 2, ageNanos + 1) : ageNanos;
+  }
+
+  /**
+   * Rotates just after a cut, so that the next barrier finds the new blob and its standbys ready.
+   */
+  private void rotateAfterCut(TargetBlob blob) {
+    if (blob == openBlob && !standbys.isEmpty()) {
+      endOpenBlob();
+      findOpenBlob();
+    }
   }
 
   /** An acknowledgement covers every earlier append of its blob, whose reply may have been lost. */
   @Override
   public void handleAcknowledgement(Append acknowledged, int replicaIndex) {
     long nowNanos = loop.getNanoTime();
+    boolean late = false;
     for (Append append : inFlightAppends) {
       if (append.blob == acknowledged.blob
           && append.endOffset <= acknowledged.endOffset
           && append.isAwaiting(replicaIndex)) {
         if (--append.missingReplicaCount == 0) {
-          hedgeDelay.recordLag(nowNanos - append.lastAcknowledgementNanos);
+          late |= hedgeTimer.recordLastAcknowledgement(append);
         }
         append.lastAcknowledgementNanos = nowNanos;
       }
     }
     acknowledged.blob.acknowledgedLengths[replicaIndex] = acknowledged.endOffset;
+    acknowledged.blob.acknowledgementNanos[replicaIndex] = nowNanos;
+    if (late) {
+      rotateFromSlowReplica(acknowledged.blob, replicaIndex);
+    }
     while (!inFlightAppends.isEmpty() && inFlightAppends.element().missingReplicaCount == 0) {
       completeAppend(inFlightAppends.remove(), nowNanos);
     }
     if (openBlob != null && openBlob.expired) {
       expireBlob(openBlob);
     }
-    restartHedgeTimer();
+    hedgeTimer.restartTimer();
   }
 
   private void completeAppend(Append append, long nowNanos) {
     retireAppend(append);
     progressedSinceSwitch = true;
+    if (append.endsCut && nowNanos - append.blob.rotationNanos >= 0) {
+      loop.schedule(ROTATION_DELAY, () -> rotateAfterCut(append.blob));
+    }
     long heldBytes = 0;
     for (Frame frame : append.frames) {
       append.blob.lastCutNumber = Math.max(append.blob.lastCutNumber, frame.cutNumber);
@@ -272,32 +304,15 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     flushFrames();
   }
 
-  /** Lag is relative to the other replicas: a writer whose own link is saturated gains nothing. */
-  private void restartHedgeTimer() {
-    cancelTimer(hedgeTimer);
-    hedgeTimer = null;
-    Append oldest = inFlightAppends.peek();
-    if (oldest != null && oldest.missingReplicaCount < oldest.blob.replicas.size()) {
-      long nowNanos = loop.getNanoTime();
-      long delayNanos =
-          hedgeDelay.getDelayNanos(oldest.getLength(), nowNanos) * oldest.missingReplicaCount;
-      scheduleHedge(oldest, Math.max(0, oldest.lastAcknowledgementNanos + delayNanos - nowNanos));
+  /** A replica that keeps acknowledging late gets no more appends, and nothing is sent again. */
+  private void rotateFromSlowReplica(TargetBlob blob, int replicaIndex) {
+    List<String> slowNodes = List.of(blob.nodeIds.get(replicaIndex));
+    standbys.suspectNodes(slowNodes);
+    TargetBlob standby = blob == openBlob ? standbys.takeStandby(slowNodes) : null;
+    if (standby != null) {
+      endOpenBlob();
+      openBlob = standby;
     }
-  }
-
-  private void scheduleHedge(Append append, long delayNanos) {
-    long dueNanos = loop.getNanoTime() + delayNanos;
-    hedgeTimer =
-        loop.schedule(
-            Duration.ofNanos(delayNanos),
-            () -> {
-              if (loop.getNanoTime() - dueNanos > PAUSE_THRESHOLD.toNanos() && !append.deferred) {
-                append.deferred = true;
-                scheduleHedge(append, PAUSE_THRESHOLD.toNanos());
-              } else {
-                switchFromSlowReplicas(append);
-              }
-            });
   }
 
   /** Without a standby that avoids the slow replicas, waiting for them is the fastest option. */
@@ -310,7 +325,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
       return;
     }
     long nowNanos = loop.getNanoTime();
-    hedgeDelay.recordSwitch(nowNanos);
+    hedgeTimer.recordSwitch();
     switchBlob(
         "%s lagged %d ms behind the other replicas of blob %s"
             .formatted(
@@ -326,7 +341,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     lastSwitchReason = reason;
     endOpenBlob();
     requeueInFlightFrames();
-    restartHedgeTimer();
+    hedgeTimer.restartTimer();
     if (progressedSinceSwitch) {
       standbys.resetBackoff();
       progressedSinceSwitch = false;
@@ -341,12 +356,6 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
         queuedFrames.addFirst(append.frames.get(index));
         queuedBytes += append.frames.get(index).getHeldBytes();
       }
-    }
-  }
-
-  private static void cancelTimer(@Nullable ScheduledTask timer) {
-    if (timer != null) {
-      timer.cancel();
     }
   }
 }

@@ -24,5 +24,5 @@ public record BufferOptions(
     int maxBlocksPerCut) {
   /** The production values, for 1 GiB of heap and 512 MiB of direct memory. */
   public static final BufferOptions DEFAULT =
-      new BufferOptions(256 << 10, 4, 64 << 20, 256 << 20, 4 << 20, 64 << 20, 200_000);
+      new BufferOptions(256 << 10, 4, 64 << 20, 256 << 20, 2 << 20, 64 << 20, 200_000);
 }

@@ -19,6 +19,7 @@ final class HedgeDelay {
   private static final int TOLERATED_SWITCH_COUNT = 4;
 
   private static final int MAX_SWITCH_COUNT = 8;
+  private static final int CHECKPOINT_DELAY_DIVISOR = 4;
 
   private final long minNanos;
   private final long maxNanos;
@@ -44,9 +45,11 @@ final class HedgeDelay {
     lastSwitchNanos = nowNanos;
   }
 
-  long getDelayNanos(long appendBytes, long nowNanos) {
+  /** Returns the delay, whose minimum is lower if {@code checkpointWaiting}. */
+  long getDelayNanos(long appendBytes, long nowNanos, boolean checkpointWaiting) {
     int recentCount = countRecentSwitches(nowNanos);
-    long baseNanos = Math.max(minNanos, meanLagNanos + 4 * lagDeviationNanos);
+    long floorNanos = checkpointWaiting ? minNanos / CHECKPOINT_DELAY_DIVISOR : minNanos;
+    long baseNanos = Math.max(floorNanos, meanLagNanos + 4 * lagDeviationNanos);
     long limitNanos = maxNanos << Math.max(0, recentCount - TOLERATED_SWITCH_COUNT);
     return Math.min(baseNanos << recentCount, limitNanos) + appendBytes * NANOS_PER_BYTE;
   }

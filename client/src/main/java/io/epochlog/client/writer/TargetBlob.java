@@ -17,6 +17,9 @@ final class TargetBlob {
   /** By replica index, the length that the replica has fsynced. */
   final long[] acknowledgedLengths;
 
+  /** By replica index, when a positive acknowledged length last grew. */
+  final long[] acknowledgementNanos;
+
   /** By replica index, whether the replica has refused an append for lack of room. */
   final boolean[] resendScheduled;
 
@@ -31,6 +34,9 @@ final class TargetBlob {
   /** The greatest length in a cut report, which keeps reported lengths from falling. */
   long reportedLength;
 
+  /** A cut that ends after this time ends the blob. It is set by the first append. */
+  long rotationNanos;
+
   boolean expired;
 
   TargetBlob(BlobPlacement placement, int maxCutCount) {
@@ -39,6 +45,7 @@ final class TargetBlob {
     replicas = placement.getReplicasList();
     nodeIds = replicas.stream().map(Replica::getNodeId).toList();
     acknowledgedLengths = new long[replicas.size()];
+    acknowledgementNanos = new long[replicas.size()];
     resendScheduled = new boolean[replicas.size()];
   }
 

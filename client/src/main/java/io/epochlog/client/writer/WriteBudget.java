@@ -13,11 +13,10 @@ final class WriteBudget {
   /** A barrier waits behind the pending frames, so their limit falls when appends take longer. */
   private static final long TARGET_APPEND_NANOS = Duration.ofMillis(100).toNanos();
 
-  /**
-   * The target while the limit is at most its initial value. A disk with slow fsyncs needs more
-   * bytes in flight to keep up with the source, and fewer would not make it faster.
-   */
-  private static final long SMALL_LIMIT_TARGET_NANOS = Duration.ofMillis(500).toNanos();
+  /** The greatest target, which applies only while the limit is at most its initial value. */
+  private static final long MAX_TARGET_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final long LATENCY_WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** The source's copy of a row, the buffer with its spare capacity, and the encoder's scratch. */
   private static final int WORKING_BYTES_PER_VALUE_BYTE = 4;
@@ -32,6 +31,12 @@ final class WriteBudget {
   private long pendingBytes;
   private long pendingLimitBytes;
   private boolean cutFull;
+
+  /** The shortest append of the current window, and of the one before it. */
+  private long minLatencyNanos = MAX_TARGET_NANOS;
+
+  private long previousMinLatencyNanos = MAX_TARGET_NANOS;
+  private long windowIndex;
 
   /** A decaying maximum. */
   private long peakFlushBytes;
@@ -74,10 +79,8 @@ final class WriteBudget {
 
   synchronized void recordDurableBytes(long frameBytes, long latencyNanos) {
     pendingBytes -= frameBytes;
-    long targetNanos =
-        pendingLimitBytes > computeInitialLimitBytes(options)
-            ? TARGET_APPEND_NANOS
-            : SMALL_LIMIT_TARGET_NANOS;
+    recordLatency(latencyNanos);
+    long targetNanos = computeTargetNanos();
     pendingLimitBytes += latencyNanos > targetNanos ? -frameBytes / 2 : frameBytes / 2;
     pendingLimitBytes =
         Math.max(options.minPendingBytes(), Math.min(pendingLimitBytes, options.maxPendingBytes()));
@@ -100,6 +103,30 @@ final class WriteBudget {
     long flushBytes = Math.max(options.blockBytes(), Math.max(peakFlushBytes, assumedFlushBytes));
     long workingBytes = getShare(options.workingBytes()) / WORKING_BYTES_PER_VALUE_BYTE;
     return (int) Math.max(1, Math.min(workingBytes, getFreePendingBytes()) / flushBytes);
+  }
+
+  private void recordLatency(long latencyNanos) {
+    long currentIndex = context.endpoint.getLoop().getNanoTime() / LATENCY_WINDOW_NANOS;
+    if (currentIndex != windowIndex) {
+      previousMinLatencyNanos =
+          currentIndex == windowIndex + 1 ? minLatencyNanos : MAX_TARGET_NANOS;
+      minLatencyNanos = MAX_TARGET_NANOS;
+      windowIndex = currentIndex;
+    }
+    minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
+  }
+
+  /**
+   * Latency above that of the shortest recent append is queueing, which a lower limit removes. A
+   * disk with slow fsyncs delays every append, by up to two fsyncs, and needs its bytes in flight
+   * to keep up with the source.
+   */
+  private long computeTargetNanos() {
+    if (pendingLimitBytes > computeInitialLimitBytes(options)) {
+      return TARGET_APPEND_NANOS;
+    }
+    long baseNanos = Math.min(minLatencyNanos, previousMinLatencyNanos);
+    return Math.min(MAX_TARGET_NANOS, TARGET_APPEND_NANOS + 2 * baseNanos);
   }
 
   /** There is room for two of the largest flushes, so that one is encoded while one is sent. */

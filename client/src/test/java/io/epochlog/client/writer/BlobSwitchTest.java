@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +46,35 @@ class BlobSwitchTest {
     assertThat(report.getExtents(0).hasIndex()).isFalse();
     assertThat(fixture.blobNodes.getReplicaNodeIds(getBlobIds(report).get(1)))
         .doesNotContain(nodeId);
+    assertThat(report.getClosedBlobIdsList()).contains(1L);
+  }
+
+  @Test
+  void switchesSoonerWhileCheckpointWaits() {
+    fixture.appendBlocks(2);
+    fixture.runForMillis(100);
+    fixture.blobNodes.getNode("blob-0").freeze();
+
+    assertThat(getBlobIds(fixture.completeCheckpoint(Duration.ofMillis(40)))).hasSize(2);
+  }
+
+  @Test
+  void rotatesWithoutResendingWhileLateReplicaKeepsAcknowledging() {
+    fixture.appendBlocks(1);
+    fixture.runForMillis(100);
+    AtomicInteger delayMillis = new AtomicInteger();
+    fixture.delayAppendReplies(
+        message ->
+            Duration.ofMillis(message.sender().equals("blob-0") ? delayMillis.addAndGet(60) : 0));
+    int previousAppendCount = fixture.blobNodes.getAppendCount();
+    fixture.appendBlocks(12);
+    fixture.runForMillis(3);
+    assertThat(fixture.blobNodes.getAppendCount() - previousAppendCount).isGreaterThan(3);
+    fixture.runForMillis(1000);
+
+    CutReport report = fixture.completeCheckpoint();
+
+    assertThat(fixture.blobNodes.readIndex(report).getBlockBlobIdsList()).containsOnly(1L);
     assertThat(report.getClosedBlobIdsList()).contains(1L);
   }
 

@@ -95,7 +95,7 @@ final class NettyEndpoint implements Endpoint {
             new DefaultThreadFactory(name, true),
             epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     loop = new NettyEventLoop(group.next());
-    resolver = new PoolExecutor(name + "-resolver", 2, executor -> {});
+    resolver = new PoolExecutor(name + "-resolver", 2, Thread.NORM_PRIORITY, executor -> {});
     context =
         new EndpointContext(
             cluster.clusterId(),

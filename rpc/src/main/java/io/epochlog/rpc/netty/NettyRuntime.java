@@ -75,7 +75,16 @@ public final class NettyRuntime implements NodeRuntime {
 
   @Override
   public TaskExecutor createExecutor(String name, int threadCount) {
-    TaskExecutor executor = new PoolExecutor(name, threadCount, executors::remove);
+    return createPool(name, threadCount, Thread.NORM_PRIORITY);
+  }
+
+  @Override
+  public TaskExecutor createBackgroundExecutor(String name, int threadCount) {
+    return createPool(name, threadCount, Thread.MIN_PRIORITY);
+  }
+
+  private TaskExecutor createPool(String name, int threadCount, int priority) {
+    TaskExecutor executor = new PoolExecutor(name, threadCount, priority, executors::remove);
     executors.add(executor);
     return executor;
   }

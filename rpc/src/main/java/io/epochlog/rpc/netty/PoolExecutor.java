@@ -33,9 +33,9 @@ final class PoolExecutor implements TaskExecutor {
   private int threadCount;
   private boolean closed;
 
-  PoolExecutor(String name, int threadCount, Consumer<PoolExecutor> onClose) {
+  PoolExecutor(String name, int threadCount, int priority, Consumer<PoolExecutor> onClose) {
     // Netty's allocators cache buffers only on threads from its own factory.
-    this.threadFactory = new DefaultThreadFactory(name, true);
+    this.threadFactory = new DefaultThreadFactory(name, true, priority);
     this.maxThreadCount = threadCount;
     this.onClose = onClose;
   }

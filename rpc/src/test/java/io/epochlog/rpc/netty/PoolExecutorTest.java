@@ -9,7 +9,8 @@ import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 
 class PoolExecutorTest {
-  private final PoolExecutor executor = new PoolExecutor("test", 3, closed -> {});
+  private final PoolExecutor executor =
+      new PoolExecutor("test", 3, Thread.NORM_PRIORITY, closed -> {});
 
   @Test
   void runsAtMostThreadCountTasksAtOnceAndFinishesQueuedOnesAfterClose() throws Exception {
