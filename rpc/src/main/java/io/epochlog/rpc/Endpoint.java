@@ -42,6 +42,18 @@ public interface Endpoint extends AutoCloseable {
   void connect(String address);
 
   /**
+   * Opens the connection to a blob node and sends it padding, once for each connection. The first
+   * bulk transfer between two machines can take a retransmission timeout; see
+   * journal/full-scale-run.md. Must be called on the loop.
+   *
+   * @return a future that completes normally when that has ended, even if it failed
+   */
+  default CompletableFuture<?> warmUpConnection(String address) {
+    connect(address);
+    return CompletableFuture.completedFuture(true);
+  }
+
+  /**
    * Serves requests on {@code address}. Returns once it is bound; must not be called on the loop.
    */
   void listen(String address, RequestHandler handler);

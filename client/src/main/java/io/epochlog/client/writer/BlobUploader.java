@@ -171,7 +171,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
       endOpenBlob();
     }
     if (openBlob == null) {
-      openBlob = standbys.takeStandby(List.of());
+      openBlob = standbys.takeStandby();
       openedFirstBlob |= openBlob != null;
     }
     return openBlob;
@@ -308,7 +308,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   private void rotateFromSlowReplica(TargetBlob blob, int replicaIndex) {
     List<String> slowNodes = List.of(blob.nodeIds.get(replicaIndex));
     standbys.suspectNodes(slowNodes);
-    TargetBlob standby = blob == openBlob ? standbys.takeStandby(slowNodes) : null;
+    TargetBlob standby = blob == openBlob ? standbys.takeWarmStandby(slowNodes) : null;
     if (standby != null) {
       endOpenBlob();
       openBlob = standby;
@@ -319,7 +319,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   private void switchFromSlowReplicas(Append append) {
     List<String> slowNodes = append.blob.findLaggingNodes(append.endOffset);
     standbys.suspectNodes(slowNodes);
-    TargetBlob standby = standbys.takeStandby(slowNodes);
+    TargetBlob standby = standbys.takeWarmStandby(slowNodes);
     if (standby == null) {
       standbys.requestStandbyAvoiding(slowNodes);
       return;

@@ -31,6 +31,8 @@ final class HedgeDelay {
   HedgeDelay(UploadOptions options) {
     minNanos = options.minHedgeDelay().toNanos();
     maxNanos = options.maxHedgeDelay().toNanos();
+    // All writers of a new generation upload their backlog at once, and replicas lag for a while.
+    lagDeviationNanos = minNanos / 2;
   }
 
   /** Records the time between an append's last two acknowledgements. */

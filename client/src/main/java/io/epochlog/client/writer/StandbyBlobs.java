@@ -11,13 +11,19 @@ import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.WriterId;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +55,9 @@ final class StandbyBlobs {
   /** When each node was last slow or failed, as far as this writer has seen. */
   private final Map<String, Long> suspicionNanosByNode = new TreeMap<>();
 
+  /** The previous generation's sets, so that the first checkpoint waits for no new connection. */
+  private final Queue<List<String>> preferredReplicaSets;
+
   private List<String> unusableNodeIds = List.of();
   private List<String> openNodeIds = List.of();
   private List<String> slowNodeIds = List.of();
@@ -66,6 +75,7 @@ final class StandbyBlobs {
     this.loop = loop;
     this.writer = writer;
     this.listener = listener;
+    this.preferredReplicaSets = new ArrayDeque<>(context.warmReplicaSets);
     this.backoff = new Backoff(Duration.ofMillis(10), Duration.ofMillis(500), context.random);
   }
 
@@ -78,11 +88,22 @@ final class StandbyBlobs {
     return allocationError;
   }
 
-  /** Removes and returns the least suspected standby that avoids {@code avoidedNodeIds}. */
-  @Nullable TargetBlob takeStandby(Collection<String> avoidedNodeIds) {
+  /** Removes and returns the least suspected standby. */
+  @Nullable TargetBlob takeStandby() {
+    return takeBestStandby(standby -> true);
+  }
+
+  /**
+   * Like {@link #takeStandby}, for a standby that is likely to be faster than {@code slowNodes}.
+   */
+  @Nullable TargetBlob takeWarmStandby(Collection<String> slowNodes) {
+    return takeBestStandby(standby -> standby.warm && !standby.hasReplicaOn(slowNodes));
+  }
+
+  private @Nullable TargetBlob takeBestStandby(Predicate<TargetBlob> filter) {
     TargetBlob best = null;
     for (TargetBlob standby : standbys) {
-      if (!standby.hasReplicaOn(avoidedNodeIds)
+      if (filter.test(standby)
           && (best == null || getSuspicionAgeNanos(standby) > getSuspicionAgeNanos(best))) {
         best = standby;
       }
@@ -91,6 +112,7 @@ final class StandbyBlobs {
       standbys.remove(best);
       openNodeIds = best.nodeIds;
       standbys.forEach(this::connectToReplicas);
+      recordWarmReplicaSets();
       requestStandbys();
     }
     return best;
@@ -192,7 +214,10 @@ final class StandbyBlobs {
     if (avoidSuspects) {
       avoided.addAll(suspicionNanosByNode.keySet());
     }
-    return BlobConstraint.newBuilder().addAllAvoidedNodeIds(avoided).build();
+    return BlobConstraint.newBuilder()
+        .addAllAvoidedNodeIds(avoided)
+        .addAllPreferredNodeIds(Objects.requireNonNullElse(preferredReplicaSets.poll(), List.of()))
+        .build();
   }
 
   private void addStandbys(List<BlobPlacement> placements, int constraintCount) {
@@ -205,6 +230,7 @@ final class StandbyBlobs {
     while (standbys.size() > MAX_STANDBY_COUNT) {
       listener.handleDiscardedStandby(standbys.remove(0));
     }
+    recordWarmReplicaSets();
     boolean met = placements.size() == constraintCount;
     // The retry with weaker constraints is part of the same request.
     requested |= standbys.isEmpty() && allocationError.isEmpty();
@@ -238,6 +264,25 @@ final class StandbyBlobs {
   }
 
   private void connectToReplicas(TargetBlob blob) {
-    blob.replicas.forEach(replica -> context.endpoint.connect(replica.getAddress()));
+    CompletableFuture<?> warmUp =
+        CompletableFuture.allOf(
+            blob.replicas.stream()
+                .map(replica -> context.endpoint.warmUpConnection(replica.getAddress()))
+                .toArray(CompletableFuture[]::new));
+    blob.warm = warmUp.isDone();
+    if (!blob.warm) {
+      loop.handleOutcome(warmUp, ignored -> markAsWarm(blob), failure -> markAsWarm(blob));
+    }
+  }
+
+  private void markAsWarm(TargetBlob blob) {
+    blob.warm = true;
+    listener.handleStandbyChange();
+  }
+
+  private void recordWarmReplicaSets() {
+    context.warmReplicaSets =
+        Stream.concat(Stream.of(openNodeIds), standbys.stream().map(standby -> standby.nodeIds))
+            .toList();
   }
 }

@@ -37,6 +37,9 @@ final class TargetBlob {
   /** A cut that ends after this time ends the blob. It is set by the first append. */
   long rotationNanos;
 
+  /** Whether the warm-up of the connections to its replicas has ended. */
+  boolean warm;
+
   boolean expired;
 
   TargetBlob(BlobPlacement placement, int maxCutCount) {

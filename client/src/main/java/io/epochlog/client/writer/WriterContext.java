@@ -5,6 +5,7 @@ import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.CoordinatorClient;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.proto.WorkerIdentity;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -23,6 +24,10 @@ public final class WriterContext {
   final AtomicInteger writerCount = new AtomicInteger();
   final AtomicLong retainedBufferBytes = new AtomicLong();
   final AtomicLong freeBufferBytes = new AtomicLong();
+
+  /** The replica sets of the open blob and the standbys that a writer had last. Loop-confined. */
+  List<List<String>> warmReplicaSets = List.of();
+
   private final Consumer<Throwable> failureHandler;
 
   /**

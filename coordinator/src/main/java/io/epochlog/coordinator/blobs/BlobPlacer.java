@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import io.epochlog.coordinator.proto.ReplicaSet;
 import io.epochlog.coordinator.state.BlobTable;
+import io.epochlog.rpc.proto.BlobConstraint;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -35,11 +36,12 @@ final class BlobPlacer {
   }
 
   /**
-   * Returns a replica set among {@code nodes} that has none of {@code avoidedNodeIds}. It counts as
-   * load until {@link #releaseReplicas}: after a recovery all writers allocate at once, and would
+   * Returns a replica set among {@code nodes} that meets {@code constraint}. It counts as load
+   * until {@link #releaseReplicas}: after a recovery all writers allocate at once, and would
    * otherwise all prefer the same nodes.
    */
-  Optional<ReplicaSet> chooseReplicas(List<StorageNode> nodes, List<String> avoidedNodeIds) {
+  Optional<ReplicaSet> chooseReplicas(List<StorageNode> nodes, BlobConstraint constraint) {
+    List<String> avoidedNodeIds = constraint.getAvoidedNodeIdsList();
     if (!nodes.equals(ringSource)) {
       ringSource = nodes;
       ring =
@@ -48,12 +50,9 @@ final class BlobPlacer {
                   Comparator.comparingLong(node -> node.nodeId().hashCode() * 0x9E3779B97F4A7C15L))
               .toList();
     }
-    List<StorageNode> best = List.of();
-    for (int i = 0; i < CANDIDATE_COUNT && !ring.isEmpty(); i++) {
-      List<StorageNode> candidate = collectNeighbours(random.nextInt(ring.size()), avoidedNodeIds);
-      if (best.isEmpty() || computeCost(candidate) < computeCost(best)) {
-        best = candidate;
-      }
+    List<StorageNode> best = findPreferredReplicas(constraint);
+    if (best.size() < BlobTable.REPLICA_COUNT) {
+      best = findLeastLoadedReplicas(avoidedNodeIds);
     }
     if (best.size() < BlobTable.REPLICA_COUNT) {
       return Optional.empty();
@@ -68,7 +67,30 @@ final class BlobPlacer {
     replicas.getNodeIdsList().forEach(pendingNodeIds::remove);
   }
 
-  private List<StorageNode> collectNeighbours(int start, List<String> avoidedNodeIds) {
+  private List<StorageNode> findPreferredReplicas(BlobConstraint constraint) {
+    List<String> preferredNodeIds = constraint.getPreferredNodeIdsList();
+    return preferredNodeIds.isEmpty()
+        ? List.of()
+        : collectNeighbours(
+            ring.stream().filter(node -> preferredNodeIds.contains(node.nodeId())).toList(),
+            0,
+            constraint.getAvoidedNodeIdsList());
+  }
+
+  private List<StorageNode> findLeastLoadedReplicas(List<String> avoidedNodeIds) {
+    List<StorageNode> best = List.of();
+    for (int i = 0; i < CANDIDATE_COUNT && !ring.isEmpty(); i++) {
+      List<StorageNode> candidate =
+          collectNeighbours(ring, random.nextInt(ring.size()), avoidedNodeIds);
+      if (best.isEmpty() || computeCost(candidate) < computeCost(best)) {
+        best = candidate;
+      }
+    }
+    return best;
+  }
+
+  private static List<StorageNode> collectNeighbours(
+      List<StorageNode> ring, int start, List<String> avoidedNodeIds) {
     List<StorageNode> replicas = new ArrayList<>();
     for (int i = 0; i < ring.size() && replicas.size() < BlobTable.REPLICA_COUNT; i++) {
       StorageNode node = ring.get((start + i) % ring.size());

@@ -85,7 +85,7 @@ public final class BlobService {
             .setVnodes(vnodes);
     for (BlobConstraint constraint : request.getConstraintsList()) {
       placer
-          .chooseReplicas(nodes.getPlaceableNodes(), constraint.getAvoidedNodeIdsList())
+          .chooseReplicas(nodes.getPlaceableNodes(), constraint)
           .ifPresent(command::addReplicaSets);
     }
     if (command.getReplicaSetsCount() == 0) {

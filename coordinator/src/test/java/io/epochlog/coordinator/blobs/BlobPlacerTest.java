@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.epochlog.coordinator.state.MetadataStateMachine;
+import io.epochlog.rpc.proto.BlobConstraint;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -24,7 +25,11 @@ class BlobPlacerTest {
     Multiset<String> replicas = HashMultiset.create();
 
     for (int writer = 0; writer < RING_SIZE; writer++) {
-      replicas.addAll(placer.chooseReplicas(nodes, List.of()).orElseThrow().getNodeIdsList());
+      replicas.addAll(
+          placer
+              .chooseReplicas(nodes, BlobConstraint.getDefaultInstance())
+              .orElseThrow()
+              .getNodeIdsList());
     }
 
     // The mean is 3 replicas for each node.

@@ -18,8 +18,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calling end of a connection. It pings a silent peer and closes if that goes unanswered, so
@@ -41,6 +43,7 @@ final class ClientConnection extends Connection {
   private final String address;
   private final Consumer<ClientConnection> onClosed;
   private final Map<Long, OpenCall> openCalls = new LinkedHashMap<>();
+  private @Nullable CompletableFuture<?> warmUp;
   private long lastCallId;
   private boolean transportReady;
   private boolean calledSinceRead;
@@ -85,6 +88,14 @@ final class ClientConnection extends Connection {
     calledSinceRead = true;
     sendMessage(message);
     return call.result();
+  }
+
+  /** Returns the result of this connection's first {@code starter}. */
+  CompletableFuture<?> startWarmUpOnce(Supplier<CompletableFuture<?>> starter) {
+    if (warmUp == null) {
+      warmUp = starter.get();
+    }
+    return warmUp;
   }
 
   @Override

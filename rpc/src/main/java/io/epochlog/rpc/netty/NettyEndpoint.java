@@ -11,6 +11,7 @@ import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.config.Addresses;
 import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.config.ConfigException;
+import io.epochlog.rpc.proto.Empty;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.Request;
 import io.netty.bootstrap.Bootstrap;
@@ -60,6 +61,8 @@ final class NettyEndpoint implements Endpoint {
   /** Below this many connections, two thread hops for each request cost more than they save. */
   static final int MAX_CONNECTIONS_ON_OWN_LOOP = 64;
 
+  private static final int WARM_UP_BYTES = 384 << 10;
+  private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(OutboundMessage.FRAGMENT_BYTES, 2 * OutboundMessage.FRAGMENT_BYTES);
@@ -142,6 +145,22 @@ final class NettyEndpoint implements Endpoint {
     if (!closed) {
       getOrOpenConnection(address);
     }
+  }
+
+  @Override
+  public CompletableFuture<?> warmUpConnection(String address) {
+    checkOnLoop();
+    if (closed) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return getOrOpenConnection(address).startWarmUpOnce(() -> sendPadding(address));
+  }
+
+  private CompletableFuture<Boolean> sendPadding(String address) {
+    Request request = Request.newBuilder().setWarmUp(Empty.getDefaultInstance()).build();
+    ByteBuf padding = getAllocator().directBuffer(WARM_UP_BYTES).writeZero(WARM_UP_BYTES);
+    return call(address, request, padding, WARM_UP_TIMEOUT)
+        .handle((reply, failure) -> failure == null && reply.payload().release());
   }
 
   @Override

@@ -86,7 +86,8 @@ final class ServerConnection extends Connection {
     CompletableFuture<Reply> result;
     try {
       authorizeRequest(request, payload);
-      result = handler.handleRequest(request, payload);
+      result =
+          request.hasWarmUp() ? discardPayload(payload) : handler.handleRequest(request, payload);
     } catch (RuntimeException | OutOfMemoryError e) {
       result = CompletableFuture.failedFuture(e);
     }
@@ -98,6 +99,11 @@ final class ServerConnection extends Connection {
             context.loop().execute(() -> finishRequest(header, reply, failure));
           }
         });
+  }
+
+  private static CompletableFuture<Reply> discardPayload(ByteBuf payload) {
+    payload.release();
+    return CompletableFuture.completedFuture(new Reply(Response.getDefaultInstance()));
   }
 
   private void authorizeRequest(Request request, ByteBuf payload) {
