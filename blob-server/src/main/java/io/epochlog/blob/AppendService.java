@@ -33,6 +33,10 @@ final class AppendService {
     this.monitor = monitor;
   }
 
+  long getLastWriteNanos() {
+    return monitor.getLastWriteNanos();
+  }
+
   long getAppendedBytes() {
     return appendedBytes;
   }

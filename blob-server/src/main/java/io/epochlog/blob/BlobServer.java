@@ -12,6 +12,7 @@ import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.config.NodeConfig;
 import io.epochlog.rpc.proto.AppendBlobRequest;
+import io.epochlog.rpc.proto.AppendBlobResponse;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.BlobNodeCounters;
 import io.epochlog.rpc.proto.CheckReplicaRequest;
@@ -161,7 +162,14 @@ public final class BlobServer {
   private CompletableFuture<Reply> handleAppend(AppendBlobRequest request, ByteBuf frames) {
     return appends
         .appendFrames(new BlobId(request.getBlobId()), request.getOffset(), frames)
-        .thenApply(ignored -> new Reply(EMPTY_RESPONSE));
+        .thenApply(
+            ignored ->
+                new Reply(
+                    Response.newBuilder()
+                        .setAppendBlob(
+                            AppendBlobResponse.newBuilder()
+                                .setDiskMicros(appends.getLastWriteNanos() / 1_000))
+                        .build()));
   }
 
   private CompletableFuture<Reply> handleRead(ReadBlobRequest request) {

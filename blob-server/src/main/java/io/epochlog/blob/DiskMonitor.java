@@ -25,6 +25,7 @@ final class DiskMonitor {
   /** The size of the refused append while it still would not fit, and otherwise 0. */
   private long refusedBytes;
 
+  private long lastWriteNanos;
   private String writeError = "";
   private long writeErrorAtNanos;
 
@@ -59,6 +60,15 @@ final class DiskMonitor {
   /** Ends a reservation, whether or not its bytes were stored. */
   void releaseBytes(long byteCount) {
     reservedBytes -= byteCount;
+  }
+
+  /** Records the duration of a successful write and its fsync. */
+  void recordWrite(long durationNanos) {
+    lastWriteNanos = durationNanos;
+  }
+
+  long getLastWriteNanos() {
+    return lastWriteNanos;
   }
 
   /** Records an append that did not fit, and returns the error for its sender. */

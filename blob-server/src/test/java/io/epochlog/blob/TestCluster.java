@@ -115,7 +115,11 @@ final class TestCluster implements AutoCloseable {
 
   CompletableFuture<Void> appendBytes(Replica node, long id, long offset, byte[] bytes) {
     ByteBuf frames = Unpooled.wrappedBuffer(bytes);
-    return callOnLoop(() -> client.appendFrames(node, new BlobId(id), offset, frames, TIMEOUT));
+    return callOnLoop(
+        () ->
+            client
+                .appendFrames(node, new BlobId(id), offset, frames, TIMEOUT)
+                .thenAccept(diskTime -> {}));
   }
 
   CompletableFuture<Void> appendFrames(Replica node, TestBlob blob, int startIndex, int endIndex) {

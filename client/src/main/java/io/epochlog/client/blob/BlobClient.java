@@ -51,8 +51,9 @@ public final class BlobClient {
    * offset}, or a replica that accepts no more appends.
    *
    * @param frames whole frames; this call takes one reference
+   * @return the duration of the node's last write and fsync
    */
-  public CompletableFuture<Void> appendFrames(
+  public CompletableFuture<Duration> appendFrames(
       Replica replica, BlobId blobId, long offset, ByteBuf frames, Duration timeout) {
     Request request =
         Request.newBuilder()
@@ -61,7 +62,11 @@ public final class BlobClient {
             .build();
     return endpoint
         .call(replica.getAddress(), request, frames, timeout)
-        .thenAccept(reply -> reply.payload().release());
+        .thenApply(
+            reply -> {
+              reply.payload().release();
+              return Duration.ofNanos(reply.response().getAppendBlob().getDiskMicros() * 1_000);
+            });
   }
 
   /**

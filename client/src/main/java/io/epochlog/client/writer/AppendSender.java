@@ -61,8 +61,9 @@ final class AppendSender {
             append.offset,
             append.payload.retainedDuplicate(),
             append.timeout),
-        ignored -> {
+        diskTime -> {
           if (append.isAwaiting(replicaIndex)) {
+            blob.diskNanos[replicaIndex] = diskTime.toNanos();
             listener.handleAcknowledgement(append, replicaIndex);
           }
         },

@@ -1,5 +1,6 @@
 package io.epochlog.client.writer;
 
+import com.google.common.primitives.Longs;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.rpc.RpcException;
@@ -26,7 +27,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   /** Receives the progress of an uploader. */
   interface Listener {
     /** Called in frame order, after the frames have released their {@code heldBytes}. */
-    void handleDurableFrames(List<Frame> frames, long heldBytes, long latencyNanos);
+    void handleDurableFrames(List<Frame> frames, long heldBytes, long latencyNanos, long diskNanos);
 
     void handleFenced();
   }
@@ -283,7 +284,8 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
       heldBytes += frame.getHeldBytes();
       frame.releaseBytes();
     }
-    listener.handleDurableFrames(append.frames, heldBytes, nowNanos - append.sentNanos);
+    listener.handleDurableFrames(
+        append.frames, heldBytes, nowNanos - append.sentNanos, Longs.max(append.blob.diskNanos));
   }
 
   private void retireAppend(Append append) {

@@ -273,8 +273,9 @@ public final class CutWriter implements AutoCloseable {
 
   private final class UploadListener implements BlobUploader.Listener {
     @Override
-    public void handleDurableFrames(List<Frame> frames, long heldBytes, long latencyNanos) {
-      budget.recordDurableBytes(heldBytes, latencyNanos);
+    public void handleDurableFrames(
+        List<Frame> frames, long heldBytes, long latencyNanos, long diskNanos) {
+      budget.recordDurableBytes(heldBytes, latencyNanos, diskNanos);
       for (Frame frame : frames) {
         if (frame instanceof IndexFrame) {
           lastDurableIndexCutNumber = frame.cutNumber;

@@ -20,6 +20,9 @@ final class TargetBlob {
   /** By replica index, when a positive acknowledged length last grew. */
   final long[] acknowledgementNanos;
 
+  /** By replica index, the duration of a write and fsync, as the node last reported it. */
+  final long[] diskNanos;
+
   /** By replica index, whether the replica has refused an append for lack of room. */
   final boolean[] resendScheduled;
 
@@ -49,6 +52,7 @@ final class TargetBlob {
     nodeIds = replicas.stream().map(Replica::getNodeId).toList();
     acknowledgedLengths = new long[replicas.size()];
     acknowledgementNanos = new long[replicas.size()];
+    diskNanos = new long[replicas.size()];
     resendScheduled = new boolean[replicas.size()];
   }
 

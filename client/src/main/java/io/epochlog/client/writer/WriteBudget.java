@@ -13,10 +13,10 @@ final class WriteBudget {
   /** A barrier waits behind the pending frames, so their limit falls when appends take longer. */
   private static final long TARGET_APPEND_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** The greatest target, which applies only while the limit is at most its initial value. */
+  /**
+   * The greatest target, which applies only while the limit is at most a quarter of its maximum.
+   */
   private static final long MAX_TARGET_NANOS = Duration.ofMillis(500).toNanos();
-
-  private static final long LATENCY_WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** The source's copy of a row, the buffer with its spare capacity, and the encoder's scratch. */
   private static final int WORKING_BYTES_PER_VALUE_BYTE = 4;
@@ -32,11 +32,8 @@ final class WriteBudget {
   private long pendingLimitBytes;
   private boolean cutFull;
 
-  /** The shortest append of the current window, and of the one before it. */
+  /** The shortest append so far, which includes the round trip. */
   private long minLatencyNanos = MAX_TARGET_NANOS;
-
-  private long previousMinLatencyNanos = MAX_TARGET_NANOS;
-  private long windowIndex;
 
   /** A decaying maximum. */
   private long peakFlushBytes;
@@ -47,7 +44,7 @@ final class WriteBudget {
   WriteBudget(WriterContext context) {
     this.context = context;
     this.options = context.bufferOptions;
-    this.pendingLimitBytes = computeInitialLimitBytes(options);
+    this.pendingLimitBytes = Math.min(4 * options.minPendingBytes(), options.maxPendingBytes());
   }
 
   synchronized boolean hasCredit() {
@@ -77,10 +74,10 @@ final class WriteBudget {
     assumedFlushBytes /= 2;
   }
 
-  synchronized void recordDurableBytes(long frameBytes, long latencyNanos) {
+  synchronized void recordDurableBytes(long frameBytes, long latencyNanos, long diskNanos) {
     pendingBytes -= frameBytes;
-    recordLatency(latencyNanos);
-    long targetNanos = computeTargetNanos();
+    minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
+    long targetNanos = computeTargetNanos(diskNanos);
     pendingLimitBytes += latencyNanos > targetNanos ? -frameBytes / 2 : frameBytes / 2;
     pendingLimitBytes =
         Math.max(options.minPendingBytes(), Math.min(pendingLimitBytes, options.maxPendingBytes()));
@@ -105,38 +102,20 @@ final class WriteBudget {
     return (int) Math.max(1, Math.min(workingBytes, getFreePendingBytes()) / flushBytes);
   }
 
-  private void recordLatency(long latencyNanos) {
-    long currentIndex = context.endpoint.getLoop().getNanoTime() / LATENCY_WINDOW_NANOS;
-    if (currentIndex != windowIndex) {
-      previousMinLatencyNanos =
-          currentIndex == windowIndex + 1 ? minLatencyNanos : MAX_TARGET_NANOS;
-      minLatencyNanos = MAX_TARGET_NANOS;
-      windowIndex = currentIndex;
-    }
-    minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
-  }
-
   /**
-   * Latency above that of the shortest recent append is queueing, which a lower limit removes. A
-   * disk with slow fsyncs delays every append, by up to two fsyncs, and needs its bytes in flight
-   * to keep up with the source.
+   * Latency beyond the round trip and two fsyncs is queueing, which a lower limit removes. A slow
+   * disk or a distant node needs its bytes in flight to keep up with the source.
    */
-  private long computeTargetNanos() {
-    if (pendingLimitBytes > computeInitialLimitBytes(options)) {
-      return TARGET_APPEND_NANOS;
-    }
-    long baseNanos = Math.min(minLatencyNanos, previousMinLatencyNanos);
-    return Math.min(MAX_TARGET_NANOS, TARGET_APPEND_NANOS + 2 * baseNanos);
+  private long computeTargetNanos(long diskNanos) {
+    return pendingLimitBytes > options.maxPendingBytes() / 4
+        ? TARGET_APPEND_NANOS
+        : Math.min(MAX_TARGET_NANOS, TARGET_APPEND_NANOS + minLatencyNanos + 2 * diskNanos);
   }
 
   /** There is room for two of the largest flushes, so that one is encoded while one is sent. */
   private long getFreePendingBytes() {
     long limitBytes = Math.max(pendingLimitBytes, 2 * peakFlushBytes);
     return Math.min(limitBytes, getShare(options.maxPendingBytes())) - pendingBytes;
-  }
-
-  private static long computeInitialLimitBytes(BufferOptions options) {
-    return Math.max(options.minPendingBytes(), options.maxPendingBytes() / 4);
   }
 
   private long getShare(long totalBytes) {

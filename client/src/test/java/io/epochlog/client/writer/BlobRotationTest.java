@@ -73,6 +73,23 @@ class BlobRotationTest {
   }
 
   @Test
+  void rotatesByAgeBetweenCuts() {
+    try (WriterFixture fixture = new WriterFixture(4)) {
+      Set<Long> blobIds = new TreeSet<>();
+      for (int epoch = 0; epoch < 70; epoch++) {
+        for (int step = 0; step < 3; step++) {
+          fixture.runForMillis(330);
+          fixture.appendBlocks(2);
+        }
+        List<Long> cutBlobIds = getBlobIds(fixture.completeCheckpoint(NO_STALL));
+        assertThat(cutBlobIds).hasSize(1);
+        blobIds.addAll(cutBlobIds);
+      }
+      assertThat(blobIds).hasSizeBetween(3, 4);
+    }
+  }
+
+  @Test
   void closesIdleBlobByAgeAndAllocatesNothing() {
     try (WriterFixture fixture = new WriterFixture(4)) {
       fixture.appendRow(0, 10);

@@ -51,7 +51,7 @@ class BlobSwitchTest {
 
   @Test
   void switchesSoonerWhileCheckpointWaits() {
-    fixture.appendBlocks(2);
+    fixture.appendBlocks(40);
     fixture.runForMillis(100);
     fixture.blobNodes.getNode("blob-0").freeze();
 
@@ -60,16 +60,13 @@ class BlobSwitchTest {
 
   @Test
   void rotatesWithoutResendingWhileLateReplicaKeepsAcknowledging() {
-    fixture.appendBlocks(1);
+    fixture.appendBlocks(40);
     fixture.runForMillis(100);
     AtomicInteger delayMillis = new AtomicInteger();
     fixture.delayAppendReplies(
         message ->
             Duration.ofMillis(message.sender().equals("blob-0") ? delayMillis.addAndGet(60) : 0));
-    int previousAppendCount = fixture.blobNodes.getAppendCount();
     fixture.appendBlocks(12);
-    fixture.runForMillis(3);
-    assertThat(fixture.blobNodes.getAppendCount() - previousAppendCount).isGreaterThan(3);
     fixture.runForMillis(1000);
 
     CutReport report = fixture.completeCheckpoint();

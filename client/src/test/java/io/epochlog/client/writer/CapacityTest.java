@@ -52,6 +52,20 @@ class CapacityTest {
   }
 
   @Test
+  void lowersPendingLimitWhenAppendsQueue() {
+    BufferOptions buffers = new BufferOptions(4096, 1, 1 << 20, 1 << 20, 20_000, 1 << 20, 1000);
+    try (WriterFixture fixture = new WriterFixture(1, 4, buffers, WriterFixture.UPLOADS)) {
+      int initialCount = fillPendingLimit(fixture);
+      fixture.delayAppendReplies(message -> Duration.ofMillis(300));
+      for (int round = 0; round < 5; round++) {
+        fillPendingLimit(fixture);
+      }
+
+      assertThat(fillPendingLimit(fixture)).isLessThan(initialCount / 2);
+    }
+  }
+
+  @Test
   void encodesPartialBufferThatExceedsRetentionLimit() {
     BufferOptions buffers = new BufferOptions(4096, 1, 1, 1 << 20, 1 << 20, 1 << 20, 1000);
     try (WriterFixture fixture = new WriterFixture(1, 4, buffers, WriterFixture.UPLOADS)) {
@@ -73,6 +87,16 @@ class CapacityTest {
       fixture.completeCheckpoint();
       assertThat(fixture.appendRow(0, 1)).isTrue();
     }
+  }
+
+  /** Returns the number of blocks that were admitted, once they are durable. */
+  private static int fillPendingLimit(WriterFixture fixture) {
+    int blockCount = 0;
+    while (fixture.appendRow(0, 4096)) {
+      blockCount++;
+    }
+    fixture.completeCheckpoint();
+    return blockCount;
   }
 
   private static void setCreditLimit(WriterFixture fixture, long limitBytes) {

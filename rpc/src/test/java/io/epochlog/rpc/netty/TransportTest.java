@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -102,6 +103,25 @@ class TransportTest {
         .atMost(TIMEOUT)
         .until(() -> payloads.stream().allMatch(payload -> payload.refCnt() == 1));
     payloads.forEach(ByteBuf::release);
+  }
+
+  @Test
+  void warmsUpConnectionOnceWithoutCallingHandler() throws IOException {
+    List<Request> requests = new CopyOnWriteArrayList<>();
+    String address =
+        startServer(
+            server,
+            (request, payload) -> {
+              requests.add(request);
+              return ECHO.handleRequest(request, payload);
+            });
+    Supplier<CompletableFuture<?>> warmUp = () -> client.warmUpConnection(address);
+
+    CompletableFuture<?> first = CompletableFuture.supplyAsync(warmUp, client.getLoop()).join();
+
+    assertThat(first).succeedsWithin(TIMEOUT);
+    assertThat(CompletableFuture.supplyAsync(warmUp, client.getLoop()).join()).isSameAs(first);
+    assertThat(requests).isEmpty();
   }
 
   @Test
