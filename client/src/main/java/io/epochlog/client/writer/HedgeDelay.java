@@ -23,6 +23,7 @@ final class HedgeDelay {
 
   private final long minNanos;
   private final long maxNanos;
+  private long meanLatencyNanos;
   private long meanLagNanos;
   private long lagDeviationNanos;
   private int switchCount;
@@ -35,8 +36,9 @@ final class HedgeDelay {
     lagDeviationNanos = minNanos / 2;
   }
 
-  /** Records the time between an append's last two acknowledgements. */
-  void recordLag(long lagNanos) {
+  /** Records an append's total latency, and the time between its last two acknowledgements. */
+  void recordAppend(long latencyNanos, long lagNanos) {
+    meanLatencyNanos += (Math.min(latencyNanos, 2 * maxNanos) - meanLatencyNanos) / 8;
     long sampleNanos = Math.min(lagNanos, maxNanos);
     lagDeviationNanos += (Math.abs(sampleNanos - meanLagNanos) - lagDeviationNanos) / 4;
     meanLagNanos += (sampleNanos - meanLagNanos) / 8;
@@ -53,7 +55,16 @@ final class HedgeDelay {
     long floorNanos = checkpointWaiting ? minNanos / CHECKPOINT_DELAY_DIVISOR : minNanos;
     long baseNanos = Math.max(floorNanos, meanLagNanos + 4 * lagDeviationNanos);
     long limitNanos = maxNanos << Math.max(0, recentCount - TOLERATED_SWITCH_COUNT);
-    return Math.min(baseNanos << recentCount, limitNanos) + appendBytes * NANOS_PER_BYTE;
+    // Resending takes about as long as an append, so an earlier switch would rarely finish sooner.
+    long resendNanos = meanLatencyNanos * 2;
+    return Math.max(resendNanos, Math.min(baseNanos << recentCount, limitNanos))
+        + appendBytes * NANOS_PER_BYTE;
+  }
+
+  /** Returns the lag beyond which a replica should get no more appends. */
+  long getRotationLagNanos(long appendBytes, long nowNanos) {
+    return Math.min(
+        getDelayNanos(appendBytes, nowNanos, false), maxNanos + appendBytes * NANOS_PER_BYTE);
   }
 
   private int countRecentSwitches(long nowNanos) {

@@ -49,8 +49,8 @@ final class HedgeTimer {
   boolean recordLastAcknowledgement(Append append) {
     long nowNanos = loop.getNanoTime();
     long lagNanos = nowNanos - append.lastAcknowledgementNanos;
-    boolean late = lagNanos > delay.getDelayNanos(append.getLength(), nowNanos, false);
-    delay.recordLag(lagNanos);
+    boolean late = lagNanos > delay.getRotationLagNanos(append.getLength(), nowNanos);
+    delay.recordAppend(nowNanos - append.sentNanos, lagNanos);
     return !detectPause() && late && append.sentNanos - resumeNanos >= 0;
   }
 

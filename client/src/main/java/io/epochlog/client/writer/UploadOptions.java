@@ -10,7 +10,8 @@ import java.time.Duration;
  * @param appendTimeout the timeout of an append, plus a second for each MiB in flight
  * @param minHedgeDelay the least time by which a replica may lag behind the others; a quarter of it
  *     applies while a checkpoint waits
- * @param maxHedgeDelay the greatest such time, unless switches are frequent or the append is large
+ * @param maxHedgeDelay the greatest such time, unless appends are slow, switches are frequent or
+ *     the append is large
  * @param maxBlobBytes a blob is rotated at this size
  * @param maxBlobAge or this long after its first append
  * @param maxCutsPerBlob or after this many cut indexes

@@ -44,7 +44,7 @@ final class WriteBudget {
   WriteBudget(WriterContext context) {
     this.context = context;
     this.options = context.bufferOptions;
-    this.pendingLimitBytes = Math.min(4 * options.minPendingBytes(), options.maxPendingBytes());
+    this.pendingLimitBytes = Math.min(2 * options.minPendingBytes(), options.maxPendingBytes());
   }
 
   synchronized boolean hasCredit() {
@@ -75,10 +75,16 @@ final class WriteBudget {
   }
 
   synchronized void recordDurableBytes(long frameBytes, long latencyNanos, long diskNanos) {
+    // A limit that grew while it was unused would admit a long queue at the next burst.
+    boolean limitInUse = pendingBytes >= pendingLimitBytes / 2;
     pendingBytes -= frameBytes;
     minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
     long targetNanos = computeTargetNanos(diskNanos);
-    pendingLimitBytes += latencyNanos > targetNanos ? -frameBytes / 2 : frameBytes / 2;
+    if (latencyNanos > targetNanos) {
+      pendingLimitBytes -= latencyNanos > 2 * targetNanos ? frameBytes : frameBytes / 2;
+    } else if (limitInUse) {
+      pendingLimitBytes += frameBytes / 2;
+    }
     pendingLimitBytes =
         Math.max(options.minPendingBytes(), Math.min(pendingLimitBytes, options.maxPendingBytes()));
   }

@@ -55,6 +55,9 @@ class CapacityTest {
   void lowersPendingLimitWhenAppendsQueue() {
     BufferOptions buffers = new BufferOptions(4096, 1, 1 << 20, 1 << 20, 20_000, 1 << 20, 1000);
     try (WriterFixture fixture = new WriterFixture(1, 4, buffers, WriterFixture.UPLOADS)) {
+      for (int round = 0; round < 5; round++) {
+        fillPendingLimit(fixture);
+      }
       int initialCount = fillPendingLimit(fixture);
       fixture.delayAppendReplies(message -> Duration.ofMillis(300));
       for (int round = 0; round < 5; round++) {
