@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class LineReader implements Closeable {
   private static final int READ_BYTES = 128 << 10;
   private static final int FINGERPRINT_BYTES = 1024;
+  private static final int MAX_RETAINED_BYTES = 2 * (FINGERPRINT_BYTES + READ_BYTES);
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
 
   private static final VarHandle LONG_VIEW =
@@ -147,6 +148,19 @@ final class LineReader implements Closeable {
     markedLineCount = lineCount;
   }
 
+  /**
+   * Frees the buffer that a large record has grown, and returns whether there was one. It must
+   * follow {@link #markConsumed}, and invalidates the current line's indexes.
+   */
+  boolean shrinkBuffer() {
+    if (buffer.length <= MAX_RETAINED_BYTES) {
+      return false;
+    }
+    discardConsumedBytes();
+    buffer = Arrays.copyOf(buffer, Math.max(limit, FINGERPRINT_BYTES + READ_BYTES));
+    return true;
+  }
+
   FileOffset getOffset(boolean finished) {
     long byteCount = bufferOffset + mark;
     int length = (int) Math.min(byteCount, FINGERPRINT_BYTES);
@@ -197,7 +211,7 @@ final class LineReader implements Closeable {
     return true;
   }
 
-  private void fillBuffer() throws IOException {
+  private void discardConsumedBytes() {
     int discardedBytes = Math.max(0, mark - FINGERPRINT_BYTES);
     if (discardedBytes > 0) {
       System.arraycopy(buffer, discardedBytes, buffer, 0, limit - discardedBytes);
@@ -206,13 +220,17 @@ final class LineReader implements Closeable {
       position -= discardedBytes;
       limit -= discardedBytes;
     }
+  }
+
+  private void fillBuffer() throws IOException {
+    discardConsumedBytes();
     if (limit == buffer.length) {
       buffer =
           Arrays.copyOf(buffer, Math.min(2 * limit, JsonObjectParser.MAX_TEXT_BYTES + READ_BYTES));
     }
     int byteCount;
     try {
-      byteCount = input.read(buffer, limit, Math.min(READ_BYTES, buffer.length - limit));
+      byteCount = readBytes(Math.min(READ_BYTES, buffer.length - limit));
     } catch (CharacterCodingException e) {
       throw createEncodingError();
     }
@@ -226,6 +244,17 @@ final class LineReader implements Closeable {
     if (head.length < FINGERPRINT_BYTES) {
       head = Arrays.copyOf(buffer, Math.min(limit, FINGERPRINT_BYTES));
     }
+  }
+
+  /** The JDK's file stream keeps the last array that it filled, so it never gets a large one. */
+  private int readBytes(int maxByteCount) throws IOException {
+    if (buffer.length <= MAX_RETAINED_BYTES) {
+      return input.read(buffer, limit, maxByteCount);
+    }
+    byte[] chunk = new byte[maxByteCount];
+    int byteCount = input.read(chunk);
+    System.arraycopy(chunk, 0, buffer, limit, Math.max(0, byteCount));
+    return byteCount;
   }
 
   private InputStream openTranscoded() throws IOException {

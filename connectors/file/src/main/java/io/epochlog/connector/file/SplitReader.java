@@ -17,6 +17,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,7 @@ final class SplitReader {
   private FileOffset offset;
   private ByteString encodedOffset;
   private @Nullable LineReader lines;
+  private @Nullable Supplier<RecordParser> parserFactory;
   private @Nullable RecordParser parser;
   private @Nullable FileVersion openedVersion;
   private @Nullable FileVersion checkedVersion;
@@ -100,6 +102,9 @@ final class SplitReader {
     saveOffset(output.getRowCount() > initialRowCount, finished);
     if (finished || error != null) {
       closeFile();
+    } else if (requireNonNull(lines).shrinkBuffer()) {
+      // The parser's buffers have grown too, and a worker has one open file for each actor.
+      parser = null;
     }
   }
 
@@ -112,14 +117,16 @@ final class SplitReader {
       LOG.debug("closing {} failed", file, e);
     }
     lines = null;
+    parserFactory = null;
     parser = null;
   }
 
   /** Returns whether the file has ended. */
   private boolean appendRows(RowBatch output, int rowCountLimit, long valueBytesLimit)
       throws IOException {
-    RecordParser records = parser == null ? openFile() : parser;
-    LineReader input = requireNonNull(lines);
+    LineReader input = lines == null ? openFile() : lines;
+    RecordParser records = parser == null ? requireNonNull(parserFactory).get() : parser;
+    parser = records;
     int blankCount = 0;
     while (output.getRowCount() < rowCountLimit
         && output.getValueBytes() < valueBytesLimit
@@ -137,21 +144,21 @@ final class SplitReader {
     return false;
   }
 
-  private RecordParser openFile() throws IOException {
+  private LineReader openFile() throws IOException {
     openedVersion = FileVersion.readVersion(file);
     LineReader input = new LineReader(file, options.encoding());
     lines = input;
     input.seekOffset(offset);
-    RecordParser records =
+    parserFactory =
         switch (options.getFormat(file)) {
-          case JSONL -> new JsonLinesParser(input, schema, options);
+          case JSONL -> () -> new JsonLinesParser(input, schema, options);
           case CSV ->
               CsvHeader.findHeader(file, options, new FieldNames(schema))
-                  .<RecordParser>map(header -> new CsvParser(input, schema, options, header))
-                  .orElse(_ -> RecordParser.Result.END_OF_FILE);
+                  .<Supplier<RecordParser>>map(
+                      header -> () -> new CsvParser(input, schema, options, header))
+                  .orElse(() -> _ -> RecordParser.Result.END_OF_FILE);
         };
-    parser = records;
-    return records;
+    return input;
   }
 
   /** The offset moves only with rows, so a header stays editable until a row under it is saved. */

@@ -9,6 +9,8 @@ import io.epochlog.client.connector.SourceReader;
 import io.epochlog.connector.file.FileFixture.Outcome;
 import io.epochlog.core.row.RowBatch;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryMXBean;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -201,5 +203,38 @@ final class FileSourceTest {
         .hasMessageContaining("set format");
     assertThatThrownBy(files.setOption("path", "out/*").createSource()::discoverSplits)
         .hasMessageContaining("matches no file");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.csv", "a.jsonl"})
+  void continuesAfterLargeRecordsAndKeepsNoneOfTheirBuffers(String fileName) throws IOException {
+    boolean isCsv = fileName.endsWith("csv");
+    String format = isCsv ? "%d,%s\r\n" : "{\"id\":%d,\"full_name\":\"%s\"}\r\n";
+    String large = "x".repeat(3 << 20);
+    List<String> names = List.of(large, "a", large, large, "b");
+    StringBuilder text = new StringBuilder(isCsv ? "id,full_name\r\n" : "");
+    List<String> expected = new ArrayList<>();
+    for (int id = 0; id < names.size(); id++) {
+      text.append(format.formatted(id, names.get(id)));
+      expected.add(id + "|" + names.get(id));
+    }
+    files.writeFile(fileName, text.toString());
+
+    assertThat(files.readAll().rows().equals(expected)).isTrue();
+    assertThat(files.readWithRestarts(2).equals(expected)).isTrue();
+    long heapBytesBefore = measureLiveHeapBytes();
+    List<SourceReader> readers = new ArrayList<>();
+    for (int count = 0; count < 30; count++) {
+      readers.add(files.createReader(Map.of()));
+      assertThat(files.pollRows(readers.getLast(), 1).rows()).hasSize(1);
+    }
+    assertThat(measureLiveHeapBytes() - heapBytesBefore).isLessThan(30L * large.length() / 2);
+    readers.forEach(SourceReader::close);
+  }
+
+  private static long measureLiveHeapBytes() {
+    MemoryMXBean memory = ManagementFactory.getMemoryMXBean();
+    memory.gc();
+    return memory.getHeapMemoryUsage().getUsed();
   }
 }

@@ -17,6 +17,9 @@ import java.util.Arrays;
 
 /** Converts records to rows. Not thread-safe. */
 final class RecordConverter {
+  /** A parser keeps the buffers of its largest record, and a worker has one for each actor. */
+  private static final int MAX_RETAINED_TEXT_BYTES = 256 << 10;
+
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
 
   /** A schema registry's serializer writes a zero byte and a schema id before the JSON. */
@@ -73,6 +76,9 @@ final class RecordConverter {
         throw new InputException("the value is empty; expected a JSON object");
       }
       row.endRow(tombstone ? Operation.DELETE : Operation.INSERT, vnodes);
+      if (end - start > MAX_RETAINED_TEXT_BYTES) {
+        objects = createObjectParser();
+      }
     } catch (InputException | InvalidValueException e) {
       objects = createObjectParser();
       throw new InputException((tombstone ? "the tombstone's key: " : "") + e.getMessage());
