@@ -110,6 +110,7 @@ final class KafkaRun {
         load.isPaced() ? progress.computeMaxSaveDelayMillis() : null,
         commits.getFreshness().isEmpty() ? null : commits.getFreshness().computeSummary(),
         catchUpSeconds,
+        commits.getCatchUpRowCount(),
         progress.summarizeCheckpoints(phaseStartMillis, end.timeMillis()),
         meter.readPeakMemoryBytes());
   }

@@ -29,6 +29,7 @@ public record BenchReport(
     @Nullable Long maxSaveDelayMillis,
     Latencies.@Nullable Summary freshness,
     @Nullable Double catchUpSeconds,
+    long catchUpRowCount,
     Map<Phase, Latencies.Summary> checkpoints,
     Map<String, Long> peakMemoryBytes) {
   private static final long MAX_CHECKPOINT_MILLIS = 3000;
@@ -89,6 +90,7 @@ public record BenchReport(
         .put("stored_bytes_per_row", roundToHundredths(storedBytesPerRow));
     if (catchUpSeconds != null) {
       json.put("catch_up_seconds", roundToHundredths(catchUpSeconds));
+      json.put("catch_up_rows", catchUpRowCount);
     }
     if (freshness != null) {
       json.putPOJO("freshness_ms", freshness);

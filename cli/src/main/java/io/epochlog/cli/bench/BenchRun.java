@@ -199,6 +199,7 @@ final class BenchRun {
             : null,
         commits.getFreshness().isEmpty() ? null : commits.getFreshness().computeSummary(),
         catchUpSeconds,
+        commits.getCatchUpRowCount(),
         history.summarizePhases(phaseStartMillis, end.timeMillis(), getCheckpointInterval()),
         meter.readPeakMemoryBytes());
   }

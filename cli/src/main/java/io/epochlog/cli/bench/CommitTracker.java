@@ -17,6 +17,8 @@ public final class CommitTracker {
   private final Latencies freshness = new Latencies();
   private final SplittableRandom random = new SplittableRandom(0);
   private long totalRowCount;
+  private long rowCountBeforeCatchUp;
+  private long catchUpRowCount;
   private boolean measuringFreshness;
   private OptionalLong caughtUpMillis = OptionalLong.empty();
 
@@ -45,6 +47,7 @@ public final class CommitTracker {
     }
     if (caughtUpMillis.isEmpty() && maxAgeMillis <= CAUGHT_UP_AGE.toMillis()) {
       caughtUpMillis = OptionalLong.of(timeMillis);
+      catchUpRowCount = totalRowCount - rowCountBeforeCatchUp;
     }
   }
 
@@ -65,12 +68,18 @@ public final class CommitTracker {
 
   /** Forgets that the sink has been at the head. */
   public synchronized void startCatchUp() {
+    rowCountBeforeCatchUp = totalRowCount;
     caughtUpMillis = OptionalLong.empty();
   }
 
   /** Returns when, after {@link #startCatchUp}, every vnode was first within 2 s of the head. */
   public synchronized OptionalLong getCaughtUpMillis() {
     return caughtUpMillis;
+  }
+
+  /** Returns the rows committed from {@link #startCatchUp} until {@link #getCaughtUpMillis}. */
+  public synchronized long getCatchUpRowCount() {
+    return catchUpRowCount;
   }
 
   private long getAgeMillis(long timeMillis, int vnode, long sequence) {

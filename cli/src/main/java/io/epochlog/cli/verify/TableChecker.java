@@ -1,6 +1,7 @@
 package io.epochlog.cli.verify;
 
 import com.google.common.base.Ascii;
+import com.google.common.util.concurrent.Futures;
 import io.epochlog.connector.generator.RowGenerator;
 import io.epochlog.connector.sql.TableName;
 import io.epochlog.core.row.ColumnVector;
@@ -17,6 +18,9 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -30,8 +34,12 @@ public final class TableChecker {
   private static final int METADATA_COLUMN_COUNT = 3;
   private static final int MAX_VALUE_LENGTH = 80;
 
+  /** A query sorts and streams on one processor, so this many check the vnodes by remainder. */
+  private static final int PART_COUNT = 8;
+
   private final RowGenerator generator;
   private final long[] expectedRowCounts;
+  private final int partIndex;
   private final long[] rowCounts;
   private final long[] nextSequences;
   private final long[] epochs;
@@ -39,9 +47,10 @@ public final class TableChecker {
   private final RowBatch expectedRows;
   private long totalRowCount;
 
-  private TableChecker(RowGenerator generator, long[] expectedRowCounts) {
+  private TableChecker(RowGenerator generator, long[] expectedRowCounts, int partIndex) {
     this.generator = generator;
     this.expectedRowCounts = expectedRowCounts;
+    this.partIndex = partIndex;
     rowCounts = new long[expectedRowCounts.length];
     nextSequences = new long[expectedRowCounts.length];
     epochs = new long[expectedRowCounts.length];
@@ -66,16 +75,38 @@ public final class TableChecker {
         generator.getSchema().columns().stream()
             .map(column -> TableName.quoteIdentifier(column.name()))
             .collect(Collectors.joining(", "));
-    String query =
-        "SELECT _vnode, _seq, _epoch, %s FROM %s ORDER BY %s"
-            .formatted(columns, table, insertionOrder);
-    TableChecker checker = new TableChecker(generator, expectedRowCounts);
+    String selection = "SELECT _vnode, _seq, _epoch, %s FROM %s".formatted(columns, table);
+    try (ExecutorService executor = Executors.newFixedThreadPool(PART_COUNT)) {
+      List<Future<CheckResult>> parts = new ArrayList<>();
+      for (int partIndex = 0; partIndex < PART_COUNT; partIndex++) {
+        String query =
+            "%s WHERE abs(coalesce(_vnode, 0) %% %d) = %d ORDER BY %s"
+                .formatted(selection, PART_COUNT, partIndex, insertionOrder);
+        TableChecker checker = new TableChecker(generator, expectedRowCounts, partIndex);
+        parts.add(executor.submit(() -> checker.checkPart(database, query)));
+      }
+      return combineResults(parts);
+    }
+  }
+
+  private static CheckResult combineResults(List<Future<CheckResult>> parts) throws SQLException {
+    long rowCount = 0;
+    List<String> allProblems = new ArrayList<>();
+    for (Future<CheckResult> part : parts) {
+      CheckResult result = Futures.getChecked(part, SQLException.class);
+      rowCount += result.rowCount();
+      allProblems.addAll(result.problems());
+    }
+    return new CheckResult(rowCount, allProblems);
+  }
+
+  private CheckResult checkPart(SinkDatabase database, String query) throws SQLException {
     for (String url : database.urls()) {
       try (Connection connection = database.openConnection(url)) {
-        checker.checkShard(connection, query);
+        checkShard(connection, query);
       }
     }
-    return checker.checkRowCounts();
+    return checkRowCounts();
   }
 
   private void checkShard(Connection connection, String query) throws SQLException {
@@ -176,7 +207,7 @@ public final class TableChecker {
   }
 
   private CheckResult checkRowCounts() {
-    for (int vnode = 0; vnode < rowCounts.length; vnode++) {
+    for (int vnode = partIndex; vnode < rowCounts.length; vnode += PART_COUNT) {
       if (rowCounts[vnode] != expectedRowCounts[vnode]) {
         addProblem(
             vnode,

@@ -119,6 +119,7 @@ class MeasurementTest {
         saveDelayMillis,
         null,
         null,
+        0,
         Map.of(Phase.HEALTHY, new Latencies.Summary(1, 2, checkpointMillis)),
         Map.of());
   }
