@@ -13,32 +13,32 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Applies rows in log order. */
 final class SqliteRowWriter implements RowWriter {
   /** The values in one statement of mode append. More take longer to prepare and are no faster. */
   private static final int APPEND_PARAMETER_COUNT = 512;
 
-  private final Connection connection;
+  private final StatementCache statements;
   private final TableName table;
   private final List<ColumnMapping> columns;
   private final List<ColumnMapping> keyColumns;
   private final SqlSinkOptions options;
   private final SqliteValues[] converters;
+  private final int groupRowCount;
+  private final String groupSql;
+  private final String insertSql;
+  private final @Nullable String updateSql;
+  private final @Nullable String deleteSql;
 
   /** A statement whose parameter N is the Nth column, and whose last one may be the row's sign. */
-  private record RowStatement(PreparedStatement statement, int parameterCount)
-      implements AutoCloseable {
-    @Override
-    public void close() throws SQLException {
-      statement.close();
-    }
-  }
+  private record RowStatement(PreparedStatement statement, int parameterCount) {}
 
   SqliteRowWriter(
       Connection connection, TableName table, List<ColumnMapping> columns, SqlSinkOptions options)
       throws SQLException {
-    this.connection = connection;
+    statements = new StatementCache(connection);
     this.table = table;
     this.columns = columns;
     this.options = options;
@@ -48,51 +48,54 @@ final class SqliteRowWriter implements RowWriter {
             .map(column -> new SqliteValues(column, options.isSummed(column.source())))
             .toArray(SqliteValues[]::new);
     org.sqlite.Function.create(connection, ExactAddFunction.NAME, new ExactAddFunction());
+    groupRowCount = Math.max(1, APPEND_PARAMETER_COUNT / converters.length);
+    String tuple = "(" + String.join(", ", Collections.nCopies(converters.length, "?")) + ")";
+    groupSql = buildInsertSql(String.join(", ", Collections.nCopies(groupRowCount, tuple)));
+    insertSql = buildInsertSql();
+    updateSql = options.mode() == WriteMode.INCREMENT ? buildUpdateSql() : null;
+    deleteSql =
+        options.mode() == WriteMode.UPSERT ? "DELETE FROM " + table + buildKeyFilter() : null;
     // Fails the claim if a keyed mode has no unique index.
-    prepareStatement(buildInsertSql()).close();
+    statements.getStatement(insertSql);
   }
 
-  /** Prepares its statements anew, because the driver finalizes one that has failed. */
   @Override
   public void writeRows(RowBuffer rows, int fromRow, int toRow) throws SQLException {
-    WriteMode mode = options.mode();
-    int firstSingleRow = mode == WriteMode.APPEND ? appendGroups(rows, fromRow, toRow) : fromRow;
-    try (RowStatement insertion = prepareStatement(buildInsertSql());
-        RowStatement update =
-            mode == WriteMode.INCREMENT ? prepareStatement(buildUpdateSql()) : null;
-        RowStatement deletion =
-            mode == WriteMode.UPSERT
-                ? prepareStatement("DELETE FROM " + table + buildKeyFilter())
-                : null) {
-      for (int row = firstSingleRow; row < toRow; row++) {
-        if (deletion != null && rows.isRetraction(row)) {
-          executeRow(deletion, rows, row);
-        } else if (update == null || executeRow(update, rows, row) == 0) {
-          executeRow(insertion, rows, row);
-        }
+    try {
+      boolean appends = options.mode() == WriteMode.APPEND;
+      writeSingleRows(rows, appends ? appendGroups(rows, fromRow, toRow) : fromRow, toRow);
+    } catch (SQLException e) {
+      statements.closeStatements();
+      throw e;
+    }
+    statements.clearParameters();
+  }
+
+  private void writeSingleRows(RowBuffer rows, int fromRow, int toRow) throws SQLException {
+    RowStatement insertion = prepareStatement(insertSql);
+    RowStatement update = updateSql == null ? null : prepareStatement(updateSql);
+    RowStatement deletion = deleteSql == null ? null : prepareStatement(deleteSql);
+    for (int row = fromRow; row < toRow; row++) {
+      if (deletion != null && rows.isRetraction(row)) {
+        executeRow(deletion, rows, row);
+      } else if (update == null || executeRow(update, rows, row) == 0) {
+        executeRow(insertion, rows, row);
       }
     }
   }
 
   /** Inserts whole groups of rows with one statement each, and returns the first remaining row. */
   private int appendGroups(RowBuffer rows, int fromRow, int toRow) throws SQLException {
-    int groupRowCount = Math.max(1, APPEND_PARAMETER_COUNT / converters.length);
-    if (toRow - fromRow < groupRowCount) {
-      return fromRow;
-    }
-    String tuple = "(" + String.join(", ", Collections.nCopies(converters.length, "?")) + ")";
-    String sql = buildInsertSql(String.join(", ", Collections.nCopies(groupRowCount, tuple)));
     int row = fromRow;
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      while (toRow - row >= groupRowCount) {
-        int parameterIndex = 1;
-        for (int groupEnd = row + groupRowCount; row < groupEnd; row++) {
-          for (SqliteValues converter : converters) {
-            statement.setObject(parameterIndex++, converter.convertValue(rows, row));
-          }
+    while (toRow - row >= groupRowCount) {
+      PreparedStatement statement = statements.getStatement(groupSql);
+      int parameterIndex = 1;
+      for (int groupEnd = row + groupRowCount; row < groupEnd; row++) {
+        for (SqliteValues converter : converters) {
+          statement.setObject(parameterIndex++, converter.convertValue(rows, row));
         }
-        statement.executeUpdate();
       }
+      statement.executeUpdate();
     }
     return row;
   }
@@ -110,7 +113,7 @@ final class SqliteRowWriter implements RowWriter {
   }
 
   private RowStatement prepareStatement(String sql) throws SQLException {
-    PreparedStatement statement = connection.prepareStatement(sql);
+    PreparedStatement statement = statements.getStatement(sql);
     return new RowStatement(statement, statement.getParameterMetaData().getParameterCount());
   }
 

@@ -43,6 +43,8 @@ final class SqliteSession implements SqlSession {
   private volatile boolean aborted;
   private @Nullable Connection connection;
   private @Nullable Object fileKey;
+  private List<TableColumn> targetColumns = List.of();
+  private long describedSchemaVersion = Long.MIN_VALUE;
 
   SqliteSession(Path file, SqlSinkOptions options, Duration lockTimeout) {
     this.file = file;
@@ -163,7 +165,13 @@ final class SqliteSession implements SqlSession {
     Connection opened = requireNonNull(connection);
     int progressRowCount = progressUpdate.executeUpdate(opened);
     Statements.executeSql(opened, "SAVEPOINT " + ROWS_SAVEPOINT);
-    return new TransactionStart(progressRowCount, describeTable(table));
+    long schemaVersion =
+        Statements.queryRows(opened, "PRAGMA schema_version", row -> row.getLong(1)).getFirst();
+    if (schemaVersion != describedSchemaVersion) {
+      targetColumns = describeTable(table);
+      describedSchemaVersion = schemaVersion;
+    }
+    return new TransactionStart(progressRowCount, targetColumns);
   }
 
   /** SQLite goes on writing to a file that was deleted or replaced, where nobody finds the rows. */

@@ -202,4 +202,12 @@ final class SqliteSinkTest extends SqlSinkContract {
     driver.addRow(0, 1, Double.POSITIVE_INFINITY).addRow(0, 1, Double.NEGATIVE_INFINITY);
     assertFailure(REJECTED, driver::commitRows).contains("sequence 0", "Infinity");
   }
+
+  @Test
+  void noticesColumnAddedBetweenCommits() throws Exception {
+    SinkDriver driver = openDriver(1);
+    driver.addRow(0, 1, "a").commitRows();
+    executeSql("ALTER TABLE events ADD COLUMN _op text");
+    assertFailure(RETRYABLE, driver.addRow(0, 2, "b")::commitRows).contains("changed");
+  }
 }
