@@ -18,7 +18,23 @@ The budget causes no lasting head-of-line blocking, because one scheduler drains
 
 The consumer does not say which topic id a record came from. A request for the id after every poll would cost a round trip for each 2,000 records. But the consumer can change ids only in a metadata update, and it tells a deserializer of those. So the id is checked after a poll that saw an update, before its records are released. A broker whose metadata is older than the whole deletion and creation could still answer with the old id.
 
-The leader epoch is stored with each offset, so that the consumer detects a log that an unclean election truncated. No test provokes that; it needs several brokers.
+The leader epoch is stored with each offset, so that the consumer detects a log that an unclean election truncated. A test presents an offset beyond the end of its epoch; a real unclean election needs several brokers.
+
+## Assumptions about the consumer
+
+Checked against the source of kafka-clients 4.4.0.
+
+| Assumption | Result |
+|---|---|
+| `nextOffsets` passes transaction markers, aborted batches and compacted tails, even in a poll without records | Holds |
+| `nextOffsets` carries the leader epoch | **Wrong** for a partition whose response is empty while another has records. The stored epoch was erased, so a later truncation could go unnoticed. A position is now taken only if it has advanced. |
+| A `seek` with an epoch before the first metadata is validated before the first fetch | Holds |
+| With `auto.offset.reset=none`, a missing offset and a truncation throw, and nothing resets | Holds |
+| Such an exception names an assigned partition | **Wrong** for a truncation, which a later poll throws. It is now ignored unless the partition and offset are current. |
+| Every change of metadata reaches a deserializer's `onUpdate` | Holds, for partial updates too |
+| A deleted topic makes the consumer refresh its metadata and follow the name | Holds, hence the check of the id |
+
+The source uses neither `wakeup` nor interrupts: a poll lasts at most 50 ms, and only the fetch thread touches its consumer.
 
 ## Secrets
 
@@ -36,6 +52,22 @@ Kafka's JAAS parser puts the token that it rejects in its exception, and for an 
 
 The source wins on the large input only because it fetches on other threads while it parses; CPU time was not compared. On the small input it pays for a second client, which checks the topic id. The earlier check was redundant and is gone.
 
+### The start of a small input
+
+A timeline of 1,000 records showed 2 ms to create the admin client before the consumer, and 5 ms for the id after the first poll. Now the admin client is created on another thread, and the id is requested from `onUpdate`, during the fetch. Together that took the source from 29 ms against 15 (51%) to 17 against 13 and 22 against 15, in five runs each.
+
+With hundreds of runs, the JIT compiler speeds up both sides and the ratio is lower. One series, at a load average of 22, in one JVM:
+
+| Consumers | Sleep after an empty poll | Id check | Source, ms | Bare, ms | Ratio |
+|---|---|---|---|---|---|
+| 2 (the default) | 2 ms (the worker's) | yes | 10.5 | 6.9 | 66% |
+| 2 | 0.05 ms | yes | 5.9 | 4.5 | 77% |
+| 1 | 2 ms | yes | 6.8 | 4.6 | 68% |
+| 1 | 0.05 ms | yes | 5.5 | 4.5 | 82% |
+| 2 | 2 ms | no | 5.6 | 5.1 | 91% |
+
+So the miss is the second client, which the consumer's API forces because it hides the topic id, and the worker's poll interval. Sharing one admin client can gain no more than the third row does. Describing the topic by id saves one request, but older brokers do not support it. Neither was built, and the check stays: it costs a few milliseconds once, and prevents a silent skip.
+
 ## The keyed PostgreSQL sinks
 
 One connection with 256 vnodes, 4 columns, an empty table at the start.
@@ -49,7 +81,7 @@ One connection with 256 vnodes, 4 columns, an empty table at the start.
 | `increment` as one `INSERT ... ON CONFLICT` | 2 x 100,000 | 1,838 | 1,537 | | 84% |
 | the same | 40 x 500 | 541 | 375 | | 69% |
 
-The bare clients record no progress and handle no retraction. The last two rows are an experiment that was not kept: a plain insert checks the table's constraints against the delta, so `CHECK (balance >= 0)` would reject a debit. It would be safe for a table without constraints, triggers or defaults, if that were checked in each transaction.
+The bare clients record no progress and handle no retraction. The last two rows are an experiment that was not kept: a plain insert checks the table's constraints against the delta, so `CHECK (balance >= 0)` would reject a debit. It came back [with a fallback](sql-small-commits.md#increments).
 
 ## A way past a malformed record
 

@@ -16,7 +16,7 @@ The first version sent one `UPDATE` per vnode in a JDBC batch. That cost about 1
 | 100,000 | 376-415 (681-717) | 510-543 (685-950) |
 | 1,000,000 | 591-631 (687-724) | 631-706 (654-774) |
 
-The two versions were not run alternately; plain `COPY` alternated with each. Small commits remain far from plain `COPY`: a commit still locks and rewrites a progress row for each vnode that got rows. One row per vnode range would remove that, at the cost of splitting rows on a rescale. Not tried.
+The two versions were not run alternately; plain `COPY` alternated with each. Small commits remain far from plain `COPY`: a commit still locks and rewrites a progress row for each vnode that got rows. That statement also locked rows in scan order, so a claim could deadlock with it. [One row per lane](sql-small-commits.md) has replaced it.
 
 SQLite appends through `addBatch` ran at 161-322k rows/s, against 237-261k for one `executeUpdate` per row. That is within the noise.
 
@@ -35,13 +35,38 @@ Treating `UPDATE_BEFORE` as a delete resets the table's other columns and fires 
 
 - Binary `COPY` does not check types: after `ALTER ... TYPE float8`, a `bigint`'s bytes would be stored as a float. Each transaction locks the table and compares its columns.
 - JDBC's socket timeout covers reads only. `SocketGuard` closes the TCP socket when a write stalls, and for `abort`.
-- pgjdbc reads nothing between the start and the end of a `COPY`. A row trigger with `RAISE NOTICE` filled the socket buffers in both directions, and a 40 MiB transaction failed as a broken connection. Connections now set `client_min_messages` to `error`. That does not stop `RAISE INFO`.
-- The SQLite driver finalizes a statement after a non-constraint error, so the retry during bisection failed with "statement is not executing". Statements are now prepared per write.
+- pgjdbc reads nothing between the start and the end of a `COPY`. A row trigger with `RAISE NOTICE` filled the socket buffers in both directions, and a 40 MiB transaction failed as a broken connection. Connections now set `client_min_messages` to `error`. That does not stop `RAISE INFO`; see below.
+- The SQLite driver finalizes a statement after a non-constraint error, so the retry during bisection failed with "statement is not executing". Statements are now prepared again after a failure.
 - SQLite keeps writing to a file that was deleted or replaced. The file's identity is checked around each commit.
+
+## RAISE INFO
+
+| Option | Verdict |
+|---|---|
+| Read the socket from another thread while a write is blocked | Not built. Under TLS the bytes cannot be parsed and dropped, so they need an unbounded buffer. |
+| Small `COPY` statements if the catalog shows a row trigger | Not built. It slows every table with a trigger, and misses a `CHECK` or a default whose function raises. |
+| Small `COPY` statements once a message has been seen | Chosen (`CopyChannel`) |
+
+32 KiB fit in the socket buffers, and a larger row goes alone. A connection's first `COPY` is small, so a trigger that always raises causes no failure. If messages begin inside a large `COPY`, the monitor or a timeout closes the socket, finds unread input, and the lane's next connection stays small. The driver also kept every message for the life of the connection; they are now cleared.
+
+## Assumptions about SQLite
+
+Checked against the source of sqlite-jdbc 3.54.1.0 or by a test.
+
+| Assumption | Result |
+|---|---|
+| `setAutoCommit(false)` runs `BEGIN IMMEDIATE`, and `setAutoCommit(true)` commits without beginning again | Holds |
+| An error at the last step of `UPDATE ... RETURNING` in auto-commit mode reaches the caller | Holds: `ResultSet.next` throws it |
+| A commit that waits in the busy handler continues when the lock is released, without a reconnection | Holds; tested |
+| The busy handler covers every lock | **Wrong** for a concurrent change of the journal mode, which now has its own retry loop |
+| Constraints reject rows as in PostgreSQL | **Wrong** for foreign keys, which are off by default. Now on. |
+| Only text that is entirely a number is converted | **Wrong**: `12`, NUL, `x` was stored as 12. Now rejected. Hexadecimal, `1_000`, `1e` and `Inf` stay text. |
+| An unknown type name has numeric affinity | **Wrong** for `ANY` in a `STRICT` table, where `007` was refused needlessly |
+| Rejecting `NaN` keeps null out of a sum | **Wrong**: opposite infinities add up to it. Infinite increments are now rejected. |
 
 ## Broken or slow?
 
-A call on a black-holed or half-open connection cost 15 s or more after the server was back, and a shorter timeout would kill slow commits. TCP keepalive does not help while bytes are unacknowledged or behind a proxy, and Java has no `TCP_USER_TIMEOUT`. So `ConnectionMonitor` asks the server: after 1.5 s in one socket operation, two probes 500 ms apart must find the backend gone or waiting for its client. One probe connection serves all of a worker's lanes of a shard. Behind a proxy that discarded everything for 3 s, a write failed 1.4 to 1.5 s after the server's return, as did a claim (one run of three cases; the reconnection is not included). A statement of 5 s was left alone. A very slow network can look the same, so the threshold doubles until rows commit. The reader's own 15 s timeout still ends the first statement that is slower than that.
+A call on a black-holed or half-open connection cost 15 s or more after the server was back, and a shorter timeout would kill slow commits. TCP keepalive does not help while bytes are unacknowledged or behind a proxy, and Java has no `TCP_USER_TIMEOUT`. So `ConnectionMonitor` asks the server: after 1.5 s in one socket operation, two probes 500 ms apart must find the backend gone or waiting for its client. One probe connection serves all of a worker's lanes of a shard. At first it did not: a worker creates a sink for each lane, and `pg_stat_activity` showed 16 probes beside 16 blocked lanes. Monitors are now shared within the process, and the same run shows 3. The digest sink inherits all this from its store; SQLite has no connection that can hang. Behind a proxy that discarded everything for 3 s, a write failed 1.4 to 1.5 s after the server's return, as did a claim (one run of three cases; the reconnection is not included). A statement of 5 s was left alone. A very slow network can look the same, so the threshold doubles until rows commit. The reader's own 15 s timeout still ends the first statement that is slower than that.
 
 ## Rows of 16 MiB
 

@@ -1,0 +1,44 @@
+# Small commits in the SQL sinks
+
+## Problem
+
+A commit of 500 rows reached 39-46% of plain `COPY`. It rewrote a progress row for each vnode and took eight round trips, where `COPY` in a transaction takes four. The statement also locked progress rows in scan order, so it could deadlock with a claim.
+
+The timings below are medians of five alternating runs on six cores of a shared machine, at load averages of 3 to 20. Only the ratios within one run are comparable.
+
+## One progress row per lane
+
+| Layout | Verdict |
+|---|---|
+| A row per vnode, with an ordered `SELECT FOR UPDATE` before the update | Not restored. It had been removed for speed. |
+| Rows of a fixed number of vnodes | Not built. Lanes are not aligned with them, so neighbours would wait for each other's fsync. |
+| A row per claim, with the vnodes' positions as varints | Chosen |
+
+A commit compares each vnode's sequence in memory, and sets the row if its range, generation and commit count are unchanged. A claim of the same range is one auto-committed `UPDATE`. Any other claim splits and merges rows under a per-sink advisory lock, which also covers vnodes without a row. The cost is that SQL can read only a range's last epoch and the sum of its sequences.
+
+Every transaction that writes rows locks its progress row first. The order is therefore advisory lock, progress rows by vnode, target table, and no cycle includes a progress row. Locking it last would be as safe, but needs a round trip of its own. Mixing the two would not: a claim could wait for a writer that waits for a key of another writer that waits for the claim.
+
+## Append
+
+| Change, in order | 500 rows | 2,000 rows |
+|---|---|---|
+| Before | 46% | 53% |
+| One progress row | 51% | 78% |
+| Progress, table lock, column check and savepoint in one round trip with `BEGIN`; no `RELEASE` before `COMMIT` | 49%, 60%, 65% | 86% |
+| The table's name as a literal in the column check, and one timer per socket instead of one per write | 81% | |
+
+The first row had 20,000 rows in a run, and the others 100,000. The runs with 65% and 81% had the server log every statement. Wrong guess: I took the column check for prepared, but the server's log showed it planned in every transaction, for 137 µs. With a literal it takes 17 µs. What remains on the server is 90 µs for the progress row and 60 µs for the other statements.
+
+## Increments
+
+With 200 commits of 500 rows, the update-then-insert statement took 8.5 ms against 3.4 ms for one `INSERT ... ON CONFLICT`, and the sink reached 44%. The single statement had been rejected, because it checks constraints against the delta. But if it succeeds, its result is the same, provided that no trigger, rule, policy or default sees the attempted insert. Each transaction now checks that in its first round trip, for 50 µs. After a row error the sink repeats the buffer with the general statement, and keeps to that if it succeeds. That gave 97%.
+
+Tables with triggers, foreign keys or partitions keep the general statement and its speed.
+
+## SQLite
+
+| Change, in order | 500 rows | 2,000 rows |
+|---|---|---|
+| Before | | 54% |
+| One progress row | 75%, 83% | 91%, 94% |
+| Statements stay prepared, and the table is described only when `schema_version` changes | 95% | 107% |
