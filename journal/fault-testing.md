@@ -34,6 +34,8 @@ The eleven long runs that passed hold 1,370 injections, at least 36 of each of t
 
 **Review of B, by someone who did not write it.** The diagnosis is right: `BlobUploader.switchBlob` leaves an uncommitted copy behind. But the correction was less strict than the original. It excused the deletion of the *committed* copy while the abandoned one existed, and the progress timeout does not catch that if a lane has already fetched the block. The check now also counts a copy that precedes, in its blob, a saved block that has no other copy: the committed part of a blob is a prefix, so that copy is the committed one. One case stays weaker than the original, because the files cannot decide it: every block from the copy to the end of its blob was sent twice. There the last copy counts. Telling the copies apart by blob id, by time or by which blob starts with the block does not work: standbys are allocated ahead, appends arrive late, and a switch during a rotation abandons the start of a blob. Seed 3 passed with the stricter check (200 s, 86 faults, 1.4M rows). No planted fault has exercised the new rule on real files.
 
+The recorder now also asks the leader for each blob's committed length, which decides that case (`BlobWatcherTest`). The rules above remain for a length that was committed after the blob's last sample. Index frames would not have decided it, because a switch resends them too.
+
 **Review of the stricter check (cbcaaeb), by a third person, from the code.** Accepted, but it is not quite as strict as the original. It reports everything that the first correction did. Its inference holds: blocks are recorded in file order, an aborted epoch's number is never reused, and the checker knows every saved epoch and not only the sampled ones. The nearest later block is the right witness, because it is the most likely to be saved. The original's extra reports were either false, as in seed 3, or fall in the case named above. So an early deletion escapes this check only if all undelivered blocks of the blob were sent twice, their abandoned copies still exist, and no saved block that was sent once follows them. If a lane has yet to fetch those blocks, the progress timeout fails the run. The simulator's `ReclamationFollowsCommit` is not affected.
 
 ## Repeat after the last fixes
@@ -111,3 +113,16 @@ The three patches end in the progress timeout and not in the history check, beca
 ## Not covered on real processes under faults
 
 Several sinks, the `upsert` and `increment` modes, sharded sinks, external checkpoints, groups of five coordinators, torn sectors, and a file system that is really full.
+
+## Races in the tests themselves
+
+All but the last were found by reading. The last appeared when the test JVM was paused for 0.4 to 0.8 s about once a second, which imitates a busy machine without using its CPU.
+
+| Race | Fix |
+|---|---|
+| Raft tests chose ports inside other processes' reserved ranges; other tests released an ephemeral port before binding it | Every server's port comes from `LocalPorts` |
+| Two tests damaged the first or newest blob file, which after a switch may be an uncommitted copy | They ask the leader for a committed blob |
+| `AddColumnIT` had to act within two windows of 6.7 s | A sink rate and an invalid last row hold the state |
+| Transport tests declared a peer silent after 600 ms | The production tick |
+| A count of requests included an earlier call's abandoned attempt; a directory walk met a renamed snapshot | A distinct request; a walk that tolerates it |
+| The corrupt snapshot test timed out, presumably after an election | An election timeout of 2 s, and no other candidate |

@@ -15,3 +15,9 @@ A file that an editor has truncated and half rewritten looks like one that ends 
 ## Variations
 
 Of 76 CSV and 55 JSON Lines rewrites of a sample, 53 and 37 gave the same rows. The rest changed values on purpose or were refused with a message, except one: a spreadsheet's row of totals fitted the schema and was read as data. It is now refused. Python's bare `NaN` was refused, and is now accepted in floating-point columns.
+
+## Large records
+
+A worker with 64 files of 15 MB lines ran out of heap after 10 rows: each actor's line buffer and parser kept the size of their largest record. A poll now ends by shrinking the buffer and dropping the parser. Closing the file would have been simpler, but other encodings than UTF-8 reread it from the start.
+
+That alone only delayed the failure, to 41 rows. The stream of `Files.newInputStream` keeps the last array that it filled, so a grown buffer is now filled through a small one.

@@ -4,9 +4,29 @@ A lane must find the blocks of its vnodes in each epoch, without state for each 
 
 ## Indexes
 
-**An index for each cut** is what is built. A blob's last index lists the earlier ones, and a lane reads a window of them in one request for each blob.
+**An index for each cut** is always written, because tail reads and recovery need one before the blob is closed. A blob's last index lists the earlier ones, and a lane reads a window of them in one request for each blob.
 
-**A blob-level index was not built.** It could save at most the cost of the present indexes. At 2M rows/s on three workers, the append that ends a cut, index included, had a median of 57 to 62 KiB in most runs, against 47 MB of blocks in the cut. Four lanes read each index, which is at most 0.5% of the bytes read. A blob-level index also exists only once its blob is closed, so tail reads and recovery would still need the index of each cut. It would be worth trying for logs with tiny epochs and long outages.
+At 2M rows/s on three workers with 1 s epochs, the append that ends a cut, index included, had a median of 57 to 62 KiB, against 47 MB of blocks in the cut. Four lanes read each index, which is at most 0.5% of the bytes read. From that we first guessed that a blob-level index could not pay. For small epochs the guess was wrong.
+
+**A blob-level index** (b06d635, behind a switch): the index that reaches the limit of 256 cuts carries a copy of the other 255. It needs no new frame type and nothing in the coordinator.
+
+Two clusters (1 coordinator, 3 blob nodes, 2 workers, TLS) each saved 240,000 rows in about 5,600 epochs of 20 ms: 37 MB of blocks. A new `digest` sink with 4 lanes then read the backlog, in the two clusters alternately. All ran on 4 shared cores of a busy machine, and the JVMs were still warming up from run to run.
+
+| | For each cut | Blob-level | As kept (1756ad7) |
+|---|---|---|---|
+| Read requests | 1,032 | 712 | not counted |
+| Disk reads | 97,193 | 54,847 | not counted |
+| MB read | 118 | 65 | 65 |
+| Time to catch up, s | 4.82, 3.78, 3.78, 3.14 | 3.66, 3.16, 2.60, 2.09 | 4.84, 3.13, 2.74, 2.06 |
+| CPU s of workers and blob nodes | 13.5, 8.3, 7.2, 6.2 | 10.2, 6.4, 5.1, 4.6 | 11.8, 7.3, 5.3, 4.0 |
+| MB appended to one replica | 57.0 | 61.3 | 60.2 |
+| Checkpoint p50 / p99 / maximum, ms | 7 / 31 / 93 | 6 / 26 / 125 | not measured |
+
+The last column ran later and did not alternate with the others.
+
+The blob-level index is kept. Its copies are limited to 1 MiB for a blob, and a lane that has no memory for them reads the single indexes. A blob that ends by age, size or a switch has none, so it applies only to intervals below about 115 ms.
+
+By estimate, most of the saved bytes are the lists of earlier indexes: each index repeats up to 255 locations, and the copies leave them out. Those lists are still written, and are most of the 20 MB by which the appends exceed the blocks. A list in only every 16th index would remove them, for one more round trip for each blob; it was not tried.
 
 ## A cache of tail blocks on the worker
 

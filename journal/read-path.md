@@ -25,7 +25,11 @@ Skipping by sequence alone would silently drop rows if the sink were ahead of th
 
 Chosen, by reasoning and not by measurement: a share for each lane (3/4 of 200 MiB), and a queue for each sink (the last quarter) for frames above a share. A lane waits in that queue only while it holds nothing. `SharedMemoryTest` runs 400 lanes whose every row exceeds a share.
 
-Outside the bound: each lane's decoded batch (about one block; released after a large row), and its two oldest epoch plans and the indexes being read, when those exceed the share.
+Decoded rows were at first outside the bound, although a frame of 500 bytes can hold a value of 15 MB. They now have a second budget of the same size and shape. A block's decoded size is in neither its index nor its header, and adding it would have changed the stored format. So the decoder counts before it allocates and stops at the lane's limit; the lane reserves twice the count and tries again. It keeps the reservation while the next block of the epoch has arrived, and never while it waits for a read. One worker with 64 lanes delivered 128 rows of 15 MB with at most 377 MiB of heap after a collection.
+
+The queue for large frames had a livelock: a lane that waited in it for 5 s inside an epoch rolled back, and queued again for the first frame. Grants to other lanes now count as progress.
+
+Outside the bound: a lane's two oldest epoch plans and the indexes being read, when those exceed the share, and what a sink keeps between writes.
 
 ## Keeping the sink busy
 

@@ -42,4 +42,10 @@ Read against the library's decompiled classes; nothing was run for this review.
 - A `wrap` that meets pending handshake messages can produce bytes and consume none. The write loop continues, and repeats once with more room.
 - `SslHandler` encrypts its queued writes when the handshake completes. Connections write from a later task, so none overtakes them.
 - The handler in the pipeline releases the engine. The discarded one was never added, and releases nothing. Its resumption controller is lost too, which matters only to a resumable trust manager.
-- One difference remains. If a corrupt record ends a read while an alert is pending, `unwrap` returns `NEED_WRAP` and holds the exception. The handler ignores that status, so the connection closes at its next read or write and not at once. The record yields no plaintext.
+- If a corrupt record ends a read, `unwrap` returns `NEED_WRAP` and holds the exception until a `wrap` has no alert left to send. The handler ignored that status, so the connection closed only at its next read or write. It now wraps at once; `BulkTlsHandlerTest` failed before that change.
+
+## Direct memory and leaks
+
+On Java 25 with a node's options, both of Netty's allocators stop at `MaxDirectMemorySize`. Their `OutOfMemoryError` does not trigger `ExitOnOutOfMemoryError`, so it must be handled: in a read or a write it closes that connection, and its calls are retried.
+
+To look for leaked buffers, add `-Dio.netty.leakDetection.level=paranoid` to `test.jvm.options`, with a small young generation, because a leak is reported only after a collection.

@@ -95,7 +95,10 @@ class TransportTest {
 
     for (int index = 0; index < sizes.length; index++) {
       ByteBuf echoed = replies.get(index).join().payload();
-      assertThat(ByteBufUtil.equals(echoed, payloads.get(index))).as("payload %d", index).isTrue();
+      // Paranoid leak detection would record a stack trace for each word of ByteBufUtil.equals.
+      assertThat(echoed.nioBuffer().equals(payloads.get(index).nioBuffer()))
+          .as("payload %d", index)
+          .isTrue();
       echoed.release();
     }
     assertThat(offsets).isEqualTo(LongStream.range(0, sizes.length).boxed().toList());
