@@ -17,11 +17,10 @@ import java.util.Queue;
  */
 final class AdaptiveReadRate {
   private static final double INITIAL_BYTES_PER_NODE = 64 << 20;
-
+  private static final double MIN_BYTES_PER_SECOND = 4 << 20;
   private static final double SLOW_START_FACTOR = 2;
   private static final double INCREASE_FACTOR = 1.15;
   private static final double DECREASE_FACTOR = 0.75;
-  private static final double LARGE_DELAY_FACTOR = 0.5;
   private static final Duration ADJUSTMENT_INTERVAL = Duration.ofMillis(200);
 
   /** After a decrease, the next checkpoint is observed before the rate rises again. */
@@ -47,12 +46,12 @@ final class AdaptiveReadRate {
 
   private final Term term;
   private final BlobNodeRegistry blobNodes;
-  private final ReadRateFloor floor = new ReadRateFloor();
   private final Map<LogId, Queue<Duration>> healthyLatencies = new HashMap<>();
 
   /** A multiple of the initial rate, so that the rate follows the number of nodes. */
   private double scale = 1;
 
+  private double floorBytesPerSecond = MIN_BYTES_PER_SECOND;
   private long lastAdjustmentActiveNanos;
   private long holdEndActiveNanos;
   private long readingEndActiveNanos;
@@ -67,7 +66,7 @@ final class AdaptiveReadRate {
   }
 
   double getBytesPerSecond() {
-    return Math.max(floor.getBytesPerSecond(term.getActiveNanos()), scale * getInitialRate());
+    return Math.max(floorBytesPerSecond, scale * getInitialRate());
   }
 
   /** Returns the median latency without historical reads, of the log that checkpointed last. */
@@ -100,19 +99,14 @@ final class AdaptiveReadRate {
             .findFirst()
             .orElse(ASSUMED_HEALTHY_LATENCY);
     Duration limit = healthyLatency.plus(Comparators.max(healthyLatency, MIN_HARMFUL_DELAY));
-    if (isReading() && latency.compareTo(limit.multipliedBy(4)) > 0) {
-      decreaseRate(LARGE_DELAY_FACTOR, 0);
-      if (scale * getInitialRate() < floor.getBytesPerSecond(term.getActiveNanos())) {
-        floor.requestReduction(term.getActiveNanos());
-      }
-    } else if (isReading() && latency.compareTo(limit) > 0) {
-      decreaseRate(DECREASE_FACTOR, MIN_SCALE_FOR_SMALL_DELAY);
+    if (isReading() && latency.compareTo(limit) > 0) {
+      decreaseRate(latency.compareTo(limit.multipliedBy(4)) > 0 ? 0 : MIN_SCALE_FOR_SMALL_DELAY);
     }
   }
 
-  /** Adjusts the rate. See {@link ReadRateFloor} for {@code floorBytesPerSecond}. */
+  /** Adjusts the rate. It stays at or above {@code floorBytesPerSecond}, so that catch-up ends. */
   void adjustRate(double floorBytesPerSecond) {
-    floor.setFullRate(floorBytesPerSecond);
+    this.floorBytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, floorBytesPerSecond);
     if (!term.hasElapsed(lastAdjustmentActiveNanos, ADJUSTMENT_INTERVAL)
         || term.getActiveNanos() < holdEndActiveNanos) {
       return;
@@ -120,7 +114,7 @@ final class AdaptiveReadRate {
     lastAdjustmentActiveNanos = term.getActiveNanos();
     healthyLatencies.keySet().removeIf(logId -> term.getState().findLog(logId.toString()) == null);
     if (isReading() && blobNodes.getMaxTailReadWait().compareTo(MAX_TAIL_READ_WAIT) > 0) {
-      decreaseRate(DECREASE_FACTOR, 0);
+      decreaseRate(0);
     } else if (throttled && meanReadMillis < MAX_UNSATURATED_READ_MILLIS) {
       scale =
           getBytesPerSecond()
@@ -130,9 +124,11 @@ final class AdaptiveReadRate {
     throttled = false;
   }
 
-  private void decreaseRate(double factor, double minScale) {
+  private void decreaseRate(double minScale) {
     slowStart = false;
-    scale = Math.max(getBytesPerSecond() * factor / getInitialRate(), Math.min(scale, minScale));
+    scale =
+        Math.max(
+            getBytesPerSecond() * DECREASE_FACTOR / getInitialRate(), Math.min(scale, minScale));
     holdEndActiveNanos = term.getActiveNanos() + HOLD_DURATION.toNanos();
   }
 

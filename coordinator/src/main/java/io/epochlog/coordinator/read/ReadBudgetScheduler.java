@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * does not ask.
  */
 public final class ReadBudgetScheduler {
-  /** A lagging sink may read this multiple of its log's ingest; see {@link ReadRateFloor}. */
+  /** A lagging sink may read this multiple of its log's ingest, whatever the harm. */
   private static final double FLOOR_PER_INGEST = 1.25;
 
   private static final long MAX_REQUEST_BYTES = 64L << 20;
