@@ -45,7 +45,7 @@ final class ActorScheduler {
   /** Actors with a cut or a flush due. None of them is running. */
   private final Deque<ScheduledActor> urgentActors = new ArrayDeque<>();
 
-  private final Deque<ScheduledActor> readyActors = new ArrayDeque<>();
+  private final ReadyQueue readyActors = new ReadyQueue();
   private final NavigableSet<ScheduledActor> sleepingActors =
       new TreeSet<>(ScheduledActor.WAKE_ORDER);
   private @Nullable Source source;
@@ -119,7 +119,8 @@ final class ActorScheduler {
     if (closed) {
       return;
     }
-    int pollCount = readyActors.isEmpty() ? 0 : Math.min(readyActors.size(), countAllowedPolls());
+    int pollCount =
+        readyActors.isEmpty() ? 0 : Math.min(readyActors.getSize(), countAllowedPolls());
     int requiredCount =
         Math.min(threadCount, runningTurnCount + urgentActors.size() + limitNewPolls(pollCount));
     for (; taskCount < requiredCount; taskCount++) {
@@ -227,7 +228,7 @@ final class ActorScheduler {
   /** A ready actor that is running a cut or a flush leaves the queue until that turn ends. */
   private @Nullable ScheduledActor takeReadyActor() {
     while (!readyActors.isEmpty() && countAllowedPolls() > 0) {
-      ScheduledActor actor = readyActors.remove();
+      ScheduledActor actor = readyActors.removeActor();
       if (!actor.running) {
         return actor;
       }
@@ -263,13 +264,16 @@ final class ActorScheduler {
 
   private void scheduleNextPoll(ScheduledActor actor, PollOutcome outcome) {
     actor.recordPolledBytes(actor.actor.getPolledBytes());
+    readyActors.chargePoll(actor, actor.actor.getPolledBytes());
     switch (outcome) {
       case MORE_AVAILABLE -> makeReady(actor);
       case TRICKLING ->
           suspendActor(actor, PollState.SLEEPING, options.minPollInterval().toNanos());
-      case DRAINED ->
-          suspendActor(
-              actor, PollState.SLEEPING, actor.computeSleepNanos(getElapsedNanos(), options));
+      case DRAINED -> {
+        ScheduledActor.RateSample sample = actor.takeRateSample(getElapsedNanos());
+        readyActors.recordRate(actor, sample);
+        suspendActor(actor, PollState.SLEEPING, actor.computeSleepNanos(sample, options));
+      }
       case FAILED -> suspendActor(actor, PollState.BACKING_OFF, options.retryDelay().toNanos());
       case ENDED -> actor.pollState = PollState.ENDED;
     }
@@ -298,7 +302,7 @@ final class ActorScheduler {
 
   private void makeReady(ScheduledActor actor) {
     actor.pollState = PollState.READY;
-    readyActors.add(actor);
+    readyActors.addActor(actor);
   }
 
   private void suspendActor(ScheduledActor actor, PollState state, long delayNanos) {

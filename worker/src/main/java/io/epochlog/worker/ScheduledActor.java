@@ -18,6 +18,9 @@ final class ScheduledActor {
     ENDED
   }
 
+  /** The bytes between two moments at which the source was drained. */
+  record RateSample(long byteCount, long elapsedNanos) {}
+
   static final Comparator<ScheduledActor> WAKE_ORDER =
       Comparator.<ScheduledActor>comparingLong(scheduled -> scheduled.wakeNanos)
           .thenComparingInt(scheduled -> scheduled.actor.getWriter().getId().value());
@@ -50,23 +53,29 @@ final class ScheduledActor {
     bytesSinceSleep += byteCount;
   }
 
+  /** Ends a sample. Called when the source is drained. */
+  RateSample takeRateSample(long nowNanos) {
+    RateSample sample = new RateSample(bytesSinceSleep, nowNanos - lastSleepNanos);
+    lastSleepNanos = nowNanos;
+    bytesSinceSleep = 0;
+    return sample;
+  }
+
   /**
    * Returns the time in which a drained source is expected to fill most of a buffer. Such a poll is
    * encoded at once, while its rows are in the cache, and leaves no buffer behind.
    */
-  long computeSleepNanos(long nowNanos, SourceOptions options) {
+  long computeSleepNanos(RateSample sample, SourceOptions options) {
     double fillNanos =
         TARGET_FILL
             * (double) actor.getWriter().getFlushBytes()
-            * (double) (nowNanos - lastSleepNanos)
-            / (double) Math.max(1, bytesSinceSleep);
+            * (double) sample.elapsedNanos()
+            / (double) Math.max(1, sample.byteCount());
     intervalNanos =
         Math.clamp(
             (long) Math.min(fillNanos, 2.0 * (double) intervalNanos),
             options.minPollInterval().toNanos(),
             options.maxPollInterval().toNanos());
-    lastSleepNanos = nowNanos;
-    bytesSinceSleep = 0;
     return intervalNanos;
   }
 }

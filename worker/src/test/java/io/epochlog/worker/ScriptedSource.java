@@ -21,6 +21,10 @@ import java.util.function.Consumer;
 final class ScriptedSource implements Source, SourceFactory {
   final List<String> splitIds = new ArrayList<>();
   long rowsPerSplit;
+
+  /** The split of vnode 0 holds this multiple of {@link #rowsPerSplit}. */
+  long firstSplitFactor = 1;
+
   boolean bounded;
   boolean canAddSplits;
   int maxRowsPerPoll = Integer.MAX_VALUE;
@@ -82,7 +86,8 @@ final class ScriptedSource implements Source, SourceFactory {
           Math.min(Math.min(maxRowCount, maxRowsPerPoll), Math.ceilDiv(maxBytes, 8));
       for (int index = 0; index < nextIds.length; index++) {
         int vnode = splits.get(index).vnodes().start();
-        for (; nextIds[index] < rowsPerSplit && remainingCount > 0; remainingCount--) {
+        long endId = rowsPerSplit * (vnode == 0 ? firstSplitFactor : 1);
+        for (; nextIds[index] < endId && remainingCount > 0; remainingCount--) {
           output.beginRow().setLong(0, nextIds[index]++).endRow(Operation.INSERT, vnode);
         }
       }

@@ -97,6 +97,34 @@ class SourcePollingTest {
   }
 
   @Test
+  void delaysBusyActorNoMoreThanOthersWhileCapacityIsShort() {
+    source.firstSplitFactor = 9;
+    WriterAssignment.Builder assignment = fixture.createAssignment(1, 8);
+    assignment.getJobBuilder().getSourceBuilder().setRowsPerSecond(1);
+    fixture.coordinator.updateWriters(state -> state.setRowsPerSecond(100_000));
+    fixture.coordinator.assignWriters(assignment.build());
+    offerRowsForSeconds(5);
+    // The offer is 24,000 rows a second, so the writer falls 2 s behind.
+    fixture.coordinator.updateWriters(state -> state.setRowsPerSecond(19_200));
+    offerRowsForSeconds(10);
+    fixture.completeCheckpoint();
+
+    long busyRowCount = fixture.getSavedRowCount(0) + fixture.getSavedRowCount(1);
+    long otherRowCount = fixture.getSavedRowCount() - busyRowCount;
+    assertThat(15 - (double) busyRowCount / 10_000).as("busy actor's delay, s").isBetween(1.0, 2.5);
+    assertThat(15 - (double) otherRowCount / 14_000)
+        .as("other actors' delay, s")
+        .isBetween(1.0, 2.5);
+  }
+
+  private void offerRowsForSeconds(int seconds) {
+    for (int step = 0; step < 100 * seconds; step++) {
+      source.rowsPerSplit += 10;
+      fixture.runForMillis(10);
+    }
+  }
+
+  @Test
   void reportsEndedActorsInEveryLaterCheckpoint() {
     source.rowsPerSplit = 500;
     source.bounded = true;

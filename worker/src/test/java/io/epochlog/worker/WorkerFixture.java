@@ -79,6 +79,10 @@ final class WorkerFixture {
     runForMillis(10);
   }
 
+  long getSavedRowCount(int vnode) {
+    return savedRowCounts.getOrDefault(vnode, 0L);
+  }
+
   long getSavedRowCount() {
     return savedRowCounts.values().stream().mapToLong(Long::longValue).sum();
   }
