@@ -31,6 +31,17 @@ A lane reuses `TransactionWriter` for the scan, with a last epoch. The simulator
 
 **Hadoop.** Parquet needs its `Configuration` and codec classes. The shaded client JAR files are 50 MB; `hadoop-common` and the MapReduce core without their dependencies, plus four small libraries, are enough. The whole connector is 36 JAR files and 40 MB, and is loaded on first use. Iceberg's local output does not fsync, so `LocalFileIo` does.
 
+Checked again against the source of 1.12.0:
+
+| Topic | Result |
+|---|---|
+| Unknown commit state | Holds: the repeat finds the progress moved, or loses the compare-and-set. Only `SnapshotProducer.commit` cleans up, and it is not called. |
+| Retries and validation | Holds: `apply()` refreshes and validates, and `UpdateRequirements` asserts the table's UUID and the head of `main`. `CatalogHandlers` reports a stale sequence number, after a commit to another branch, as a conflict. |
+| Expiry, rollback, orphan files | Hold, as the existing tests show |
+| Branches | Holds; now tested |
+| Type promotion | **Fault:** widening `int`, `float` or a decimal stopped the sink. Fixed, with a test. |
+| Write defaults (format 3) | **Fault:** a column that the job lacks got null instead of its default, and a required one stopped the sink. Fixed, with a test. |
+
 ## Speed
 
 `IcebergTimingIT` (`-Depochlog.timing=true`) alternates one lane on a real cluster with Iceberg's generic Parquet writer and commit. The sink's time includes the fetch, the decode, the protocol and the truncation; the bare writer's records are already in memory. The machine was shared, with a load average near 50 on 32 cores, so compare only within a line.
@@ -38,12 +49,12 @@ A lane reuses `TransactionWriter` for the scan, with a last epoch. The simulator
 | Version | Rows | Sink | Bare writer | Share of its speed |
 |---|---|---|---|---|
 | First | 3.7, 15.1, 16.3, 6.5 million | 16.3, 56.4, 76.5, 34.7 s | 11.0, 39.3, 63.1, 25.4 s | 67, 69, 82, 73% |
-| Now | 1.8, 2.3, 3.9 million | 9.9, 12.2, 20.9 s | 8.1, 11.4, 18.4 s | 82, 94, 88% |
-| Now, against a bare writer with the same dictionary size | the same | the same | 6.0, 7.6, 12.7 s | 60, 62, 61% |
+| Second | 1.8, 2.3, 3.9 million | 9.9, 12.2, 20.9 s | 8.1, 11.4, 18.4 s | 82, 94, 88% |
+| Second, against a bare writer with the same dictionary size | the same | the same | 6.0, 7.6, 12.7 s | 60, 62, 61% |
 | First, 38 warm commits | 20,000 | 168-320 ms | 116-208 ms | 47-84% |
-| Now, 13 warm commits | 20,000 | 296-485 ms | 205-308 ms | 54-88%, median 62% |
+| Second, 13 warm commits | 20,000 | 296-485 ms | 205-308 ms | 54-88%, median 62% |
 
-The target of 80% is met for large inputs against Iceberg's defaults, and missed against an equally tuned writer and for small commits. I did not profile the worker, so the remaining gap is unexplained. A small commit pays a status poll, several round trips and a Raft command that the bare writer does not.
+These versions missed the target of 80% against an equally tuned writer and for small commits. A small commit pays a status poll, several round trips and a Raft command that the bare writer does not.
 
 I expected boxing in `RowView` to dominate. A profile of the connector alone put most samples in Parquet's dictionary hashing, which starts again in each row group. The time for 400,000 rows, two runs each, with the file between 28.4 and 28.6 MB in all:
 
@@ -54,3 +65,19 @@ I expected boxing in `RowView` to dominate. A profile of the connector alone put
 That is one data set. Columns with tens of thousands of long repeated strings may compress worse; the table property overrides the limit.
 
 A range also starts at the checkpoint now, and not at the next 50 ms tick. The noise of the second run hid any gain.
+
+### Profile of the worker
+
+| Finding | Change | Effect |
+|---|---|---|
+| About a quarter of the lane's samples were in the boxing and the wrappers of the row-wise writer. | `BatchWriter` copies 128 rows of one column at a time. | Large backlogs went from 52-62% of the equally tuned writer to 80-104%, on a noisy machine. |
+| `Tasks.waitFor` polls a thread pool with a sleep of 10 ms. | Manifests are scanned and written on the calling thread. The bare writer got the same setting. | Not timed alone |
+| Half of a file of 20,000 rows went into dictionaries that Parquet then abandoned. | `DictionaryAdvisor` skips them for 15 files. | The connector alone writes those rows in about 60 ms instead of 105, with files 1% smaller. Files of 400,000 rows are no faster. |
+
+I suspected the worker's limits on inlining. With the JVM's defaults, 400,000 rows took 900 to 1,140 ms against 920 to 1,170, so they are not the cause.
+
+Writing ahead of Iceberg's row count is safe only if row groups end between chunks. Equal minimum and maximum check counts ensure that, and `BatchWriter` fails the file if they ever do not. Parquet's own file writer would avoid this, but would have to repeat Iceberg's handling of table properties; it was not built.
+
+Before the advisor, a small commit took about 20 ms until its first rows, 5 for the refresh, 12 to open the file, 100 to write, 18 to close, 8 for the report, 27 to commit and 14 for the truncation and the test's poll. The bare writer has no counterpart to 47 ms of that, so every gain that both sides get lowers the ratio.
+
+The connector's page has the later of two runs of this version. In the earlier one, beside a Kafka benchmark on the same disk, backlogs took 6.8, 5.3 and 4.8 s against 5.0, 5.1 and 4.7 s, or 4.4, 4.2 and 5.4 s without the useless dictionaries. Small commits took about 220 ms against 190 and 130.

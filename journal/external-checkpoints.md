@@ -32,7 +32,7 @@ After the fixes 2,000 seeds with an outside engine pass. Three planted faults (`
 
 Two surprises in the tooling: Flink has its own unrelocated `snakeyaml-engine`, of another major version than ours, so relocation is needed and not only tidy; and Flink's Kafka connector 5.0.0 calls an internal method that kafka-clients 4.4.0 lacks, so the benchmark gives it 4.2.0.
 
-## Measurements
+## First measurements
 
 `benchmarks/run-flink`: a sequence source, a shuffle by a skewed key, a running total in keyed state, and a chained sink. 2 subtasks in a Flink 2.3.0 mini cluster, a checkpoint each second, 10 s of warm-up and 12 s of measurement (3 s and 5 s for `bare`). epochlog has 3 coordinators, 3 blob nodes with fsync, and a worker that reads every row. Kafka 4.4.0 has 3 brokers without fsync, transactions, lz4, 256 KiB batches, and no reader during the run; its connector is 5.0.0 for Flink 2.2, as there is none for 2.3. Both use plaintext. Each run ends by checking that the committed row count equals the written one. The 32-core machine was shared, with a load of 37 to 119, so only large differences mean anything.
 
@@ -52,9 +52,41 @@ The cause of Kafka's second run is unknown. In the first pair epochlog's longest
 
 The job reaches about 10% of `LogWriter` alone, and about half of its own rate with a discarding sink. Flink's shuffle and state account for most of the first gap. The second is not explained: a subtask stops for `stageCut`, which is 5 to 10% of each second, and `LogWriter` alone needs under 0.2 µs for a row. The sink was not profiled.
 
+## Profile of the sink
+
+The benchmark's shared row counter was a memory fence for each row, and a discarding sink let the compiler drop work, so both were replaced first. The sink was 23% of the task thread's samples, half of it encoding, and the thread waited 3% of its time in `stageCut` and 3% more for input. With or without the sink, over half of the samples fall on one stall where Flink sets the key, which I could not explain: ParallelGC did not remove it, so it is not G1's write barrier alone.
+
+These runs were on 6 cores of a busy machine, for Flink and the whole cluster. The job without a store ran at 3.8 to 7.3 million rows/s there, so the single gains are within the noise.
+
+| Change | Million rows/s | Before, alternately |
+|---|---|---|
+| Encode on a second thread | 3.53, 3.08 | 3.75, 3.32 |
+| Build rows in a group of 8 KiB, and copy it to the batch in bulk | 3.01, 3.92, 3.78 | 3.16, 3.50, 3.09 |
+| Both | 3.68, 3.69, 3.66 | the same |
+
+The second thread alone gained nothing. My reading is that stores into a batch that another core has read miss the cache, and the task's next fence waits for them; the group keeps those stores in L1. The thread stays because it takes 9% of the samples off the task.
+
+Two more changes were not timed alone: `writeRow` without a capturing lambda, and staging in the asynchronous part of the checkpoint. Sink V2 has no hook for the latter, but an operator that is chained after the writer can put the staging into its snapshot's futures (`StagingGate`). Unchained, the serializer waits instead, so no path drops the wait. With it a checkpoint takes as long as one without a store; before, it took 30 to 60 ms more. A wait in the assembler would have needed a new long poll, and was not built. The connector's page has the figures with all changes.
+
+## Assumptions, checked against the source of Flink 2.3.0
+
+| Topic | Source | Result |
+|---|---|---|
+| Commit order and retries | `CommitterOperator` commits one checkpoint at a time, oldest first, also during the restore. `CheckpointCommittableManagerImpl` retries only on request; an exception fails the task. | Holds |
+| Subsumed and aborted checkpoints | A notice commits every id up to its own. Nothing is dropped on an abort. | Holds |
+| End of input | `SinkWriterOperator` emits once, with the last id plus 1, and never again. Without checkpoints, or in batch mode, `endInput` commits everything. | Holds |
+| Unaligned checkpoints | `SinkTransformationTranslator` disables them on every edge after the writer. | Holds |
+| Restore and rescale | The committer's state is a list, so a pending commit may move to another subtask; it is committed before that task runs. | Holds |
+| Barriers without alignment | In at-least-once mode a later barrier's cut can reach the assembler first. | The assembler now takes only cuts up to its barrier. No test forces this order. |
+| Batch mode | The adaptive scheduler divides key groups by data volume unless the parallelism counts as configured. | **Fault:** the job failed with "a row of key group 6 reached the subtask of key groups 3 to 5". Fixed, with a test. |
+| Class loading | Not read. `FlinkFailureIT` runs the shaded jar in stock processes, through restarts. | |
+
+A second reader compared `ExternalLog` with the design, and found no fault in staging, commit, refusal or discarding. One limit is below.
+
 ## Open
 
-- Staging is synchronous in Flink's barrier. An asynchronous one needs a hook after `prepareCommit` that Sink V2 does not have.
-- The read budget gets no checkpoint latency from external jobs, so only the blob nodes' priorities and the tail reads protect them during a catch-up.
+- Reads do not pause around an external job's barriers, which the coordinator cannot foresee. The read budget gets the latency of its slowest cut with each commit.
+- A bounded job takes 130 to 370 ms longer than without a store. That time was not broken down.
+- The history holds 10,000 checkpoints. A restore that repeats more commits than that, after as many aborted checkpoints in a row, is refused.
 - An attempt that opens after the rightful one and stages rows keeps them until the next restore.
 - Every barrier commits an epoch, even an empty one, so a savepoint becomes "older" although no row followed it.

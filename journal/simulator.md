@@ -99,9 +99,11 @@ it, so only bytes that an fsync covered count. It makes no new draw, so every se
 At f479e98 the invariant still catches `acknowledge-before-sync`, `skip-directory-sync`,
 `replace-replica-early` and `wait-for-two-replicas`, each within 13 seeds.
 
-**Seed -15686 still fails** (1 of 19,999 external seeds), on the deadline and not on safety: 2,770 of 3,020
-rows were saved after 75 s, at a steady 37 rows a second. The seed adds about 90 columns and many bursts,
-and the simulated engine writes one small batch every 40 ms, which appears to be the limit. That was not
-confirmed, and neither the deadline nor the workload was changed.
+**Seed -15686 missed its deadline** (1 of 19,999 external seeds): 2,770 of 3,020 rows were saved after 75 s.
+The fault was in the simulated engine. It wrote one batch in each tick of 40 ms, and the seed has batches of
+165 bytes and rows of 280, so a batch was one row. The writer still had capacity. `LogWriter` goes on while it has
+capacity, and the engine now does too, up to the same 30 rows a tick. That changes the draws of the negative
+seeds, so the cause was confirmed separately: with the loop enabled only after the faults, the same schedule saved
+every row in 8.2 s. The deadline is unchanged. Seeds -16,500 to -15,501 pass.
 
 After these fixes, seeds 1 to 100,000 passed at `fd2f82e`: 986 million events and 470 simulated hours.
