@@ -93,7 +93,7 @@ public final class TableChecker {
     long rowCount = 0;
     List<String> allProblems = new ArrayList<>();
     for (Future<CheckResult> part : parts) {
-      CheckResult result = Futures.getChecked(part, SQLException.class);
+      CheckResult result = Objects.requireNonNull(Futures.getChecked(part, SQLException.class));
       rowCount += result.rowCount();
       allProblems.addAll(result.problems());
     }
