@@ -10,7 +10,7 @@ One connection carries appends and reads of up to 20 MiB, their small acknowledg
 - **Large messages go out in 512 KiB fragments**, only as fast as the socket takes them. Small replies and pings go between fragments. Requests never overtake each other, because appends are pipelined. This also keeps `SslHandler` from encrypting a whole payload in one turn of the loop.
 - **A server over its budget skips the body and answers `OVERLOADED`.** Pausing the socket would also stop pings, so the client would take the server for dead; and a writer should move to its standby blob anyway.
 - **Liveness counts timer ticks, not time**, so that a process that was itself frozen does not close all its connections when it wakes.
-- **Failover uses probes.** A frozen leader looks like a 500 ms long poll, so a timeout would have to be longer than that. After 300 ms of silence `CoordinatorClient` probes one coordinator every 75 ms, and resends all open calls once another answers as leader. Resending the calls themselves as hedges would put long polls on every follower.
+- **Failover uses probes.** A frozen leader looks like a 500 ms long poll, so a timeout would have to be longer than that. After 500 ms of silence (300 ms at first) `CoordinatorClient` probes one coordinator every 75 ms, and resends all open calls once another answers as leader. Resending the calls themselves as hedges would put long polls on every follower.
 
 ## Allocator
 
@@ -43,6 +43,24 @@ Read against the library's decompiled classes; nothing was run for this review.
 - `SslHandler` encrypts its queued writes when the handshake completes. Connections write from a later task, so none overtakes them.
 - The handler in the pipeline releases the engine. The discarded one was never added, and releases nothing. Its resumption controller is lost too, which matters only to a resumable trust manager.
 - If a corrupt record ends a read, `unwrap` returns `NEED_WRAP` and holds the exception until a `wrap` has no alert left to send. The handler ignored that status, so the connection closed only at its next read or write. It now wraps at once; `BulkTlsHandlerTest` failed before that change.
+
+## The channel and the event loop against Netty 4.2.21
+
+The release has no source jar, so this was read against its decompiled classes.
+
+| Assumption | Netty |
+|---|---|
+| A write releases its buffer whatever happens | Holds. `AbstractChannel` releases it on a closed channel, `ChannelOutboundBuffer` after a failed write and at the close, and `SslHandler` after its removal. |
+| A failed write with a void promise closes the connection | Holds. The promise fires `exceptionCaught` while the channel is registered, and `channelInactive` precedes the deregistration. It refuses listeners, and we add none. |
+| Writing resumes after the channel was unwritable | Holds. The event fires below the low water mark. A closed channel stays unwritable, and `Connection.close` releases its queue. |
+| A timer with no delay runs after a poll of the sockets | Holds. Each iteration polls, and then fetches the due timers once. |
+| A cancelled timer holds no memory | Holds. It leaves the queue at once. |
+| `OutOfMemoryError` in a read closes the connection | Holds for epoll, which was read. It reaches `exceptionCaught`. |
+| A shutdown closes the listening sockets | Holds. It closes every registered channel, and cancels the timers. A channel that a stopped loop refuses to register is closed too. |
+| Closing a TLS connection to a frozen peer ends | Holds. `SslHandler` waits for its last flush only until a timeout. |
+| With auto-read off, nothing is read | **Did not hold with BoringSSL.** |
+
+After each read, `SslHandler` requests another one unless it has produced plaintext itself. `BulkTlsHandler` produces it in its place, so a server went on reading from a client that took no replies, and its queue of small replies had no bound. The handler now completes such reads itself; `BulkTlsHandlerTest.requestsNoReadWhileAutoReadIsOff` failed before that change.
 
 ## Direct memory and leaks
 

@@ -32,6 +32,9 @@ final class BulkTlsHandler extends SslHandler {
 
   private Supplier<@Nullable ByteBuf> readTargets = () -> null;
 
+  /** Whether {@link SslHandler} has taken input since the last completed read. */
+  private boolean readDelegated;
+
   BulkTlsHandler(ReferenceCountedOpenSslEngine engine) {
     super(engine);
   }
@@ -103,6 +106,7 @@ final class BulkTlsHandler extends SslHandler {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
     if (!handshakeFuture().isSuccess() || actualReadableBytes() > 0) {
+      readDelegated = true;
       super.channelRead(context, message);
       return;
     }
@@ -116,6 +120,20 @@ final class BulkTlsHandler extends SslHandler {
       }
     } finally {
       records.release();
+    }
+  }
+
+  /**
+   * With auto-read off, {@link SslHandler} requests another read unless it has produced plaintext
+   * itself, so a server could never stop reading.
+   */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    if (readDelegated || !handshakeFuture().isSuccess()) {
+      readDelegated = false;
+      super.channelReadComplete(context);
+    } else {
+      context.fireChannelReadComplete();
     }
   }
 

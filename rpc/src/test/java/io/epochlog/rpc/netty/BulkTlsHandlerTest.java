@@ -11,11 +11,14 @@ import io.epochlog.rpc.tls.Role;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.OpenSsl;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,6 +73,28 @@ class BulkTlsHandlerTest {
     assertThat(server.inboundMessages()).isEmpty();
     assertThatThrownBy(() -> transferRecords(server, client))
         .hasMessageContaining("BAD_RECORD_MAC");
+  }
+
+  @Test
+  void requestsNoReadWhileAutoReadIsOff() {
+    AtomicInteger readCount = new AtomicInteger();
+    server.config().setAutoRead(false);
+    server
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void read(ChannelHandlerContext context) {
+                readCount.incrementAndGet();
+              }
+            });
+
+    client.writeOutbound(Unpooled.copiedBuffer("request", UTF_8));
+    transferRecords(client, server);
+    server.pipeline().removeFirst();
+
+    assertThat(server.inboundMessages()).hasSize(1);
+    assertThat(readCount).hasValue(0);
   }
 
   private static void transferRecords(EmbeddedChannel sender, EmbeddedChannel receiver) {
