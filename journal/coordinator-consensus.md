@@ -60,6 +60,13 @@ lock. An appender that is building a snapshot chunk at that moment can still cau
 No needless election occurred with three members and seven busy loops on two cores (45 s of
 commits), or in an idle cluster of ten JVMs on two cores (about 70 s).
 
+## Leadership transfer
+
+A leader that is closed asks its most advanced follower to start an election. That election has no
+pre-vote, which is where a candidate learns the vote tokens (below), so by the code its votes would be
+refused. The successor therefore fetches the tokens with `GET_TERM` first. They still predate the
+election, which is all that safety needs. The time saved was not measured.
+
 ## Returning with a lost disk
 
 | Option | Verdict |

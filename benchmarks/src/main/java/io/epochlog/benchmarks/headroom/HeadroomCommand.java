@@ -54,6 +54,7 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
   private static final Duration SETTLING_TIME = Duration.ofSeconds(20);
   private static final Duration INTERVAL = Duration.ofSeconds(1);
   private static final int SECONDS_PER_BLOB = 30;
+  private static final int WARM_UP_ACTOR_COUNT = 4;
 
   /** Fills the checkpoint history too, in the time that it takes to fill a day of blobs. */
   private static final int CUTS_PER_BACKLOG_BLOB = 4;
@@ -123,7 +124,8 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
           cluster.getNode("worker-0").readConfig().cluster());
       try (AdminClient admin = cluster.createAdminClient()) {
         waitForStatus(admin, this::areOnlyLightNodesUp);
-        submitJob(admin);
+        warmUpLoadGenerator(admin);
+        submitJob(admin, actorCount);
         measureCheckpoints(admin, cluster, "at the start");
         if (backlog.isPositive()) {
           fillBacklog(admin);
@@ -171,11 +173,21 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
     }
   }
 
-  private void submitJob(AdminClient admin) {
+  /**
+   * Loads the classes with a small job. A thousand threads that wait for one class to load miss
+   * their heartbeats, which separate worker processes would not.
+   */
+  private void warmUpLoadGenerator(AdminClient admin) {
+    submitJob(admin, WARM_UP_ACTOR_COUNT);
+    waitForStatus(admin, status -> status.getJobs(0).getCommittedEpoch() >= 3);
+    admin.dropJob(JOB_NAME, /* discardUndelivered= */ true);
+  }
+
+  private void submitJob(AdminClient admin, int parallelism) {
     JobSpec.Builder job =
         JobSpec.newBuilder()
             .setName(JOB_NAME)
-            .setParallelism(actorCount)
+            .setParallelism(parallelism)
             .setVnodeCount(vnodeCount)
             .setCheckpointIntervalMs(INTERVAL.toMillis())
             .setBacklogCapBytes(Long.MAX_VALUE)

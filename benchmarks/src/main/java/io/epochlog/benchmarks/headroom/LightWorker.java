@@ -41,7 +41,9 @@ final class LightWorker {
                       version = reply.getPollAssignments().getVersion();
                       for (WriterAssignment writer : reply.getPollAssignments().getWritersList()) {
                         if (startedAssignments.add(
-                            "writer " + writer.getStartPhase().getGeneration())) {
+                            writer.getStartPhase().getLogId()
+                                + " "
+                                + writer.getStartPhase().getGeneration())) {
                           new LightWriter(client, identity, writer, blobNodes, cutsPerBlob).start();
                         }
                       }
