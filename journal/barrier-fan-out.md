@@ -9,7 +9,7 @@ vnode and a new offset for each of 32,768 splits. The latency therefore includes
 1,110 threads on the same machine.
 
 All runs below shared a 32-core machine with other work, one run each. They rank the changes roughly
-and no more. `docs/performance.md` has the figure from a quiet machine.
+and no more. `docs/performance-headroom.md` has the current figures.
 
 | Version | Load average | p50 / longest, ms |
 |---|---|---|
@@ -36,12 +36,66 @@ barriers: every worker has several long polls that return five times a second.
   A restarted member that then won an election accepted about 130 workers a second, bound by TLS
   handshakes in a cold JVM, and the failover took 11 s. Clients now reconnect every 2 to 4 s.
 
-## Not built
+## Second pass
 
-Relays that merge exact actor sets would cut the leader's messages for each checkpoint from 2,000 to a
-few dozen. They add a hop, and a failure mode in which one relay silences many healthy workers. Fewer
-messages could also come from merging a worker's polls into one, and from holding the replies to reports
-until the commit.
+A throwaway patch timed four steps on the leader. Medians in ms, one run each, with all processes on
+8 cores, where the wait for reports is bound by the CPU that the load generator shares.
+
+| Version | Reports | Build | Raft | Apply | Total | Requests/s |
+|---|---|---|---|---|---|---|
+| Before, with a profiler, on a disk | 36 | 15 | 21 | 29 | 107 | 16,945 |
+| Longer polls (`b971b6c`) and a prepared checkpoint (`ac0008d`); log in memory from here on | 38 | 7 | 16 | 8 | 67 | 7,506 |
+| Load generator on ZGC; a fixed heap with 8 MiB regions | 34 | 1.3 | 10 | 7 | 55 | 7,501 |
+| Report replies held, eight I/O threads (`4244bc8`); default heap, 4 MiB regions | 30 | 1.6 | 12 | 7 | 53 | 7,586 |
+
+- **Periods that grow with the cluster** (`PollTimeouts`). Alone, in the full-scale shape: 4,740 to 2,008
+  requests a second, and 0.37 to 0.22 cores. Later runs show about 1,830. Fixed long periods would have made
+  a small job's end and pause a second slower. Merging the polls would have tied heartbeats to the
+  writer's loop. Half of what remains is one poll and one report for each lane and checkpoint.
+  - When the free space falls, the first writer to poll gets no credit until the others confirm their lower
+    limits. So a long poll needs a confirmed grant of 256 MiB.
+  - A silence of 1.1 s no longer shows a frozen leader, so the heartbeat's client tells the writer's.
+  - The transport pinged after 0.5 to 1 s of silence, which would have replaced each saved poll by a ping.
+- **Prepared checkpoint.** Reports are serialized as they arrive, and the leader checks the command while Raft
+  replicates it. Any other entry that is applied first discards the result. A columnar command would be about
+  half as large, but needs a second validator beside that of external cuts; it was not built.
+- **Held replies.** Writes were 62% of the I/O threads' time. The gain, about 4 ms, is near the noise.
+- **Deferred tick.** A tick that would fall into a checkpoint waits for the next. Not measured alone.
+- **Regions of 4 MiB.** A 1 MB entry was a humongous object. Each marking cycle that it started also
+  re-armed the entry barriers of compiled methods, a fifth of the samples on Ratis's threads.
+- **Segments of 16 MiB.** A roll adds fsyncs on all members at one entry. Not measured alone.
+
+**Relays were not built**, although the flat fan-out misses. On 32 cores the median is 36 to 43 ms, and the miss
+is a tail of 119 to 176 ms that was not broken down. Relays would shorten the wait for reports, but not the
+leader's collections (8 to 17 ms, every few seconds), the commit or the apply step. Measure next with the
+load generator on other machines; its own pauses were 25 to 37 ms with G1.
+
+## The recoveries
+
+| Cause | Fix |
+|---|---|
+| The job started while the killed real nodes still counted as up | The benchmark waits |
+| A light lane of a later generation polled from epoch 0, and was replaced three times a second | It starts at its truncation point |
+| Listing all workers' lanes was quadratic, and ran ahead of heartbeats on the leader's loop | An index by worker |
+| On 32 cores, hundreds of light workers fall silent for over 1.2 s when the job starts | Probably a warm-up job; **not confirmed** |
+
+In the last case both sides are nearly idle. I blamed the generator's heap, but it had no allocation stall, and
+a pre-touched heap still gave recoveries. Its few samples are in the first use of classes, so its threads
+probably wait for class loading. The warm-up has not run with 1,000 workers.
+
+## The Raft commit
+
+Milliseconds after the append of 110 KB, medians of one run each, on a disk:
+
+| | Appender has it | Follower has it | Follower starts its flush | Follower done | Leader has the reply | Applied |
+|---|---|---|---|---|---|---|
+| Default | 1.9 | 3.5 | 5.2 | 6.9 | 8.0 | 9.1 |
+| C1 after 10 calls (`coordinator.options`) | 1.1 | 2.3 | 3.4 | 4.9 | 5.7 | 6.5 |
+
+No step dominates, and there is one fsync on each member and no metadata entry. Waking a thread takes about
+0.15 ms here, and a commit has about 15 hand-offs, most inside Ratis. Lower thresholds for Ratis's and our classes
+only gained nothing (8.3 against 8.0 ms). The global ones have a price: `coordinator --help` on one core takes 1.05 s
+and not 0.77. Seven leader kills on 4 shared cores averaged 1.8 s with them and 1.5 s without, in a range of 0.7 to 3.1 s.
 
 ## A day of backlog
 
@@ -50,3 +104,8 @@ until the blob table is as large as after a day's outage, and then restores it. 
 leader's live heap was 377 MiB, about 1 KiB a blob, half of it the nodes' inventories by estimate. The
 median checkpoint was 27 ms before and 18 ms after, the difference being warm-up. Three leader kills cost
 1.2, 2.8 and 3.2 s; the last two hit restarted members, before clients reconnected to them.
+
+In the second pass three such runs shared 8 cores, and one failover took 16.8 s. The winner had restarted
+12 s before, lost its first term, and then needed 8 s to hear from all nodes. Starvation is the likely cause; early
+compilation and the blob nodes' full inventories, which share the loop with heartbeats, may add to it. The
+benchmark's heap measurement is a full collection of 0.6 s or more, which itself caused an election.
