@@ -16,6 +16,8 @@ A file that an editor has truncated and half rewritten looks like one that ends 
 
 Of 76 CSV and 55 JSON Lines rewrites of a sample, 53 and 37 gave the same rows. The rest changed values on purpose or were refused with a message, except one: a spreadsheet's row of totals fitted the schema and was read as data. It is now refused. Python's bare `NaN` was refused, and is now accepted in floating-point columns.
 
+After the reader's buffers changed, 55 of 79 CSV and 23 of 36 JSON Lines rewrites of another sample gave the same rows, also with a restart after each row, and none was misread. One refusal was needless: `2 345,125` counted as ambiguous, because a number could mix its group separators. With `decimal_separator: "."` it would have been read as 2345125. A number now has one kind of group separator. In a job file, a non-breaking space after a colon gave a YAML error that did not name it, and now does.
+
 ## Large records
 
 A worker with 64 files of 15 MB lines ran out of heap after 10 rows: each actor's line buffer and parser kept the size of their largest record. A poll now ends by shrinking the buffer and dropping the parser. Closing the file would have been simpler, but other encodings than UTF-8 reread it from the start.

@@ -8,6 +8,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +84,20 @@ public final class YamlValue {
             file,
             getLineNumber(failure.getProblemMark()),
             problem,
-            problem.contains("alias") ? "; put quotes around a value that starts with *" : "");
+            suggestSyntaxFix(problem, failure.getProblemMark()));
+  }
+
+  private static String suggestSyntaxFix(String problem, Optional<Mark> problemMark) {
+    if (problem.contains("alias")) {
+      return "; put quotes around a value that starts with *";
+    }
+    boolean hasNonBreakingSpace =
+        problemMark.stream()
+            .flatMapToInt(mark -> Arrays.stream(mark.getBuffer()))
+            .anyMatch(codePoint -> codePoint == '\u00a0');
+    return hasNonBreakingSpace
+        ? "; the file has a non-breaking space (U+00A0), which YAML does not treat as a space"
+        : "";
   }
 
   private static int getLineNumber(Optional<Mark> mark) {

@@ -228,6 +228,8 @@ class JobFileParserTest {
     assertThatThrownBy(() -> parseJob(JOB.replace("  type: list", "\ttype: list")))
         .hasMessageContaining("line 12: invalid YAML")
         .hasMessageContaining("TAB");
+    assertThatThrownBy(() -> parseJob(JOB.replaceFirst(": ", ":\u00a0")))
+        .hasMessageContaining("non-breaking space");
     assertThatThrownBy(() -> parseJob(JOB.replace("[a, b]", "&loop {next: *loop}")))
         .isInstanceOf(CommandException.class);
     Files.writeString(getJobFile(), "# café\n" + JOB, ISO_8859_1);

@@ -26,6 +26,7 @@ final class ValueSpellingTest {
           boolean      ; Yes                                 ;                          ; true
           int64        ; -9223372036854775808                ;                          ; -9223372036854775808
           int32        ; 1,234,567                           ;                          ; 1234567
+          float64      ; 2 345,125                           ;                          ; 2345.125
           int32        ; 1.000                               ; decimal_separator=,      ; 1000
           int32        ; NA                                  ; null_values=NA           ; null
           float32      ; 0.1                                 ;                          ; 0.1
@@ -66,6 +67,7 @@ final class ValueSpellingTest {
           int64        ; 1e999999999                  ;                        ; an integer
           int32        ; 1.000                        ;                        ; decimal_separator
           decimal(9,2) ; 1,234                        ;                        ; decimal_separator
+          float64      ; 2 345,125                    ; decimal_separator=.    ; a number
           decimal(9,2) ; 0.125                        ;                        ; fractional digits
           decimal(4,2) ; -100                         ;                        ; out of range
           uuid         ; 123e4567e89b12d3a45642661417400g ;                    ; a UUID

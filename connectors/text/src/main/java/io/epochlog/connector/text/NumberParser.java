@@ -169,7 +169,10 @@ public final class NumberParser {
   }
 
   private static Pattern compileNumberPattern(char decimalSeparator, char groupSeparator) {
-    String grouped = "[1-9]\\d{0,2}([%c\\p{Z}'\u2019_]\\d{3})+".formatted(groupSeparator);
+    // All groups have one separator, so any other is the decimal separator.
+    String grouped =
+        "[1-9]\\d{0,2}(?<group>[%c\\p{Z}'\u2019_])\\d{3}(\\k<group>\\d{3})*"
+            .formatted(groupSeparator);
     return Pattern.compile(
         "[+-]?((%2$s|\\d+)([%1$c]\\d*)?|[%1$c]\\d+)([eE][+-]?\\d+)?"
             .formatted(decimalSeparator, grouped));
