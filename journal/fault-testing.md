@@ -101,7 +101,7 @@ The three patches end in the progress timeout and not in the history check, beca
 | A rescale between a checkpoint and its commit (FLINK-37747) | `ExternalCheckpointTest.commitMustMatchThePlanItWasStagedUnder`; `RESCALE` |
 | A crash at the end of input (FLINK-37605) | The simulator, where inputs end during faults; no fixed sequence |
 | A prepared commit expires (Flink's Kafka sink) | `ExternalCheckpointTest.pendingCommitOutlastsEveryTimeoutAndIsRepaired` |
-| Delayed messages enter the next transaction (KIP-890) | `MetadataStateMachineTest`; the simulator; the proxy's late delivery |
+| Delayed messages enter the next transaction (KIP-890) | `CheckpointCommandsTest`; the simulator; the proxy's late delivery |
 | A failover between report and commit (Redpanda 6018) | The simulator; kills at 50 ms intervals |
 | A corrupt minority is not repaired (NATS 7549) | `ReadTest`, `MaintenanceTest`; `BLOB_CORRUPTION` |
 | Damaged metadata causes deletions (NATS 7556) | `DiskLossIT`, `BlobMaintenanceTest` |

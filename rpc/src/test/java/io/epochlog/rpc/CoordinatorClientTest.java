@@ -149,7 +149,7 @@ class CoordinatorClientTest {
   }
 
   @Test
-  void retriesOverloadButNotLeaderVerdict() {
+  void retriesOverloadButNotLeaderError() {
     leaderErrors.addAll(List.of(ErrorCode.OVERLOADED, ErrorCode.FENCED));
 
     assertThat(awaitFailure(callForLeader(TIMEOUT)).getCode()).isEqualTo(ErrorCode.FENCED);

@@ -46,7 +46,7 @@ class DiskLossTest extends RaftClusterTestBase {
 
   @ParameterizedTest
   @EnumSource
-  void electsNobodyWhileOnlyHolderOfCommitsIsDown(DiskLoss loss) throws IOException {
+  void electsNoLeaderWhileOnlyHolderOfCommitsIsDown(DiskLoss loss) throws IOException {
     int holder = commitWithoutThirdMember();
     cluster.stopMember(0);
     cluster.stopMember(holder);
@@ -62,7 +62,7 @@ class DiskLossTest extends RaftClusterTestBase {
 
   @ParameterizedTest
   @EnumSource
-  void electsNobodyWhenHolderStopsBetweenJoinAndRefill(DiskLoss loss) throws IOException {
+  void electsNoLeaderWhenHolderStopsBetweenJoinAndRefill(DiskLoss loss) throws IOException {
     int holder = commitWithoutThirdMember();
     cluster.stopMember(0);
     loseDisk(0, loss);

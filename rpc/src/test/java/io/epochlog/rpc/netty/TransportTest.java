@@ -8,7 +8,11 @@ import static io.epochlog.rpc.LoopbackNetwork.awaitFailure;
 import static io.epochlog.rpc.LoopbackNetwork.runOnLoop;
 import static io.epochlog.rpc.LoopbackNetwork.sendRequest;
 import static io.epochlog.rpc.LoopbackNetwork.startServer;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static io.epochlog.rpc.netty.TestMessages.APPEND;
+import static io.epochlog.rpc.netty.TestMessages.MEBIBYTE;
+import static io.epochlog.rpc.netty.TestMessages.createAppend;
+import static io.epochlog.rpc.netty.TestMessages.createBytes;
+import static io.epochlog.rpc.netty.TestMessages.createPayload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -17,10 +21,8 @@ import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.LoopbackNetwork;
 import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RpcException;
-import io.epochlog.rpc.config.Addresses;
 import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.config.ConfigException;
-import io.epochlog.rpc.proto.AppendBlobRequest;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ReadBlobRequest;
 import io.epochlog.rpc.proto.Request;
@@ -28,14 +30,11 @@ import io.epochlog.rpc.tls.CertificateAuthority;
 import io.epochlog.rpc.tls.Role;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
@@ -47,12 +46,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TransportTest {
-  private static final int MEBIBYTE = 1 << 20;
-  private static final Request APPEND = createAppend(0);
-  private static final TransportOptions SMALL_LIMITS =
-      new TransportOptions(
-          4 * MEBIBYTE, 3 * MEBIBYTE, 3 * MEBIBYTE, 8 * MEBIBYTE, Duration.ofMillis(500), true);
-
   @AutoClose private final LoopbackNetwork network = new LoopbackNetwork();
   private final Endpoint client = network.createEndpoint(PLAINTEXT);
   private final Endpoint server = network.createEndpoint(PLAINTEXT);
@@ -242,87 +235,6 @@ class TransportTest {
   }
 
   @Test
-  void refusesLargeRequestsAboveServerBudgetButAdmitsSmallOnes() throws IOException {
-    CompletableFuture<Reply> held = new CompletableFuture<>();
-    String address =
-        startServer(
-            network.createEndpoint(PLAINTEXT, SMALL_LIMITS),
-            (request, payload) -> {
-              boolean large = payload.isReadable();
-              payload.release();
-              return large ? held : completedFuture(new Reply(EMPTY));
-            });
-    CompletableFuture<Reply> first =
-        sendRequest(client, address, APPEND, createPayload(3 * MEBIBYTE));
-
-    RpcException failure =
-        awaitFailure(sendRequest(client, address, APPEND, createPayload(MEBIBYTE)));
-    sendRequest(client, address, APPEND).join();
-    held.complete(new Reply(EMPTY));
-    first.join();
-
-    assertThat(failure.getCode()).isEqualTo(ErrorCode.OVERLOADED);
-    sendRequest(client, address, APPEND, createPayload(3 * MEBIBYTE)).join();
-  }
-
-  @Test
-  void refusesLargeRepliesAboveServerBudget() throws IOException {
-    CompletableFuture<Void> bothReceived = new CompletableFuture<>();
-    String address =
-        startServer(
-            network.createEndpoint(PLAINTEXT, SMALL_LIMITS),
-            (request, payload) -> {
-              if (request.getAppendBlob().getOffset() == 1) {
-                bothReceived.complete(null);
-              }
-              return bothReceived.thenApply(done -> new Reply(EMPTY, createPayload(2 * MEBIBYTE)));
-            });
-
-    CompletableFuture<Reply> first = sendRequest(client, address, createAppend(0));
-    CompletableFuture<Reply> second = sendRequest(client, address, createAppend(1));
-
-    assertThat(awaitFailure(second).getCode()).isEqualTo(ErrorCode.OVERLOADED);
-    first.join().payload().release();
-  }
-
-  @Test
-  void refusesCallsAboveSendQueueAndMessageLimits() throws IOException {
-    String address = startServer(server, ECHO);
-    Endpoint caller = network.createEndpoint(PLAINTEXT, SMALL_LIMITS);
-
-    CompletableFuture<Reply> third =
-        runOnLoop(
-            caller,
-            () -> {
-              for (int index = 0; index < 2; index++) {
-                caller
-                    .call(address, APPEND, createPayload(3 * MEBIBYTE), TIMEOUT)
-                    .thenAccept(reply -> reply.payload().release());
-              }
-              return caller.call(address, APPEND, createPayload(3 * MEBIBYTE), TIMEOUT);
-            });
-
-    assertThat(awaitFailure(third).getCode()).isEqualTo(ErrorCode.OVERLOADED);
-    assertThat(awaitFailure(sendRequest(caller, address, APPEND, createPayload(5 * MEBIBYTE))))
-        .hasMessageContaining("exceeds the limit of 4194304");
-  }
-
-  @Test
-  void closesConnectionOnOversizedHeaderWithoutWaitingForBody() throws IOException {
-    String address = startServer(server, ECHO);
-    ByteBuf header = Unpooled.buffer();
-    new WireHeader(MessageType.HELLO, 0, 1 << 30, 0, 1 << 30).writeTo(header);
-
-    try (Socket socket = new Socket("127.0.0.1", Addresses.parseAddress(address).getPort())) {
-      socket.setSoTimeout(10_000);
-      socket.getOutputStream().write(ByteBufUtil.getBytes(header));
-      assertThat(socket.getInputStream().readAllBytes().length).isLessThan(100);
-    }
-
-    assertThat(sendRequest(client, address, APPEND).join().response()).isEqualTo(EMPTY);
-  }
-
-  @Test
   void failsOpenCallsOnClose() throws IOException {
     CompletableFuture<Void> received = new CompletableFuture<>();
     String address =
@@ -353,21 +265,5 @@ class TransportTest {
     int bytes = 64 * MEBIBYTE;
     return new TransportOptions(
         bytes, bytes, bytes, bytes, Duration.ofMillis(500), nativeLibraries);
-  }
-
-  private static Request createAppend(long offset) {
-    return Request.newBuilder()
-        .setAppendBlob(AppendBlobRequest.newBuilder().setOffset(offset))
-        .build();
-  }
-
-  private static ByteBuf createPayload(int size) {
-    return Unpooled.wrappedBuffer(createBytes(size));
-  }
-
-  private static byte[] createBytes(int size) {
-    byte[] bytes = new byte[size];
-    new Random(size).nextBytes(bytes);
-    return bytes;
   }
 }

@@ -116,7 +116,7 @@ final class FileSourceTest {
         "1,a/id,full_name/2,b#skip_lines: 1",
         "id,ID/1,2#twice"
       })
-  void refusesDoubtfulHeader(String lines, String cause) throws IOException {
+  void refusesAmbiguousHeader(String lines, String cause) throws IOException {
     assertThat(files.writeFile("a.csv", lines.replace('/', '\n')).readAll().getErrorMessage())
         .contains(cause);
   }

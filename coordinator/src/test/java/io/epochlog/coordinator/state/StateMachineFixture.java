@@ -1,0 +1,197 @@
+package io.epochlog.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import io.epochlog.coordinator.proto.ActorGroup;
+import io.epochlog.coordinator.proto.AllocateBlobs;
+import io.epochlog.coordinator.proto.BlobNodeRecord;
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.CommandResult;
+import io.epochlog.coordinator.proto.CommitCheckpoint;
+import io.epochlog.coordinator.proto.DeleteBlobs;
+import io.epochlog.coordinator.proto.Plan;
+import io.epochlog.coordinator.proto.ReplicaSet;
+import io.epochlog.coordinator.proto.StartGeneration;
+import io.epochlog.coordinator.proto.Truncate;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.Actor;
+import io.epochlog.rpc.proto.BlobExtent;
+import io.epochlog.rpc.proto.CutReport;
+import io.epochlog.rpc.proto.IndexLocation;
+import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.NewSink;
+import io.epochlog.rpc.proto.PhaseId;
+import io.epochlog.rpc.proto.PhaseKind;
+import io.epochlog.rpc.proto.Replica;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.SourceSpec;
+import io.epochlog.rpc.proto.SubmitJobRequest;
+import io.epochlog.rpc.proto.TruncationPoints;
+import io.epochlog.rpc.proto.VnodeCounts;
+import io.epochlog.rpc.proto.VnodeRangeMessage;
+import io.epochlog.rpc.proto.WorkerIdentity;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+
+/** A state machine with one running job, and builders of that job's commands. */
+abstract class StateMachineFixture {
+  static final String LOG_ID = new UUID(0, 1).toString();
+  static final String SINK_ID = new UUID(0, 2).toString();
+  static final String SECOND_SINK_ID = new UUID(0, 3).toString();
+  private static final VnodeRangeMessage VNODES = VnodeRanges.toMessage(new VnodeRange(0, 1));
+  private static final ActorGroup GROUP =
+      ActorGroup.newBuilder()
+          .setWorker(WorkerIdentity.newBuilder().setNodeId("worker-0"))
+          .addActors(Actor.newBuilder().setVnodes(VNODES))
+          .build();
+  private static final List<String> NODE_IDS = List.of("blob-0", "blob-1", "blob-2");
+  static final int ROWS_PER_EPOCH = 10;
+  static final int BYTES_PER_EPOCH = 700;
+
+  final MetadataStateMachine machine = new MetadataStateMachine();
+  long blobId;
+
+  @BeforeEach
+  void startJob() {
+    for (String nodeId : Iterables.concat(NODE_IDS, List.of("blob-3"))) {
+      applyCommand(
+          Command.newBuilder()
+              .setRegisterBlobNode(
+                  BlobNodeRecord.newBuilder().setNode(Replica.newBuilder().setNodeId(nodeId))));
+    }
+    JobSpec.Builder job =
+        JobSpec.newBuilder()
+            .setSource(SourceSpec.getDefaultInstance())
+            .setName("job")
+            .setParallelism(1)
+            .setVnodeCount(1)
+            .setCheckpointIntervalMs(1000)
+            .setBacklogCapBytes(1 << 30);
+    applyCommand(
+        Command.newBuilder()
+            .setSubmitJob(
+                SubmitJobRequest.newBuilder()
+                    .setLogId(LOG_ID)
+                    .setJob(job)
+                    .addSplitIds("split")
+                    .addSinks(createSink(SINK_ID))));
+    startWriters();
+  }
+
+  static byte[] writeSnapshot(MetadataStateMachine source) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    source.captureSnapshot().writeTo(output);
+    return output.toByteArray();
+  }
+
+  static NewSink.Builder createSink(String id) {
+    return NewSink.newBuilder()
+        .setSinkId(id)
+        .setSpec(SinkSpec.newBuilder().setName(id).setShardCount(1).setMaxConnections(1));
+  }
+
+  LogState getLog() {
+    return machine.getState().getJob("job");
+  }
+
+  void startWriters() {
+    long generation = getLog().getWriters().getGeneration().value() + 1;
+    Plan.Builder plan =
+        Plan.newBuilder().addGroups(GROUP).setSplitCount(getLog().getSplits().getSplitCount());
+    applyCommand(
+        Command.newBuilder()
+            .setStartGeneration(
+                StartGeneration.newBuilder()
+                    .setLogId(LOG_ID)
+                    .setGeneration(generation)
+                    .setPlan(plan)));
+    AllocateBlobs.Builder allocation =
+        AllocateBlobs.newBuilder()
+            .setLogId(LOG_ID)
+            .setGeneration(generation)
+            .setVnodes(VNODES)
+            .addReplicaSets(ReplicaSet.newBuilder().addAllNodeIds(NODE_IDS));
+    blobId = applyCommand(Command.newBuilder().setAllocateBlobs(allocation)).getBlobIds(0);
+  }
+
+  CommitCheckpoint.Builder createCheckpoint() {
+    long epoch = getLog().getNextEpoch().value();
+    PhaseId phase =
+        PhaseId.newBuilder()
+            .setLogId(LOG_ID)
+            .setKind(PhaseKind.CHECKPOINT)
+            .setGeneration(getLog().getWriters().getGeneration().value())
+            .setEpoch(epoch)
+            .build();
+    CutReport.Builder cut =
+        CutReport.newBuilder()
+            .setCutNumber(epoch)
+            .setCounts(
+                VnodeCounts.newBuilder()
+                    .addVnodes(0)
+                    .addFirstSequences(getLog().getSaved().getSequence(0))
+                    .addRowCounts(ROWS_PER_EPOCH)
+                    .addStoredBytes(BYTES_PER_EPOCH))
+            .addExtents(
+                BlobExtent.newBuilder()
+                    .setBlobId(blobId)
+                    .setLength(epoch * 1000)
+                    .setIndex(
+                        IndexLocation.newBuilder()
+                            .setCutNumber(epoch)
+                            .setOffset(epoch * 1000 - 50)
+                            .setLength(50)));
+    return CommitCheckpoint.newBuilder()
+        .setPhase(phase)
+        .setPreviousEpoch(getLog().getCommittedEpoch().value())
+        .addReports(
+            ReportPhaseRequest.newBuilder()
+                .setPhase(phase)
+                .setWorker(GROUP.getWorker())
+                .addAllActors(GROUP.getActorsList())
+                .setCut(cut));
+  }
+
+  void commitEpoch() {
+    applyCommand(Command.newBuilder().setCommitCheckpoint(createCheckpoint()));
+  }
+
+  Truncate.Builder createTruncation(String sinkId) {
+    VnodeCounters saved = getLog().getSaved();
+    return Truncate.newBuilder()
+        .setLogId(LOG_ID)
+        .setSinkId(sinkId)
+        .setPoints(
+            TruncationPoints.newBuilder()
+                .setVnodes(VNODES)
+                .addEpochs(getLog().getCommittedEpoch().value())
+                .addNextSequences(saved.getSequence(0))
+                .addStoredBytes(saved.getStoredBytes(0)));
+  }
+
+  void truncateToHead(String sinkId) {
+    applyCommand(Command.newBuilder().setTruncate(createTruncation(sinkId)));
+  }
+
+  boolean tryDeleteBlob(long id) {
+    applyCommand(Command.newBuilder().setDeleteBlobs(DeleteBlobs.newBuilder().addBlobIds(id)));
+    return machine.getState().getBlobs().isDeleted(id);
+  }
+
+  CommandResult applyCommand(Command.Builder command) {
+    CommandResult result = machine.applyCommand(command.build());
+    assertThat(result.getError().getMessage()).isEmpty();
+    return result;
+  }
+
+  void assertRefused(Command.Builder command, String expectedMessage) {
+    assertThat(machine.applyCommand(command.build()).getError().getMessage())
+        .contains(expectedMessage);
+  }
+}
