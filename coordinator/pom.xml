@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>io.epochlog</groupId>
-      <artifactId>epochlog-client</artifactId>
+      <artifactId>epochlog-rpc</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.ratis</groupId>

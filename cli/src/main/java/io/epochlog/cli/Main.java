@@ -85,8 +85,14 @@ public final class Main implements IVersionProvider {
     if (arguments.length > 0 && arguments[0].equals("status")) {
       ClientWarmUp.startThreads();
     }
+    executeAndExit(createCommandLine(arguments), arguments);
+  }
+
+  /** Runs any picocli command with this command's value syntax, messages and exit codes. */
+  public static void executeAndExit(CommandLine command, String... arguments) {
     System.exit(
-        runCommand(
+        executeCommand(
+            command,
             new PrintWriter(System.out, true, UTF_8),
             new PrintWriter(System.err, true, UTF_8),
             arguments));
@@ -97,8 +103,7 @@ public final class Main implements IVersionProvider {
     return executeCommand(createCommandLine(arguments), output, errors, arguments);
   }
 
-  /** Runs any picocli command with this command's value syntax, messages and exit codes. */
-  public static int executeCommand(
+  private static int executeCommand(
       CommandLine command, PrintWriter output, PrintWriter errors, String... arguments) {
     return command
         .setOut(output)

@@ -26,8 +26,6 @@ import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.proto.UpdateJobRequest;
 import io.epochlog.rpc.tls.Role;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -100,12 +98,7 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
 
   /** Runs the benchmark and exits. */
   public static void main(String[] arguments) {
-    System.exit(
-        Main.executeCommand(
-            new CommandLine(new HeadroomCommand()),
-            new PrintWriter(System.out, true, StandardCharsets.UTF_8),
-            new PrintWriter(System.err, true, StandardCharsets.UTF_8),
-            arguments));
+    Main.executeAndExit(new CommandLine(new HeadroomCommand()), arguments);
   }
 
   @Override

@@ -1,7 +1,5 @@
 package io.epochlog.benchmarks.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.epochlog.cli.Main;
 import io.epochlog.cli.bench.BenchReport;
 import io.epochlog.cli.bench.LoadOptions;
@@ -11,7 +9,6 @@ import io.epochlog.cli.common.Formats;
 import io.epochlog.cli.common.Polling;
 import io.epochlog.testing.KafkaCluster;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -53,12 +50,7 @@ public final class KafkaBenchCommand extends BaseCommand implements Callable<Int
 
   /** Runs the benchmark and exits. */
   public static void main(String[] arguments) {
-    System.exit(
-        Main.executeCommand(
-            new CommandLine(new KafkaBenchCommand()),
-            new PrintWriter(System.out, true, UTF_8),
-            new PrintWriter(System.err, true, UTF_8),
-            arguments));
+    Main.executeAndExit(new CommandLine(new KafkaBenchCommand()), arguments);
   }
 
   @Override

@@ -66,11 +66,11 @@ public final class NodeCommand extends AdminCommand {
         isDrained
             ? nodeId + " is drained. Once it is stopped, node remove forgets it."
             : "%s is %s, with %s".formatted(nodeId, node.getState(), load);
-    return new Progress(isDrained, description, findObstacle(status, node));
+    return new Progress(isDrained, description, findBlockingCause(status, node));
   }
 
   /** Returns why the node's load has nowhere to go, if that is so. */
-  private static Optional<String> findObstacle(GetStatusResponse status, NodeStatus node) {
+  private static Optional<String> findBlockingCause(GetStatusResponse status, NodeStatus node) {
     long otherDomainCount =
         status.getNodesList().stream()
             .filter(

@@ -4,7 +4,7 @@ import io.epochlog.core.runtime.EventLoop;
 
 /**
  * Paces writes to a sink. Rows are written first and charged afterwards, so no row is ever held by
- * a wait that could be cancelled. The debt is in rows, so a new limit applies to it at once.
+ * a wait that could be cancelled. The deficit is in rows, so a new limit applies to it at once.
  */
 final class RowRateLimiter {
   private static final double NANOS_PER_SECOND = 1e9;
@@ -12,7 +12,7 @@ final class RowRateLimiter {
 
   private final EventLoop loop;
   private double rowsPerSecond;
-  private double debtRows;
+  private double deficitRows;
   private long updatedNanos;
 
   RowRateLimiter(EventLoop loop) {
@@ -21,7 +21,7 @@ final class RowRateLimiter {
 
   /** Sets the limit; 0 removes it. */
   void setRowsPerSecond(double newRowsPerSecond) {
-    updateDebt();
+    updateDeficit();
     rowsPerSecond = newRowsPerSecond;
   }
 
@@ -30,19 +30,20 @@ final class RowRateLimiter {
   }
 
   void chargeRows(long rowCount) {
-    debtRows += (double) rowCount;
+    deficitRows += (double) rowCount;
   }
 
   /** Returns the time until the next write is allowed. */
   long computeDelayNanos() {
-    updateDebt();
-    return debtRows > 0 ? (long) Math.ceil(debtRows / rowsPerSecond * NANOS_PER_SECOND) : 0;
+    updateDeficit();
+    return deficitRows > 0 ? (long) Math.ceil(deficitRows / rowsPerSecond * NANOS_PER_SECOND) : 0;
   }
 
-  private void updateDebt() {
+  private void updateDeficit() {
     long nowNanos = loop.getNanoTime();
-    double repaidRows = rowsPerSecond * (double) (nowNanos - updatedNanos) / NANOS_PER_SECOND;
-    debtRows = isLimited() ? Math.max(debtRows - repaidRows, -rowsPerSecond * BURST_SECONDS) : 0;
+    double refilledRows = rowsPerSecond * (double) (nowNanos - updatedNanos) / NANOS_PER_SECOND;
+    deficitRows =
+        isLimited() ? Math.max(deficitRows - refilledRows, -rowsPerSecond * BURST_SECONDS) : 0;
     updatedNanos = nowNanos;
   }
 }

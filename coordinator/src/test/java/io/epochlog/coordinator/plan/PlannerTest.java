@@ -63,10 +63,11 @@ class PlannerTest {
     assertThat(plan.getGroupsList())
         .hasSize(15)
         .allMatch(
-            lane ->
-                new VnodeRange(0, VNODE_COUNT)
-                    .getPart(lane.getShardIndex(), 3)
-                    .encloses(PhasePlan.getGroupRange(lane)));
+            lane -> {
+              VnodeRange shard = new VnodeRange(0, VNODE_COUNT).getPart(lane.getShardIndex(), 3);
+              VnodeRange vnodes = PhasePlan.getGroupRange(lane);
+              return vnodes.start() >= shard.start() && vnodes.end() <= shard.end();
+            });
   }
 
   @Test

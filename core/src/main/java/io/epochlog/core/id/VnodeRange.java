@@ -28,11 +28,6 @@ public record VnodeRange(int start, int end) {
     return vnode >= start && vnode < end;
   }
 
-  /** Returns whether {@code other} lies within this range. */
-  public boolean encloses(VnodeRange other) {
-    return other.start >= start && other.end <= end;
-  }
-
   /** Returns whether this range and {@code other} have a vnode in common. */
   public boolean overlaps(VnodeRange other) {
     return Math.max(start, other.start) < Math.min(end, other.end);

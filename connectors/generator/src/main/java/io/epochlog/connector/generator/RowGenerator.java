@@ -24,7 +24,7 @@ public final class RowGenerator {
   private final long[] eventGapsMicros;
 
   /** A stack with one element for each thread that has generated rows at the same time. */
-  private final Deque<Scratch> idleScratches = new ConcurrentLinkedDeque<>();
+  private final Deque<Scratch> idleScratchBuffers = new ConcurrentLinkedDeque<>();
 
   /** Creates a generator of the schema of {@code options.shape()}. */
   public RowGenerator(GeneratorOptions options, int vnodeCount) {
@@ -90,7 +90,7 @@ public final class RowGenerator {
   /** Generates and commits reserved rows whose vnodes and sequences are stored. */
   void commitGeneratedRows(RowBatch output, int rowCount) {
     int firstRow = output.getRowCount();
-    Scratch scratch = idleScratches.poll();
+    Scratch scratch = idleScratchBuffers.poll();
     if (scratch == null || scratch.states().length < rowCount) {
       scratch = Scratch.allocateArrays(rowCount + rowCount / 4);
     }
@@ -110,7 +110,7 @@ public final class RowGenerator {
     Arrays.fill(
         output.getOperationCodes(), firstRow, firstRow + rowCount, Operation.INSERT.getCode());
     layout.fillColumns(span);
-    idleScratches.push(scratch);
+    idleScratchBuffers.push(scratch);
     output.commitRows(rowCount);
   }
 
