@@ -106,6 +106,6 @@ median checkpoint was 27 ms before and 18 ms after, the difference being warm-up
 1.2, 2.8 and 3.2 s; the last two hit restarted members, before clients reconnected to them.
 
 In the second pass three such runs shared 8 cores, and one failover took 16.8 s. The winner had restarted
-12 s before, lost its first term, and then needed 8 s to hear from all nodes. Starvation is the likely cause; early
+12 s before, lost its first term, and then needed 8 s to hear from all nodes. Starvation is the likely cause, since a run alone took 1.1 to 1.8 s. Early
 compilation and the blob nodes' full inventories, which share the loop with heartbeats, may add to it. The
 benchmark's heap measurement is a full collection of 0.6 s or more, which itself caused an election.
