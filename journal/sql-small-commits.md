@@ -29,6 +29,10 @@ Every transaction that writes rows locks its progress row first. The order is th
 
 The first row had 20,000 rows in a run, and the others 100,000. The runs with 65% and 81% had the server log every statement. Wrong guess: I took the column check for prepared, but the server's log showed it planned in every transaction, for 137 µs. With a literal it takes 17 µs. What remains on the server is 90 µs for the progress row and 60 µs for the other statements.
 
+Later runs of that code gave 68%, 72% and 78% at 500 rows. In the client, a commit took 0.33-0.40 ms for the first round trip, 1.0 ms for the `COPY`, 0.5-0.7 ms for `COMMIT` and 0.06 ms for everything before them. The excess over plain `COPY` is about 0.5 ms, with equal round trips: the progress row, the column check, and encoding, which the bare client does beforehand.
+
+Sending chunks that double from 4 KiB, so that the server works while the client encodes, gave 71% and 72%. It was a patch of five lines, and was not committed.
+
 ## Increments
 
 With 200 commits of 500 rows, the update-then-insert statement took 8.5 ms against 3.4 ms for one `INSERT ... ON CONFLICT`, and the sink reached 44%. The single statement had been rejected, because it checks constraints against the delta. But if it succeeds, its result is the same, provided that no trigger, rule, policy or default sees the attempted insert. Each transaction now checks that in its first round trip, for 50 µs. After a row error the sink repeats the buffer with the general statement, and keeps to that if it succeeds. That gave 97%.
