@@ -73,3 +73,7 @@ build the rate limit on deletions that I had planned.
 | 29 | 1,395k | 1,570k | 0.89 |
 
 In samples of `pg_stat_activity` from an earlier run, the connections in `COPY` mostly waited for the relation extension lock, buffer locks and the write-ahead log. Two attempts on the idle machine hit my timeout: one in the row check, and one at 600k rows/s, whose backlog had stopped at 2 GiB without shrinking. I suspect that machine's disk, and did not confirm it.
+
+The first timeout was the check itself: one query sorted 14M rows for 55 s, and one thread compared them for longer still. It now runs in eight parts, and a whole run of 18M rows takes 137 s. The second was not reproduced. The server takes about 1.2M rows/s on this disk, so at 600k rows/s a backlog shrinks only while the disk keeps more than half of that speed.
+
+The script's row count was a lower bound, a few percent short; `bench` now reports the exact one. With that and [one progress row per lane](sql-small-commits.md), three runs on all cores gave the [current figures](../docs/connectors/postgres.md#speed). On six cores and a RAM disk the ratio was 0.67 by the old count and 0.74 by the new: there the cluster takes processor time that plain `COPY` has to itself.
