@@ -6,11 +6,7 @@ import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.StagedCut;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.apache.flink.api.common.state.ListState;
 import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.state.OperatorStateStore;
@@ -45,8 +41,7 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
   private final boolean startWithoutState;
   private transient ListState<Checkpoint> checkpointState;
   private transient ListState<Integer> keyGroupCountState;
-  private transient Map<Integer, StagedCut> cutsByFirstVnode;
-  private transient NavigableMap<Long, List<StagedCut>> newCutsByBarrierId;
+  private transient CutCollector cutCollector;
   private transient Checkpoint lastCheckpoint;
   private transient int vnodeCount;
   private transient int keyGroupCount;
@@ -69,8 +64,7 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
     keyGroupCountState =
         store.getListState(new ListStateDescriptor<>("key-group-count", IntSerializer.INSTANCE));
     keyGroupCountState.get().forEach(stored -> keyGroupCount = stored);
-    cutsByFirstVnode = new TreeMap<>();
-    newCutsByBarrierId = new TreeMap<>();
+    cutCollector = new CutCollector();
     lastBarrierId = context.getRestoredCheckpointId().orElse(0);
     try (LogClient log = address.connect()) {
       vnodeCount = log.getVnodes().getSize();
@@ -89,23 +83,20 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
                     .formatted(keyGroupCount, next.keyGroupCount(), keyGroupCount)));
       }
       keyGroupCount = next.keyGroupCount();
-      newCutsByBarrierId
-          .computeIfAbsent(message.getCheckpointId(), barrierId -> new ArrayList<>())
-          .add(next.cut());
+      cutCollector.addCut(message.getCheckpointId(), next.cut());
     }
   }
 
-  /** Without alignment, a later barrier's cut can come first, and may not be staged in time. */
   @Override
   public void prepareSnapshotPreBarrier(long checkpointId) {
     lastBarrierId = checkpointId;
-    emitCheckpoint(checkpointId, newCutsByBarrierId.headMap(checkpointId, true));
+    emitCheckpoint(checkpointId, cutCollector.takeCuts(checkpointId));
   }
 
   /** The final checkpoint's id is unknown here, but it is above that of the last barrier. */
   @Override
   public void finish() {
-    emitCheckpoint(lastBarrierId + 1, newCutsByBarrierId);
+    emitCheckpoint(lastBarrierId + 1, cutCollector.takeCuts(Long.MAX_VALUE));
   }
 
   @Override
@@ -137,13 +128,9 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
     }
   }
 
-  private void emitCheckpoint(long checkpointId, Map<Long, List<StagedCut>> newCuts) {
-    if (!newCuts.isEmpty()) {
-      for (List<StagedCut> cuts : newCuts.values()) {
-        cuts.forEach(cut -> cutsByFirstVnode.put(cut.getVnodes().start(), cut));
-      }
-      newCuts.clear();
-      lastCheckpoint = lastCheckpoint.createNext(cutsByFirstVnode.values(), vnodeCount);
+  private void emitCheckpoint(long checkpointId, List<StagedCut> cuts) {
+    if (!cuts.isEmpty()) {
+      lastCheckpoint = lastCheckpoint.createNext(cuts, vnodeCount);
       output.collect(new StreamRecord<>(new CommittableSummary<>(0, 1, checkpointId, 1, 0)));
       output.collect(
           new StreamRecord<>(new CommittableWithLineage<>(lastCheckpoint, checkpointId, 0)));
