@@ -61,14 +61,15 @@ final class RecoveryCheck {
   }
 
   /**
-   * Runs until {@code obstacle} returns an empty string, and records a violation at the deadline.
+   * Runs until {@code unmetCondition} returns an empty string, and records a violation at the
+   * deadline.
    */
-  void waitUntil(String name, Supplier<String> obstacle) {
+  void waitUntil(String name, Supplier<String> unmetCondition) {
     FakeCluster clock = world.getCluster();
     long deadlineNanos = clock.getNanoTime() + STEP_DEADLINE.toNanos();
     LOG.info("WAITING FOR {}", name);
     while (world.getViolation() == null) {
-      String description = obstacle.get();
+      String description = unmetCondition.get();
       if (description.isEmpty()) {
         return;
       }
@@ -85,7 +86,7 @@ final class RecoveryCheck {
   }
 
   /** Repeated on each poll, because a delayed request can bring back an earlier setting. */
-  private void liftRestrictions(SimulatedJob job) {
+  private void removeLimits(SimulatedJob job) {
     LogState log = job.getLog();
     JobSpec spec = log.getSpec();
     if (log.isPaused()
@@ -110,7 +111,7 @@ final class RecoveryCheck {
 
   private String describeUnsavedRows() {
     for (SimulatedJob job : world.getJobs()) {
-      liftRestrictions(job);
+      removeLimits(job);
     }
     for (SimulatedJob job : world.getJobs()) {
       SimulatedSource source = job.getSource();
@@ -156,7 +157,7 @@ final class RecoveryCheck {
 
   private String describeStoredData() {
     for (SimulatedJob job : world.getJobs()) {
-      liftRestrictions(job);
+      removeLimits(job);
       if (job.getLog().getBacklogRows() != 0 || job.getLog().getBacklogBytes() != 0) {
         return "%s has a backlog of %d bytes"
             .formatted(job.getName(), job.getLog().getBacklogBytes());
