@@ -6,6 +6,7 @@ import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.testing.PostgresServer;
 import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -27,6 +28,9 @@ class FileToPostgresIT {
   private static final long ROW_COUNT = (long) FILE_COUNT * ROWS_PER_FILE;
   private static final int CARDS_PER_FILE = 5_000;
 
+  /** This line of each file is invalid until the last kill, so the input cannot end before it. */
+  private static final int HELD_LINE = ROWS_PER_FILE - 10_000;
+
   @RegisterExtension final TestCluster cluster = new TestCluster();
   @AutoClose private final PostgresServer postgres = PostgresServer.startNew("max_wal_size = 4GB");
 
@@ -34,6 +38,7 @@ class FileToPostgresIT {
 
   @Test
   void deliversEveryRowOnceAndInOrderThroughAnOutageAndKills() throws Exception {
+    Map<Path, Long> heldOffsets = writeInput();
     submitJob();
     cluster.waitForJob("rows in the sink", job -> job.getSinks(0).getCommittedRows() > 0);
 
@@ -51,6 +56,12 @@ class FileToPostgresIT {
 
     assertThat(cluster.getJob().getSavedRows()).isLessThan(ROW_COUNT);
     cluster.getCluster().killNodes();
+    for (Map.Entry<Path, Long> held : heldOffsets.entrySet()) {
+      try (RandomAccessFile file = new RandomAccessFile(held.getKey().toFile(), "rw")) {
+        file.seek(held.getValue());
+        file.write('{');
+      }
+    }
     cluster.getCluster().startNodes();
 
     cluster.runCommand("job", "wait", TestCluster.JOB_NAME, "--timeout", "10m");
@@ -58,13 +69,21 @@ class FileToPostgresIT {
     cluster.waitForEmptyBlobDisks();
   }
 
-  private void submitJob() throws IOException, SQLException {
+  /** Returns the byte offset of each file's {@link #HELD_LINE}. */
+  private Map<Path, Long> writeInput() throws IOException {
     Path input = Files.createDirectory(cluster.getDirectory().resolve("input"));
+    Map<Path, Long> heldOffsets = new HashMap<>();
     for (int file = 0; file < FILE_COUNT; file++) {
-      try (BufferedWriter writer = Files.newBufferedWriter(input.resolve(file + ".jsonl"))) {
+      Path path = input.resolve(file + ".jsonl");
+      try (BufferedWriter writer = Files.newBufferedWriter(path)) {
         for (int line = 0; line < ROWS_PER_FILE; line++) {
+          if (line == HELD_LINE) {
+            writer.flush();
+            heldOffsets.put(path, Files.size(path));
+          }
           writer.write(
-              "{\"card_id\": \""
+              (line == HELD_LINE ? "?" : "{")
+                  + "\"card_id\": \""
                   + createCardId(file, line)
                   + "\", \"file\": "
                   + file
@@ -74,6 +93,10 @@ class FileToPostgresIT {
         }
       }
     }
+    return heldOffsets;
+  }
+
+  private void submitJob() throws IOException, SQLException {
     // The identity column records the order of insertion.
     postgres.executeSql(
         "CREATE TABLE events (id bigint GENERATED ALWAYS AS IDENTITY, card_id text, file int, line bigint, _epoch bigint, _vnode int, _seq bigint)");

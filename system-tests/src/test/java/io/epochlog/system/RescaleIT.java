@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.epochlog.cli.cluster.LocalNode;
 import io.epochlog.cli.verify.SinkDatabase;
+import io.epochlog.connector.sql.Statements;
 import io.epochlog.rpc.proto.BlobNodeCounters;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.JobStatus;
@@ -25,7 +26,9 @@ class RescaleIT {
   @RegisterExtension final TestCluster cluster = new TestCluster();
   @AutoClose private final PostgresServer postgres = PostgresServer.startNew();
 
-  RescaleIT() throws IOException {}
+  @AutoClose private final Connection observer = postgres.openConnection();
+
+  RescaleIT() throws IOException, SQLException {}
 
   @Test
   void rescalesInABacklogWithoutPausingIngestOrCopyingBytes() throws Exception {
@@ -92,16 +95,18 @@ class RescaleIT {
               () ->
                   queryCount("SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'")
                       == laneCount);
+      // No successor can connect and end those sessions before they have been observed.
+      Statements.executeSql(observer, "ALTER ROLE postgres NOLOGIN");
       worker.freezeProcess();
     }
     await()
         .atMost(Duration.ofMinutes(1))
-        .pollInterval(Duration.ofMillis(10))
         .until(
             () ->
                 queryCount(
                         "SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction' AND now() - state_change > '200 ms'")
                     > 0);
+    Statements.executeSql(observer, "ALTER ROLE postgres LOGIN");
     long frozenMillis = System.currentTimeMillis();
     JobStatus moved =
         cluster.waitForJob("new owners", status -> status.getSinks(0).getGeneration() > generation);
@@ -147,8 +152,7 @@ class RescaleIT {
   }
 
   private long queryCount(String sql) throws SQLException {
-    try (Connection connection = postgres.openConnection();
-        Statement statement = connection.createStatement()) {
+    try (Statement statement = observer.createStatement()) {
       ResultSet rows = statement.executeQuery(sql);
       rows.next();
       return rows.getLong(1);

@@ -1,14 +1,22 @@
 package io.epochlog.system;
 
+import static io.epochlog.coordinator.term.CoordinatorOptions.DEFAULTS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.epochlog.cli.cluster.LocalNode;
 import io.epochlog.cli.verify.GeneratorJob;
+import io.epochlog.client.admin.AdminClient;
+import io.epochlog.coordinator.CoordinatorNode;
+import io.epochlog.coordinator.consensus.RaftOptions;
+import io.epochlog.coordinator.term.CoordinatorOptions;
+import io.epochlog.core.id.NodeId;
 import io.epochlog.rpc.CoordinatorClient;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.config.ClusterConfig;
+import io.epochlog.rpc.config.CoordinatorAddress;
+import io.epochlog.rpc.config.LocalPorts;
+import io.epochlog.rpc.config.NodeConfig;
 import io.epochlog.rpc.netty.NettyRuntime;
 import io.epochlog.rpc.proto.Actor;
 import io.epochlog.rpc.proto.CommitTask;
@@ -32,8 +40,8 @@ import io.epochlog.rpc.proto.VnodeRangeMessage;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.rpc.proto.WriterId;
-import io.epochlog.rpc.tls.Role;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -42,17 +50,35 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
-/** A scripted worker sends real coordinators the wrong 400 reports, for each kind of phase. */
+/** A scripted worker sends a real coordinator the wrong 400 reports, for each kind of phase. */
 class StaleReportsIT {
   private static final int ACTOR_COUNT = 400;
   private static final int WRONG_REPORT_COUNT = 4;
   private static final WorkerIdentity WORKER =
       WorkerIdentity.newBuilder().setNodeId("worker-0").setIncarnation(2).build();
 
-  @RegisterExtension final TestCluster cluster = new TestCluster();
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+  /** No timeout replaces a generation, however long the scripted worker is stalled. */
+  private static final CoordinatorOptions OPTIONS =
+      new CoordinatorOptions(
+          DEFAULTS.tickInterval(),
+          DEFAULTS.pollTimeouts(),
+          DEFAULTS.readerPollTimeout(),
+          /* workerTimeout= */ TIMEOUT,
+          DEFAULTS.blobNodeTimeout(),
+          /* sessionTimeout= */ TIMEOUT,
+          /* phaseTimeout= */ TIMEOUT,
+          DEFAULTS.rebalanceDelay(),
+          DEFAULTS.repairDelay(),
+          DEFAULTS.tailWindow());
+
+  @TempDir private Path directory;
+  @AutoClose private AdminClient admin;
   private final AtomicLong pollNumber = new AtomicLong();
   private Endpoint endpoint;
   private CoordinatorClient coordinator;
@@ -62,34 +88,37 @@ class StaleReportsIT {
 
   @Test
   void keepsEachPhaseOpenUntilItsLastPlannedActorReports() throws Exception {
-    for (LocalNode worker : cluster.getCluster().getNodes(Role.WORKER)) {
-      worker.stopProcess();
-    }
-    ClusterConfig credentials = cluster.getCluster().getNode("worker-0").readConfig().cluster();
-    try (NettyRuntime runtime = new NettyRuntime(credentials)) {
+    NodeId nodeId = new NodeId("coordinator-0");
+    String address = LocalPorts.findFreeAddress();
+    ClusterConfig cluster =
+        new ClusterConfig("test", List.of(new CoordinatorAddress(nodeId, address)), null);
+    NodeConfig config =
+        new NodeConfig(
+            nodeId, nodeId.value(), address, address, directory.resolve("data"), null, cluster);
+    try (CoordinatorNode _ = CoordinatorNode.start(config, OPTIONS, RaftOptions.DEFAULTS);
+        NettyRuntime runtime = new NettyRuntime(cluster)) {
+      admin = AdminClient.create(cluster, TIMEOUT);
       endpoint = runtime.createEndpoint("scripted-worker");
-      coordinator = new CoordinatorClient(endpoint, credentials, runtime.createRandom());
+      coordinator = new CoordinatorClient(endpoint, cluster, runtime.createRandom());
       endpoint.getLoop().execute(this::sendHeartbeats);
       submitJob(ACTOR_COUNT);
 
       runStartPhases(PhaseKind.RECOVERY, ACTOR_COUNT);
       runCheckpoint(ACTOR_COUNT, _ -> false);
       runSinkCommit();
-      cluster
-          .getAdmin()
-          .updateJob(
-              UpdateJobRequest.newBuilder()
-                  .setJobName(TestCluster.JOB_NAME)
-                  .setParallelism(ACTOR_COUNT + 1)
-                  .build());
+      admin.updateJob(
+          UpdateJobRequest.newBuilder()
+              .setJobName(TestCluster.JOB_NAME)
+              .setParallelism(ACTOR_COUNT + 1)
+              .build());
       runCheckpoint(ACTOR_COUNT, _ -> false);
       runStartPhases(PhaseKind.RESCALE, ACTOR_COUNT + 1);
 
       // The wrong reports claim that the last actor's input has ended too.
       runCheckpoint(ACTOR_COUNT + 1, id -> id < ACTOR_COUNT);
-      assertThat(cluster.getJob().getState()).isEqualTo("running");
+      assertThat(getJob().getState()).isEqualTo("running");
       runCheckpoint(ACTOR_COUNT + 1, _ -> true);
-      assertThat(cluster.getJob().getState()).isEqualTo("draining");
+      assertThat(getJob().getState()).isEqualTo("draining");
     }
   }
 
@@ -117,14 +146,12 @@ class StaleReportsIT {
                     "lake",
                     "table",
                     "lake.events")));
-    cluster
-        .getAdmin()
-        .submitJob(GeneratorJob.create(cluster.getDirectory().resolve("job.yaml"), job).request());
+    admin.submitJob(GeneratorJob.create(directory.resolve("job.yaml"), job).request());
   }
 
   private void runStartPhases(PhaseKind kind, int actorCount) {
     await()
-        .atMost(Duration.ofMinutes(1))
+        .atMost(TIMEOUT)
         .until(
             () ->
                 assignments.getWritersCount() == 1
@@ -136,16 +163,16 @@ class StaleReportsIT {
     sendWrongThenRightReports(
         createReports(assignments.getReaders(0).getStartPhase(), getReaderActors()),
         job -> job.getSinks(0).getWaitingForCount());
-    assertThat(cluster.getJob().getSinks(0).getWaitingForList()).isEmpty();
+    assertThat(getJob().getSinks(0).getWaitingForList()).isEmpty();
     sendWrongThenRightReports(
         createReports(writer.getStartPhase(), writer.getActorsList()),
         JobStatus::getWaitingForCount);
-    assertThat(cluster.getJob().getState()).isEqualTo("running");
+    assertThat(getJob().getState()).isEqualTo("running");
   }
 
   private void runCheckpoint(int actorCount, Predicate<Integer> hasEnded) {
-    long previousEpoch = cluster.getJob().getCommittedEpoch();
-    await().atMost(Duration.ofMinutes(1)).until(() -> barrierEpoch > previousEpoch);
+    long previousEpoch = getJob().getCommittedEpoch();
+    await().atMost(TIMEOUT).until(() -> barrierEpoch > previousEpoch);
     long epoch = barrierEpoch;
     WriterAssignment writer = assignments.getWriters(0);
     List<ReportPhaseRequest.Builder> reports =
@@ -163,7 +190,9 @@ class StaleReportsIT {
     }
     sendWrongThenRightReports(
         reports, job -> job.getCommittedEpoch() == previousEpoch ? job.getWaitingForCount() : -1);
-    cluster.waitForJob("the checkpoint", job -> job.getCommittedEpoch() == epoch);
+    await("the checkpoint")
+        .atMost(TIMEOUT)
+        .until(this::getJob, job -> job.getCommittedEpoch() == epoch);
   }
 
   private void runSinkCommit() {
@@ -191,14 +220,15 @@ class StaleReportsIT {
         reports,
         job ->
             job.getSinks(0).getTruncatedEpoch() == 0 ? job.getSinks(0).getWaitingForCount() : -1);
-    cluster.waitForJob(
-        "the truncation", job -> job.getSinks(0).getTruncatedEpoch() == phase.getEpoch());
+    await("the truncation")
+        .atMost(TIMEOUT)
+        .until(this::getJob, job -> job.getSinks(0).getTruncatedEpoch() == phase.getEpoch());
   }
 
   private CommitTask waitForTask(
       PollCommitTaskRequest.Builder poll, Predicate<CommitTask> condition) {
     return await()
-        .atMost(Duration.ofMinutes(1))
+        .atMost(TIMEOUT)
         .until(
             () -> call(Request.newBuilder().setPollCommitTask(poll)).join().getPollCommitTask(),
             condition);
@@ -219,7 +249,7 @@ class StaleReportsIT {
   private void sendWrongThenRightReports(
       List<ReportPhaseRequest.Builder> reports, Function<JobStatus, Integer> countMissingActors) {
     int rightCount = reports.size() - WRONG_REPORT_COUNT;
-    long rejectedBefore = cluster.getJob().getRejectedReports();
+    long rejectedBefore = getJob().getRejectedReports();
     List<ReportPhaseRequest.Builder> wrong =
         Stream.generate(() -> reports.getLast().clone().addEndedActorIds(reports.size() - 1))
             .limit(WRONG_REPORT_COUNT - 1)
@@ -232,11 +262,15 @@ class StaleReportsIT {
     assertThat(sendReports(reports.subList(0, 1))).containsExactly("");
     assertThat(sendReports(wrong))
         .containsExactly("WRONG_GENERATION", "WRONG_INCARNATION", "UNPLANNED_ACTOR");
-    assertThat(cluster.getJob().getRejectedReports()).isEqualTo(rejectedBefore + wrong.size());
+    assertThat(getJob().getRejectedReports()).isEqualTo(rejectedBefore + wrong.size());
     for (int id = rightCount; id < reports.size(); id++) {
-      assertThat(countMissingActors.apply(cluster.getJob())).isEqualTo(reports.size() - id);
+      assertThat(countMissingActors.apply(getJob())).isEqualTo(reports.size() - id);
       assertThat(sendReports(reports.subList(id, id + 1))).containsExactly("");
     }
+  }
+
+  private JobStatus getJob() {
+    return admin.getJobStatus(TestCluster.JOB_NAME);
   }
 
   private List<Actor> getReaderActors() {
@@ -289,7 +323,6 @@ class StaleReportsIT {
 
   private CompletableFuture<Response> call(Request.Builder request) {
     return completedFuture(request.build())
-        .thenComposeAsync(
-            built -> coordinator.call(built, Duration.ofSeconds(10)), endpoint.getLoop());
+        .thenComposeAsync(built -> coordinator.call(built, TIMEOUT), endpoint.getLoop());
   }
 }
