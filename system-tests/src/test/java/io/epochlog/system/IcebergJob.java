@@ -2,12 +2,10 @@ package io.epochlog.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import io.epochlog.cli.verify.GeneratorJob;
 import io.epochlog.connector.generator.RowGenerator;
-import io.epochlog.connector.iceberg.LocalFileIo;
 import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.ColumnType;
@@ -24,19 +22,15 @@ import java.util.Objects;
 import java.util.stream.LongStream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
-import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.jdbc.JdbcCatalog;
-import org.apache.iceberg.util.SnapshotUtil;
 
 /** A job of benchmark rows into an Iceberg table, and Iceberg's own view of that table. */
 final class IcebergJob implements AutoCloseable {
-  private static final TableIdentifier TABLE = TableIdentifier.of("lake", "events");
-
   private final TestCluster cluster;
-  private final JdbcCatalog catalog = new JdbcCatalog();
+  private final JdbcCatalog catalog;
   private final GeneratorJob job;
 
   /** Submits the job, with a catalog in {@code postgres}. */
@@ -48,13 +42,9 @@ final class IcebergJob implements AutoCloseable {
       throws IOException {
     this.cluster = cluster;
     Path directory = cluster.getDirectory();
-    catalog.initialize(
-        "default",
-        Map.of(
-            "uri", postgres.getUrl(),
-            "jdbc.user", PostgresServer.USER,
-            "warehouse", directory.resolve("warehouse").toString(),
-            "io-impl", LocalFileIo.class.getName()));
+    catalog =
+        IcebergTable.openCatalog(
+            postgres.getUrl(), PostgresServer.USER, directory.resolve("warehouse"));
     Map<String, Object> source = new LinkedHashMap<>(sourceFields);
     source.put("type", "generator");
     Map<String, Object> sink = new LinkedHashMap<>(sinkFields);
@@ -69,7 +59,7 @@ final class IcebergJob implements AutoCloseable {
             "warehouse",
             "warehouse",
             "table",
-            TABLE.toString(),
+            IcebergTable.NAME.toString(),
             "properties",
             Map.of("jdbc.user", PostgresServer.USER)));
     job =
@@ -94,7 +84,7 @@ final class IcebergJob implements AutoCloseable {
   }
 
   Table loadTable() {
-    return catalog.loadTable(TABLE);
+    return catalog.loadTable(IcebergTable.NAME);
   }
 
   RowGenerator getGenerator() {
@@ -116,13 +106,8 @@ final class IcebergJob implements AutoCloseable {
             cluster.getAdmin().getDetailedJobStatus(TestCluster.JOB_NAME).getNextSequencesList());
     long[] nextSequences = new long[savedRowCounts.length];
     Table table = loadTable();
-    for (Snapshot snapshot : ImmutableList.copyOf(SnapshotUtil.currentAncestors(table)).reverse()) {
-      IcebergGenerics.ScanBuilder scan = IcebergGenerics.read(table);
-      try (CloseableIterable<Record> records =
-          (snapshot.parentId() == null
-                  ? scan.useSnapshot(snapshot.snapshotId())
-                  : scan.appendsBetween(snapshot.parentId(), snapshot.snapshotId()))
-              .build()) {
+    for (Snapshot snapshot : IcebergTable.listSnapshots(table)) {
+      try (CloseableIterable<Record> records = IcebergTable.readAddedRows(table, snapshot)) {
         checkRows(records, nextSequences);
       }
     }

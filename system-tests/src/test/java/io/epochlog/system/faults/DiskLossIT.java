@@ -27,9 +27,7 @@ class DiskLossIT {
   /** More than ten election timeouts. */
   private static final Duration ELECTION_PERIOD = Duration.ofSeconds(8);
 
-  @AutoClose
-  private final FaultCluster cluster =
-      new FaultCluster(null, FaultCluster.findBasePort(), new Workload());
+  @AutoClose private final FaultCluster cluster = new FaultCluster();
 
   private final JobControl job = cluster.getJob();
 

@@ -30,39 +30,55 @@ import org.jspecify.annotations.Nullable;
 
 /** Real node processes with TLS behind a {@link FaultProxy}, PostgreSQL, and a recorded job. */
 final class FaultCluster implements AutoCloseable {
-  private static final ImmutableMap<Role, Integer> NODE_COUNTS =
-      ImmutableMap.of(Role.COORDINATOR, 3, Role.BLOB, 5, Role.WORKER, 3);
-
+  private final ImmutableMap<Role, Integer> nodeCounts;
   private final Closer closer = Closer.create();
   private final Map<String, FaultControl> controls = new HashMap<>();
+  private final Workload workload;
   private final TemporaryCluster temporary;
   private final FaultProxy proxy;
   private final PostgresServer postgres;
   private final LocalCluster cluster;
   private final RecordedJob job;
 
-  FaultCluster(@Nullable Path parentDirectory, int basePort, Workload workload) throws Exception {
+  /** Starts three coordinators and the default workload, on free ports. */
+  FaultCluster() throws Exception {
+    this(null, 3, null, new Workload());
+  }
+
+  FaultCluster(
+      @Nullable Path parentDirectory,
+      int coordinatorCount,
+      @Nullable Integer basePort,
+      Workload workload)
+      throws Exception {
+    this.workload = workload;
+    nodeCounts = ImmutableMap.of(Role.COORDINATOR, coordinatorCount, Role.BLOB, 5, Role.WORKER, 3);
     try {
       temporary = new TemporaryCluster(parentDirectory, "epochlog-faults-", System.err::println);
       closer.register(temporary::close);
-      postgres = PostgresServer.startNew("max_wal_size = 256MB", "work_mem = 256MB");
+      postgres =
+          PostgresServer.startNew(
+              "max_wal_size = 256MB", "work_mem = 256MB", "max_connections = 400");
       closer.register(postgres::close);
       List<String> nodeIds = new ArrayList<>();
-      NODE_COUNTS.forEach(
+      nodeCounts.forEach(
           (role, count) ->
               IntStream.range(0, count).forEach(i -> nodeIds.add(role.getName() + "-" + i)));
       proxy = new FaultProxy(nodeIds);
       closer.register(proxy::close);
       proxy.addDestination(postgres.getPort(), FaultProxy.SINK);
-      cluster = startCluster(nodeIds, basePort);
+      cluster =
+          startCluster(
+              nodeIds, basePort != null ? basePort : LocalPorts.findFreeRange(2 * nodeIds.size()));
       job =
           new RecordedJob(
-              cluster.readClientConfig(),
-              new SinkTable(postgres.getUrl(), PostgresServer.USER),
+              cluster.getClientConfigFile(),
+              workload,
               getNodes(Role.BLOB).stream().map(LocalNode::getDataDirectory).toList(),
               temporary.getDirectory());
       closer.register(job::close);
-      job.startJob(workload);
+      job.getSource().getServerPorts().forEach(port -> proxy.addDestination(port, "source"));
+      job.startJob(new SinkShards(List.of(postgres.getUrl()), PostgresServer.USER));
     } catch (Exception | AssertionError e) {
       closer.close();
       throw e;
@@ -75,6 +91,10 @@ final class FaultCluster implements AutoCloseable {
 
   ClusterConfig readClientConfig() {
     return cluster.readClientConfig();
+  }
+
+  Workload getWorkload() {
+    return workload;
   }
 
   FaultProxy getProxy() {
@@ -152,7 +172,7 @@ final class FaultCluster implements AutoCloseable {
             .setBasePort(basePort)
             .setEnvironmentVariable(
                 "LD_PRELOAD", FaultControl.compileLibrary(directory).toString());
-    NODE_COUNTS.forEach(
+    nodeCounts.forEach(
         (role, count) ->
             options
                 .setNodeCount(role, count)
@@ -171,10 +191,5 @@ final class FaultCluster implements AutoCloseable {
       verify(node.readConfig().listenAddress().endsWith(":" + port), "port of %s", node.getId());
     }
     return started;
-  }
-
-  /** Returns the first port of a free range that is large enough. */
-  static int findBasePort() {
-    return LocalPorts.findFreeRange(2 * NODE_COUNTS.values().stream().mapToInt(n -> n).sum());
   }
 }

@@ -3,6 +3,11 @@ package io.epochlog.system.faults;
 import com.google.common.collect.ImmutableList;
 import io.epochlog.cli.cluster.LocalNode;
 import io.epochlog.cli.common.Polling;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.connector.Sink;
+import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.SinkStatus;
 import io.epochlog.rpc.proto.UpdateJobRequest;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
 import io.epochlog.rpc.tls.Role;
@@ -60,6 +65,17 @@ final class FaultInjector {
     Predicate<FaultProxy.Route> fromSink = route -> route.from().equals(FaultProxy.SINK);
     return switch (fault.kind()) {
       case KILL, KILL_ALL -> killNodes(nodes, _ -> {});
+      case ROLLING_RESTART -> {
+        for (LocalNode node : nodes) {
+          node.stopProcess();
+          node.startProcess();
+        }
+        yield () -> {};
+      }
+      case SINK_UPDATE -> {
+        replaceBufferSizes("2KiB");
+        yield () -> replaceBufferSizes("4MiB");
+      }
       case FREEZE -> {
         nodes.getFirst().freezeProcess();
         yield nodes.getFirst()::resumeProcess;
@@ -70,11 +86,7 @@ final class FaultInjector {
       case PARTITION_RANDOM_LINKS ->
           proxy.blockTraffic(
               route -> new SplittableRandom(fault.seed() + route.hashCode()).nextInt(6) == 0);
-      case CLOCK_JUMP ->
-          changeSetting(
-              nodes.getFirst(),
-              Setting.CLOCK_OFFSET_SECONDS,
-              CLOCK_OFFSETS_SECONDS.get(random.nextInt(CLOCK_OFFSETS_SECONDS.size())));
+      case CLOCK_JUMP -> changeClock(nodes.getFirst(), random);
       case DISK_SLOW ->
           changeSetting(nodes.getFirst(), Setting.SYNC_DELAY_MILLIS, random.nextInt(50, 3_000));
       case DISK_FULL -> failDisk(nodes.getFirst(), Setting.DISK_FULL);
@@ -115,6 +127,18 @@ final class FaultInjector {
     return () -> cluster.startNodes(nodes);
   }
 
+  /** Iceberg refuses every commit while a table's last one lies over a minute in the future. */
+  private AutoCloseable changeClock(LocalNode node, RandomGenerator random) {
+    long offsetSeconds = CLOCK_OFFSETS_SECONDS.get(random.nextInt(CLOCK_OFFSETS_SECONDS.size()));
+    boolean mayCommitToIceberg =
+        node.getRole() == Role.WORKER
+            && cluster.getWorkload().getAddedSinks().contains(SinkKind.ICEBERG);
+    return changeSetting(
+        node,
+        Setting.CLOCK_OFFSET_SECONDS,
+        mayCommitToIceberg ? Math.min(offsetSeconds, 60) : offsetSeconds);
+  }
+
   private AutoCloseable changeSetting(LocalNode node, Setting setting, long value) {
     cluster.getControl(node).setValue(setting, value);
     return () -> cluster.getControl(node).setValue(setting, 0);
@@ -144,6 +168,33 @@ final class FaultInjector {
             : count -> job.updateSink(UpdateSinkRequest.newBuilder().setParallelism(count));
     rescale.accept(random.nextBoolean() ? random.nextInt(1, 16) : random.nextInt(16, 1_000));
     return () -> rescale.accept(RecordedJob.PARALLELISM);
+  }
+
+  /** A small buffer makes each transaction of a SQL sink span several writes. */
+  private void replaceBufferSizes(String bufferSize) {
+    for (SinkStatus sink : job.admin().getDetailedJobStatus(job.jobName()).getSinksList()) {
+      if (sink.getConnector().getType().equals("iceberg")) {
+        continue;
+      }
+      ConnectorOptions options =
+          new ConnectorOptions(sink.getConnector()).withOption("buffer_size", bufferSize);
+      Sink connector =
+          ConnectorRegistry.load()
+              .getSinkFactory(options.getType())
+              .createSink(options, ChainedSourceFactory.SCHEMA);
+      job.admin()
+          .updateSink(
+              UpdateSinkRequest.newBuilder()
+                  .setJobName(job.jobName())
+                  .setSinkName(sink.getName())
+                  .setSpec(
+                      SinkSpec.newBuilder()
+                          .setName(sink.getName())
+                          .setConnector(options.toSpec())
+                          .setShardCount(connector.getShardCount())
+                          .setMaxConnections(connector.getMaxConnections()))
+                  .build());
+    }
   }
 
   private static void applyToNodes(List<LocalNode> nodes, NodeAction action) throws IOException {

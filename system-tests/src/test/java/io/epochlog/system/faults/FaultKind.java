@@ -21,7 +21,9 @@ enum FaultKind {
   COORDINATOR_ROLLBACK(Target.COORDINATOR_DISK),
   COORDINATOR_CORRUPTION(Target.COORDINATOR_DISK),
   KILL_ALL(Target.ALL_NODES),
+  ROLLING_RESTART(Target.ALL_COORDINATORS),
   RESCALE(Target.NO_NODE),
+  SINK_UPDATE(Target.NO_NODE),
   SINK_RESCALE(Target.NO_NODE),
   BACKLOG_CAP(Target.NO_NODE),
   DRAIN(Target.BLOB_NODE_OR_WORKER),
@@ -39,8 +41,9 @@ enum FaultKind {
     BLOB_NODE_OR_WORKER,
     /** One or two blob nodes, which lose data. */
     BLOB_DISKS,
-    /** One coordinator, which loses data. */
+    /** The largest minority of the coordinators, which loses data. */
     COORDINATOR_DISK,
+    ALL_COORDINATORS,
     ALL_NODES,
     SINK;
 
@@ -51,7 +54,7 @@ enum FaultKind {
         case NODE_WITH_DISK -> role != Role.WORKER;
         case BLOB_NODE_OR_WORKER -> role != Role.COORDINATOR;
         case BLOB_DISKS -> role == Role.BLOB;
-        case COORDINATOR_DISK -> role == Role.COORDINATOR;
+        case COORDINATOR_DISK, ALL_COORDINATORS -> role == Role.COORDINATOR;
       };
     }
 

@@ -1,6 +1,7 @@
 package io.epochlog.system.faults;
 
 import io.epochlog.cli.cluster.LocalNode;
+import io.epochlog.rpc.tls.Role;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,7 +12,7 @@ import java.util.stream.Stream;
 
 /**
  * Draws rounds of simultaneous faults from a seed, within the fault model: a round loses the data
- * of at most two blob disks and one coordinator disk.
+ * of at most two blob disks and of a minority of the coordinator disks.
  */
 final class FaultSchedule {
   private static final int MAX_ROUND_SIZE = 5;
@@ -76,8 +77,14 @@ final class FaultSchedule {
       case NO_NODE, SINK -> 0;
       case ALL_NODES -> nodes.size();
       case BLOB_DISKS -> random.nextInt(3) == 0 ? 1 : 2;
-      case ANY_NODE, NODE_WITH_DISK, BLOB_NODE_OR_WORKER, COORDINATOR_DISK -> 1;
+      case ANY_NODE, NODE_WITH_DISK, BLOB_NODE_OR_WORKER -> 1;
+      case ALL_COORDINATORS -> countCoordinators();
+      case COORDINATOR_DISK -> countCoordinators() / 2;
     };
+  }
+
+  private int countCoordinators() {
+    return (int) nodes.stream().filter(node -> node.getRole() == Role.COORDINATOR).count();
   }
 
   private Fault createFault(

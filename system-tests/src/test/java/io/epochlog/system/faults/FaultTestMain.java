@@ -13,6 +13,9 @@ public final class FaultTestMain {
 
   /** Exits with 0 if every check passes. */
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new FaultTestMain()).execute(arguments));
+    System.exit(
+        new CommandLine(new FaultTestMain())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
   }
 }

@@ -29,29 +29,31 @@ final class HistoryChecker {
   private final Map<Long, Long> sinkRowCounts = new HashMap<>();
   private final Map<Integer, NavigableMap<Long, Long>> epochEnds = new HashMap<>();
   private final Map<Promise, String> violations = new EnumMap<>(Promise.class);
-  private @Nullable SinkRow previousRow;
+  private final Map<Integer, SinkRow> lastRowsByVnode = new HashMap<>();
+  private final Map<Integer, SinkRow> lastRowsBySplit = new HashMap<>();
+  private final boolean splitIsVnode;
 
-  /** Takes the row count of each epoch in the job's final checkpoint history. */
-  HistoryChecker(Map<Long, Long> checkpointRowCounts) {
+  /**
+   * Creates a checker for one sink.
+   *
+   * @param checkpointRowCounts the row count of each epoch in the job's final checkpoint history
+   * @param splitIsVnode whether the source writes each split to the vnode with its number
+   */
+  HistoryChecker(Map<Long, Long> checkpointRowCounts, boolean splitIsVnode) {
     this.checkpointRowCounts = checkpointRowCounts;
+    this.splitIsVnode = splitIsVnode;
   }
 
-  /** Takes the sink's rows by vnode, and within a vnode in the order of insertion. */
+  /** Takes the rows of each vnode in the order of insertion. */
   void checkRow(SinkRow row) {
-    SinkRow previous =
-        previousRow != null && previousRow.vnode() == row.vnode() ? previousRow : null;
-    previousRow = row;
+    SinkRow previous = lastRowsByVnode.put(row.vnode(), row);
     long index = countRowsThrough(row.vnode(), Long.MAX_VALUE);
     getEpochEnds(row.vnode()).put(row.epoch(), index + 1);
     sinkRowCounts.merge(row.epoch(), 1L, Long::sum);
-    if (row.sequence() != index || row.splitIndex() != index || row.split() != row.vnode()) {
-      addViolation(Promise.EXACTLY_ONCE_IN_ORDER, "expected index %s, got %s", index, row);
+    if (row.sequence() != index) {
+      addViolation(Promise.EXACTLY_ONCE_IN_ORDER, "expected sequence %s, got %s", index, row);
     }
-    long previousDigest = previous == null ? 0 : previous.digest();
-    if (row.digest()
-        != ChainedSourceFactory.computeDigest(previousDigest, row.attempt(), row.vnode())) {
-      addViolation(Promise.NO_UNCOMMITTED_ROW, "%s was not offered after %s", row, previous);
-    }
+    checkChain(row, lastRowsBySplit.put(row.split(), row));
     if (!checkpointRowCounts.containsKey(row.epoch())) {
       addViolation(Promise.NO_UNCOMMITTED_ROW, "no checkpoint has the epoch of %s", row);
     }
@@ -98,6 +100,19 @@ final class HistoryChecker {
       }
     }
     return violations;
+  }
+
+  private void checkChain(SinkRow row, @Nullable SinkRow previous) {
+    if (row.splitIndex() != (previous == null ? 0 : previous.splitIndex() + 1)
+        || (previous != null && row.vnode() != previous.vnode())
+        || (splitIsVnode && row.vnode() != row.split())) {
+      addViolation(Promise.EXACTLY_ONCE_IN_ORDER, "%s follows %s in its split", row, previous);
+    }
+    long previousDigest = previous == null ? 0 : previous.digest();
+    if (row.digest()
+        != ChainedSourceFactory.computeDigest(previousDigest, row.attempt(), row.split())) {
+      addViolation(Promise.NO_UNCOMMITTED_ROW, "%s was not offered after %s", row, previous);
+    }
   }
 
   private void checkStatus(

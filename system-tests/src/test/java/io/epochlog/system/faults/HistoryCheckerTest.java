@@ -139,7 +139,7 @@ class HistoryCheckerTest {
   }
 
   private Set<Promise> findViolations() {
-    HistoryChecker checker = new HistoryChecker(checkpoints);
+    HistoryChecker checker = new HistoryChecker(checkpoints, /* splitIsVnode= */ true);
     rows.forEach(checker::checkRow);
     return checker.checkHistory(history).keySet();
   }

@@ -4,6 +4,7 @@ import io.epochlog.cli.common.Polling;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.SinkStatus;
 import io.epochlog.rpc.proto.UpdateJobRequest;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
 import java.time.Duration;
@@ -24,8 +25,11 @@ record JobControl(AdminClient admin, String jobName) {
     admin.updateJob(request.setJobName(jobName).build());
   }
 
+  /** Applies {@code request} to every sink. */
   void updateSink(UpdateSinkRequest.Builder request) {
-    admin.updateSink(request.setJobName(jobName).setSinkName(RecordedJob.SINK_NAME).build());
+    for (SinkStatus sink : getStatus().getSinksList()) {
+      admin.updateSink(request.setJobName(jobName).setSinkName(sink.getName()).build());
+    }
   }
 
   JobStatus waitForJob(String description, Predicate<JobStatus> condition) {
@@ -58,6 +62,18 @@ record JobControl(AdminClient admin, String jobName) {
             status.getUnderReplicatedBlobs() == 0
                 && status.getUnavailableBlobs() == 0
                 && status.getNodesList().stream().allMatch(node -> node.getState().equals("up")));
+  }
+
+  /** Returns a detailed status once every sink has the input's {@code rowCount} rows. */
+  JobStatus waitForExactDelivery(long rowCount) {
+    waitForJob(
+        "the delivery of " + rowCount + " rows",
+        job -> job.getSavedRows() >= rowCount && job.getBacklogRows() == 0);
+    JobStatus job = admin.getDetailedJobStatus(jobName);
+    if (job.getSavedRows() != rowCount) {
+      throw new AssertionError("saved " + job.getSavedRows() + " rows; expected " + rowCount);
+    }
+    return job;
   }
 
   /** Stops the source, waits until the sink has every saved row, and returns a detailed status. */

@@ -1,7 +1,6 @@
 package io.epochlog.system.faults;
 
 import io.epochlog.cli.common.Polling;
-import io.epochlog.rpc.config.ClusterConfig;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -35,13 +34,8 @@ final class ObserveCommand implements Callable<Void> {
 
   @Override
   public Void call() throws Exception {
-    try (RecordedJob job =
-        new RecordedJob(
-            ClusterConfig.readFile(configFile),
-            new SinkTable(sinkUrl, sinkUser),
-            List.of(),
-            directory)) {
-      job.startJob(workload);
+    try (RecordedJob job = new RecordedJob(configFile, workload, List.of(), directory)) {
+      job.startJob(new SinkShards(List.of(sinkUrl), sinkUser));
       RecordedJob.printEvent("recording");
       Polling.sleepFor(Duration.ofSeconds(durationSeconds));
       job.finishAndCheck();

@@ -2,7 +2,6 @@ package io.epochlog.system.faults;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import io.epochlog.cli.common.Polling;
 import io.epochlog.cli.jobfile.JobFileParser;
@@ -12,8 +11,6 @@ import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.JobStatus;
-import io.epochlog.rpc.proto.TruncationPoints;
-import io.epochlog.rpc.proto.UpdateJobRequest;
 import io.epochlog.system.faults.Observation.Position;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,35 +26,39 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
-/** A job of 400 actors from the chained source into PostgreSQL, and the history of its run. */
+/** A job of 400 actors from a chained input into one or more sinks, and the history of its run. */
 final class RecordedJob implements AutoCloseable {
   static final String NAME = "chained";
-  static final String SINK_NAME = "warehouse";
   static final int PARALLELISM = 400;
   static final long BACKLOG_CAP_BYTES = 1L << 30;
+  static final int VNODE_COUNT = 1024;
 
-  private static final int VNODE_COUNT = 1024;
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
 
+  private final Workload workload;
+  private final RecordedSource source;
   private final AdminClient admin;
   private final AdminClient recorderAdmin;
   private final JobControl control;
-  private final SinkTable table;
   private final BlobWatcher blobWatcher;
   private final Path directory;
-  private final List<Observation> history = new ArrayList<>();
+  private final List<SinkHistory> histories = new ArrayList<>();
   private final ExecutorService recorder = Executors.newSingleThreadExecutor();
   private Future<?> recording = completedFuture(null);
 
   /** Deletions are observed only in {@code blobDirectories}, which is all of them or none. */
-  RecordedJob(ClusterConfig cluster, SinkTable table, List<Path> blobDirectories, Path directory) {
+  RecordedJob(Path clientConfigFile, Workload workload, List<Path> blobDirectories, Path directory)
+      throws Exception {
+    ClusterConfig cluster = ClusterConfig.readFile(clientConfigFile);
+    this.workload = workload;
+    this.source = workload.getSource().createSource(workload, clientConfigFile, directory);
     this.admin = AdminClient.create(cluster, JobControl.PROGRESS_TIMEOUT);
     this.control = new JobControl(admin, NAME);
     this.recorderAdmin = AdminClient.create(cluster, Duration.ofSeconds(2));
-    this.table = table;
-    this.blobWatcher = new BlobWatcher(blobDirectories);
+    // The block of an external writer names its cut, which is not its epoch.
+    this.blobWatcher =
+        new BlobWatcher(workload.getSource() == SourceKind.EXTERNAL ? List.of() : blobDirectories);
     this.directory = directory;
   }
 
@@ -65,78 +66,82 @@ final class RecordedJob implements AutoCloseable {
     System.out.println(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + message);
   }
 
-  /** Submits the job, starts to record, and returns once the sink has rows. */
-  void startJob(Workload workload) throws IOException, SQLException {
-    table.createTable();
+  /**
+   * Submits the job, starts to record, and returns once every sink has rows.
+   *
+   * @param database an empty PostgreSQL database, beside which further sinks get their own
+   */
+  void startJob(SinkShards database) throws IOException, SQLException {
+    SinkTable table = new SinkTable(database);
+    addSink("warehouse", table);
+    for (SinkKind kind : workload.getAddedSinks()) {
+      addSink(kind.getSinkName(), kind.createSink(table, directory));
+    }
     String jobText =
         """
-        {name: %s, parallelism: %s, vnodes: %s, backlog_cap: %s, checkpoint_interval: %s,
-         source: {type: %s, rows_per_second: %s},
-         sinks: [{name: %s, type: postgres, url: "%s", user: "%s", table: %s, timeout: 10s}]}
+        {name: %s, parallelism: %s, vnodes: %s, backlog_cap: %s, checkpoint_interval: %sms,
+         schema: {key: [split], columns: %s},
+         source: {%s},
+         sinks: %s}
         """
             .formatted(
                 NAME,
                 PARALLELISM,
                 VNODE_COUNT,
                 BACKLOG_CAP_BYTES,
-                workload.getCheckpointInterval(),
-                ChainedSourceFactory.TYPE,
-                workload.getRowsPerSecond(),
-                SINK_NAME,
-                table.url(),
-                table.user(),
-                SinkTable.NAME);
+                workload.getCheckpointInterval().toMillis(),
+                Lists.transform(
+                    ChainedSourceFactory.SCHEMA.columns(),
+                    column -> "{name: %s, type: %s}".formatted(column.name(), column.type())),
+                source.formatJobFields(),
+                Lists.transform(histories, SinkHistory::formatJobEntry));
     Path jobFile = Files.writeString(directory.resolve("job.yaml"), jobText);
     admin.submitJob(new JobFileParser(ConnectorRegistry.load()).parseJobFile(jobFile));
     recording = recorder.submit(this::recordUntilShutdown);
-    control.waitForJob("the first commit", job -> job.getSinks(0).getCommittedRows() > 0);
+    source.startInput();
+    control.waitForJob(
+        "the first commits",
+        job -> job.getSinksList().stream().allMatch(sink -> sink.getCommittedRows() > 0));
   }
 
   JobControl getControl() {
     return control;
   }
 
+  RecordedSource getSource() {
+    return source;
+  }
+
   /** Call it once all faults have ended. Throws {@link AssertionError} if a promise is broken. */
   void finishAndCheck() throws Exception {
     control.waitForFullReplication();
-    // A last generation extends each chain from the checkpointed offset, which verifies that
-    // offset.
-    JobStatus before = admin.getJobStatus(NAME);
-    control.updateJob(
-        UpdateJobRequest.newBuilder().setParallelism(before.getSpec().getParallelism() + 1));
-    control.waitForJob("a new generation", job -> job.getGeneration() > before.getGeneration());
-    control.waitForSavedRows();
-    JobStatus last = control.pauseAndDrain();
+    JobStatus last = source.finishInput(control);
     recorder.shutdown();
     recording.get();
     recordStatus(admin);
-    history.add(table.readProgress());
-    HistoryChecker checker =
-        new HistoryChecker(
-            admin.getHistory(NAME, 0).stream()
-                .collect(
-                    Collectors.toMap(CheckpointRecord::getEpoch, CheckpointRecord::getRowCount)));
-    table.readRows(checker::checkRow);
-    Map<HistoryChecker.Promise, String> violations = checker.checkHistory(history);
-    if (!violations.isEmpty()) {
-      Path historyFile = directory.resolve("history.txt");
-      Files.write(historyFile, Lists.transform(history, Observation::toString));
-      throw new AssertionError("broken promises: " + violations + "; see " + historyFile);
+
+    Map<Long, Long> checkpointRowCounts =
+        admin.getHistory(NAME, 0).stream()
+            .collect(Collectors.toMap(CheckpointRecord::getEpoch, CheckpointRecord::getRowCount));
+    for (SinkHistory history : histories) {
+      history.checkPromises(
+          new HistoryChecker(checkpointRowCounts, workload.getSource().choosesVnodes()), directory);
     }
     printEvent(
-        "every promise holds for %s rows in %s generations; observations: %s"
-            .formatted(
-                last.getSavedRows(),
-                last.getGeneration(),
-                HashMultiset.create(
-                    Lists.transform(history, entry -> entry.getClass().getSimpleName()))));
+        "checked %s rows in %s generations".formatted(last.getSavedRows(), last.getGeneration()));
   }
 
   @Override
   public void close() {
+    source.close();
     recorder.shutdown();
     recorderAdmin.close();
     admin.close();
+  }
+
+  private void addSink(String name, RecordedSink sink) throws SQLException {
+    sink.createTables();
+    histories.add(new SinkHistory(name, sink));
   }
 
   private void recordUntilShutdown() {
@@ -149,11 +154,14 @@ final class RecordedJob implements AutoCloseable {
       } catch (RpcException _) {
         // Without a leader nothing is acknowledged.
       }
-      history.addAll(blobWatcher.scanDisks());
-      try {
-        history.add(table.readProgress());
-      } catch (SQLException _) {
-        // The checker compares with the next progress that could be read.
+      List<Observation.Deletion> deletions = blobWatcher.scanDisks();
+      for (SinkHistory history : histories) {
+        history.recordDeletions(deletions);
+        try {
+          history.recordProgress();
+        } catch (SQLException | IOException _) {
+          // The checker compares with the next progress that could be read.
+        }
       }
       Polling.sleepFor(SAMPLE_INTERVAL);
     }
@@ -161,17 +169,11 @@ final class RecordedJob implements AutoCloseable {
 
   private JobStatus recordStatus(AdminClient client) {
     JobStatus job = client.getDetailedJobStatus(NAME);
-    TruncationPoints points = job.getSinks(0).getTruncation();
-    history.add(
-        new Observation.Status(
-            job.getGeneration(),
-            job.getNextSequencesList().stream()
-                .map(rowCount -> new Position(job.getCommittedEpoch(), rowCount))
-                .toList(),
-            IntStream.range(0, VNODE_COUNT)
-                .mapToObj(
-                    vnode -> new Position(points.getEpochs(vnode), points.getNextSequences(vnode)))
-                .toList()));
+    List<Position> saved =
+        job.getNextSequencesList().stream()
+            .map(rowCount -> new Position(job.getCommittedEpoch(), rowCount))
+            .toList();
+    histories.forEach(history -> history.recordStatus(job, saved));
     return job;
   }
 }

@@ -21,18 +21,23 @@ final class RunCommand implements Callable<Void> {
   @Option(names = "--seconds", description = "For how long faults are injected.")
   private long durationSeconds = 600;
 
+  @Option(names = "--coordinators", description = "3 or 5.")
+  private int coordinatorCount = 3;
+
   @Mixin private Workload workload = new Workload();
 
   @Option(names = "--dir", description = "The parent of the cluster's directory.")
   private @Nullable Path directory;
 
-  @Option(names = "--base-port", description = "The first of 22 ports. Default: a free range.")
+  @Option(
+      names = "--base-port",
+      description = "The first port; each node takes two. Default: a free range.")
   private @Nullable Integer basePort;
 
   @Override
   public Void call() throws Exception {
-    int firstPort = basePort != null ? basePort : FaultCluster.findBasePort();
-    try (FaultCluster cluster = new FaultCluster(directory, firstPort, workload)) {
+
+    try (FaultCluster cluster = new FaultCluster(directory, coordinatorCount, basePort, workload)) {
       new FaultRun(cluster, seed).runAndCheck(Duration.ofSeconds(durationSeconds));
     }
     return null;

@@ -7,8 +7,7 @@ import org.junit.jupiter.api.Test;
 class SeededFaultsIT {
   @Test
   void keepsEveryPromiseUnderSimultaneousFaults() throws Exception {
-    try (FaultCluster cluster =
-        new FaultCluster(null, FaultCluster.findBasePort(), new Workload())) {
+    try (FaultCluster cluster = new FaultCluster()) {
       new FaultRun(cluster, 1).runAndCheck(Duration.ofSeconds(60));
     }
   }

@@ -1,8 +1,12 @@
 package io.epochlog.system.faults;
 
+import io.epochlog.core.text.Quantities;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Option;
 
-/** The load of a recorded job. */
+/** The load, the source and the sinks of a recorded job. */
 final class Workload {
   @Option(names = "--rate", description = "Rows per second.")
   private long rowsPerSecond = 10_000;
@@ -12,11 +16,35 @@ final class Workload {
       description = "As in a job file. A run can have at most 10,000 checkpoints.")
   private String checkpointInterval = "1s";
 
+  @Option(names = "--source", description = "One of ${COMPLETION-CANDIDATES}.")
+  private SourceKind source = SourceKind.CHAINED;
+
+  @Option(
+      names = "--add-sinks",
+      split = ",",
+      description = "Sinks beside the PostgreSQL table: any of ${COMPLETION-CANDIDATES}.")
+  private List<SinkKind> addedSinks = new ArrayList<>();
+
+  Workload() {}
+
+  Workload(SourceKind source, List<SinkKind> addedSinks) {
+    this.source = source;
+    this.addedSinks = addedSinks;
+  }
+
   long getRowsPerSecond() {
     return rowsPerSecond;
   }
 
-  String getCheckpointInterval() {
-    return checkpointInterval;
+  Duration getCheckpointInterval() {
+    return Quantities.parseDuration(checkpointInterval);
+  }
+
+  SourceKind getSource() {
+    return source;
+  }
+
+  List<SinkKind> getAddedSinks() {
+    return addedSinks;
   }
 }
