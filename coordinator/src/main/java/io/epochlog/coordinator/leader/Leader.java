@@ -45,7 +45,6 @@ import io.epochlog.rpc.proto.WriterId;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /** Serves requests for one term of leadership. */
 public final class Leader {
@@ -118,13 +117,13 @@ public final class Leader {
       case DROP_JOB -> runCommand(command.setDropJob(request.getDropJob()));
       case DRAIN_NODE -> drainNode(request.getDrainNode());
       case REMOVE_NODE -> removeNode(request.getRemoveNode());
-      case PROBE_LEADER -> readLinearizably(Leader::createEmptyResponse);
+      case PROBE_LEADER -> term.readLinearizably(Leader::createEmptyResponse);
       case GET_STATUS ->
-          readLinearizably(() -> response.setGetStatus(getStatus(request.getGetStatus())));
+          term.readLinearizably(() -> response.setGetStatus(getStatus(request.getGetStatus())));
       case GET_HISTORY ->
-          readLinearizably(() -> response.setGetHistory(getHistory(request.getGetHistory())));
+          term.readLinearizably(() -> response.setGetHistory(getHistory(request.getGetHistory())));
       case LOCATE_ROWS ->
-          readLinearizably(() -> response.setLocateRows(locateRows(request.getLocateRows())));
+          term.readLinearizably(() -> response.setLocateRows(locateRows(request.getLocateRows())));
       default ->
           throw createError(
               ErrorCode.INVALID_ARGUMENT,
@@ -172,7 +171,7 @@ public final class Leader {
     Response.Builder response = Response.newBuilder();
     return switch (request.getBodyCase()) {
       case DESCRIBE_LOG ->
-          readLinearizably(
+          term.readLinearizably(
               () ->
                   response.setDescribeLog(
                       new ExternalLog(
@@ -180,7 +179,7 @@ public final class Leader {
                               term.getState().getBlobs())
                           .describeLog()));
       case VERIFY_RESTORE ->
-          readLinearizably(
+          term.readLinearizably(
               () -> {
                 new ExternalLog(
                         cluster.getJob(request.getVerifyRestore().getLogId()).getLog(),
@@ -283,18 +282,6 @@ public final class Leader {
 
   private static Response.Builder createEmptyResponse() {
     return Response.newBuilder().setEmpty(Empty.getDefaultInstance());
-  }
-
-  private CompletableFuture<Response.Builder> readLinearizably(Supplier<Response.Builder> read) {
-    return term.getLog()
-        .confirmLeadership()
-        .handle(
-            (_, failure) -> {
-              if (failure != null || term.isStopped()) {
-                throw Term.createNotLeaderError();
-              }
-              return read.get();
-            });
   }
 
   private GetStatusResponse getStatus(GetStatusRequest request) {

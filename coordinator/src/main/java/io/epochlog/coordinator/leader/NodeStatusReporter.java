@@ -62,7 +62,7 @@ final class NodeStatusReporter {
                 () ->
                     createError(
                         // A client retries UNAVAILABLE.
-                        workers.hasHeardFromLiveWorkers()
+                        workers.hasHeartbeatsFromLiveWorkers()
                             ? ErrorCode.NOT_FOUND
                             : ErrorCode.UNAVAILABLE,
                         "there is no node named %s; the status lists the nodes",

@@ -148,18 +148,7 @@ final class SinkCommitController {
 
   /** A deposed leader could send a lane to epochs that its successor has reclaimed. */
   private CompletableFuture<CommitTask> confirmTask(CommitTask task) {
-    if (!task.hasStage()) {
-      return completedFuture(task);
-    }
-    return term.getLog()
-        .confirmLeadership()
-        .handle(
-            (_, failure) -> {
-              if (failure != null || term.isStopped()) {
-                throw Term.createNotLeaderError();
-              }
-              return task;
-            });
+    return task.hasStage() ? term.readLinearizably(() -> task) : completedFuture(task);
   }
 
   private void resumeAtProgress(TableProgressMessage progress) {

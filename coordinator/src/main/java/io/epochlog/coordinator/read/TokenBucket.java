@@ -2,7 +2,7 @@ package io.epochlog.coordinator.read;
 
 import java.time.Duration;
 
-/** A byte rate that lets one grant go into debt, so that a grant is never split. */
+/** A byte rate that lets one grant exceed the balance, so that a grant is never split. */
 final class TokenBucket {
   private final double burstSeconds;
   private double balanceBytes;

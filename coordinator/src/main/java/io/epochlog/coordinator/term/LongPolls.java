@@ -8,7 +8,7 @@ import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Requests that are held until there is news or their timeout has passed. */
+/** Requests that are held until there is an update or their timeout has passed. */
 public final class LongPolls {
   private record Poll(long deadlineNanos, CompletableFuture<Void> released) {}
 
@@ -28,11 +28,12 @@ public final class LongPolls {
   }
 
   /**
-   * Answers with what {@code response} returns or throws: now if {@code hasNews}, else on release.
+   * Answers with what {@code response} returns or throws: now if {@code hasUpdate}, else on
+   * release.
    */
-  public <T> CompletableFuture<T> answerPoll(boolean hasNews, Supplier<T> response) {
+  public <T> CompletableFuture<T> answerPoll(boolean hasUpdate, Supplier<T> response) {
     CompletableFuture<Void> released = new CompletableFuture<>();
-    if (hasNews) {
+    if (hasUpdate) {
       released.complete(null);
     } else {
       polls.add(new Poll(loop.getNanoTime() + timeout.get().toNanos(), released));

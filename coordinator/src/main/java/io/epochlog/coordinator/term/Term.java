@@ -14,6 +14,8 @@ import io.epochlog.rpc.proto.ErrorCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -145,6 +147,18 @@ public final class Term {
   /** Returns the most recent events, oldest first. */
   public List<ClusterEvent> getEvents() {
     return List.copyOf(events);
+  }
+
+  /** Completes with the result of {@code read}, run once a majority has confirmed this leader. */
+  public <T> CompletableFuture<T> readLinearizably(Supplier<T> read) {
+    return log.confirmLeadership()
+        .handle(
+            (_, failure) -> {
+              if (failure != null || stopped) {
+                throw createNotLeaderError();
+              }
+              return read.get();
+            });
   }
 
   public boolean isStopped() {

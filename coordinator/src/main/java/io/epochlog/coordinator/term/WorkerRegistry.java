@@ -135,13 +135,13 @@ public final class WorkerRegistry {
   }
 
   /** Returns whether the term is old enough for every live worker to have polled. */
-  public boolean hasHeardFromLiveWorkers() {
+  public boolean hasHeartbeatsFromLiveWorkers() {
     return term.hasElapsed(0, term.getOptions().workerTimeout());
   }
 
   /** Returns whether a worker of {@code plan} may be alive without having found this leader yet. */
   public boolean isWaitingForWorkers(Plan plan) {
-    return !hasHeardFromLiveWorkers()
+    return !hasHeartbeatsFromLiveWorkers()
         && plan.getGroupsList().stream()
             .anyMatch(group -> !sessions.containsKey(group.getWorker().getNodeId()));
   }

@@ -48,12 +48,12 @@ final class WriterPolls {
     reportReplies.releaseAll();
   }
 
-  /** Answers now if {@code hasNews}, and otherwise holds the poll. */
+  /** Answers now if {@code hasUpdate}, and otherwise holds the poll. */
   CompletableFuture<PollWriterResponse> answerPoll(
-      WriterSessions.Session session, boolean hasNews, Supplier<PollWriterResponse> response) {
+      WriterSessions.Session session, boolean hasUpdate, Supplier<PollWriterResponse> response) {
     return (session.canWaitUntilChange(conditions) ? ampleCreditPolls : lowCreditPolls)
         .answerPoll(
-            hasNews,
+            hasUpdate,
             () -> {
               session.recordConditions(conditions);
               return response.get();

@@ -88,8 +88,7 @@ final class WriterSessions {
               .setJob(log.getSpec())
               .setVnodes(VnodeRanges.toMessage(vnodes))
               .addAllActors(group.getActorsList())
-              .addAllNextSequences(log.getSaved().getSequences(vnodes))
-              .setTotalSplitCount(plan.getSplitCount()));
+              .addAllNextSequences(log.getSaved().getSequences(vnodes)));
     }
     for (SplitState split : log.getSplits().getSplits()) {
       requireNonNull(assignmentsByStart.floorEntry(split.getVnodes().getStart()))
