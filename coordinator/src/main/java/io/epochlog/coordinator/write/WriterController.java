@@ -29,7 +29,6 @@ import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.rpc.proto.WriterId;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -54,6 +53,7 @@ public final class WriterController {
   private final WriterPolls polls;
   private final BarrierSchedule schedule;
   private final VnodeLoadMeter loads;
+  private final WriterFailureDetector failureDetector;
   private @Nullable WriterGeneration generation;
   private @Nullable ScheduledTask barrierTimer;
   private RecordCompletion lastCompletion = RecordCompletion.getDefaultInstance();
@@ -79,6 +79,7 @@ public final class WriterController {
     polls = new WriterPolls(term, log, blobNodes);
     schedule = new BarrierSchedule(term.getLoop(), log);
     loads = new VnodeLoadMeter(term, log);
+    failureDetector = new WriterFailureDetector(term, log, workers, blobNodes);
   }
 
   /**
@@ -94,7 +95,7 @@ public final class WriterController {
       return;
     }
     if (generation != null) {
-      findFailure(generation).ifPresent(this::abortGeneration);
+      failureDetector.detectFailure(generation).ifPresent(this::abortGeneration);
     }
     if (generation == null) {
       startGeneration(PhaseKind.RECOVERY);
@@ -236,48 +237,6 @@ public final class WriterController {
         : Math.min(
             log.getSpec().getBacklogCapBytes() - log.getBacklogBytes(),
             blobNodes.getAvailableBytesPerLog());
-  }
-
-  private Optional<String> findFailure(WriterGeneration current) {
-    if (current.getNumber() != log.getWriters().getGeneration().value()) {
-      return Optional.of("a delayed command replaced the generation");
-    }
-    if (current.areReportsComplete()) {
-      return Optional.empty();
-    }
-    return workers
-        .findFailedWorker(log.getWriters().getPlan())
-        .map(nodeId -> nodeId + " failed")
-        .or(
-            () ->
-                current
-                    .getSessions()
-                    .findSilentWriter()
-                    .map(nodeId -> "the writer on " + nodeId + " stopped polling"))
-        .or(() -> quarantineLateWorkers(current));
-  }
-
-  /**
-   * Without enough blob nodes a new generation would wait just as long, so the phase stays open.
-   */
-  private Optional<String> quarantineLateWorkers(WriterGeneration current) {
-    if (!current.hasPhaseLasted(term.getOptions().phaseTimeout()) || !blobNodes.canPlaceBlobs()) {
-      return Optional.empty();
-    }
-    List<String> lateNodeIds =
-        requireNonNull(current.findOpenPhase()).getMissingActors().values().stream()
-            .map(WorkerIdentity::getNodeId)
-            .distinct()
-            .toList();
-    if (lateNodeIds.size() * 2 <= current.getSessions().getWriterCount()) {
-      lateNodeIds.forEach(workers::quarantineWorker);
-      workers.updateWorkers();
-    }
-    return Optional.of(
-        lateNodeIds
-            + " did not report within "
-            + term.getOptions().phaseTimeout().toMillis()
-            + " ms");
   }
 
   private void abortGeneration(String cause) {
