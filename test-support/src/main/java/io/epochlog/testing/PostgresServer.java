@@ -100,12 +100,6 @@ public final class PostgresServer implements AutoCloseable {
     runControl("stop", "--mode", "immediate");
   }
 
-  /** Stops the server cleanly and starts it again. */
-  public void restart() throws IOException {
-    stop();
-    start();
-  }
-
   /** Takes a physical backup of the running server, for {@link #restoreBackup}. */
   public Path createBackup() throws IOException {
     Path backup = directory.resolve("backup-" + UUID.randomUUID());

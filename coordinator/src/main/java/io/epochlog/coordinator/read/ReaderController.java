@@ -90,10 +90,6 @@ public final class ReaderController {
     startTracker = null;
   }
 
-  public SinkState getSink() {
-    return sink;
-  }
-
   /**
    * Starts a new generation if the current one has failed or no longer fits. Called on each tick.
    */

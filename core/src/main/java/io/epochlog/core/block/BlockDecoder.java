@@ -32,13 +32,6 @@ public final class BlockDecoder {
     budget.setLimit(limitBytes);
   }
 
-  /** Verifies the frame at {@code offset} and returns its header. */
-  public BlockHeader readHeader(ByteBuffer buffer, int offset) {
-    ByteBuffer payload = Frames.readPayload(buffer, offset, FrameType.BLOCK);
-    input.loadBytes(payload, Math.min(payload.limit(), HeaderCodec.MAX_HEADER_BYTES));
-    return HeaderCodec.readHeader(input);
-  }
-
   /** Verifies the frame at {@code offset} and appends all its rows to {@code rows}. */
   public BlockHeader decodeBlock(ByteBuffer buffer, int offset, RowBatch rows) {
     return decodeBlock(buffer, offset, ALL_VNODES, rows);

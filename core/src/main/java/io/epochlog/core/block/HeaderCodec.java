@@ -9,9 +9,6 @@ import java.util.UUID;
 
 /** Writes and reads the {@link BlockHeader} at the start of a block's payload. */
 final class HeaderCodec {
-  /** Exceeds the size of any header: 13 bytes for each vnode, and the fixed fields. */
-  static final int MAX_HEADER_BYTES = 16 * VnodeRange.MAX_VNODE_COUNT;
-
   private static final int FORMAT_VERSION = 1;
 
   private HeaderCodec() {}
