@@ -138,11 +138,11 @@ final class FieldEncoder {
     try {
       value = isInteger ? values.getLong(row) : getDecimal(values, row).longValueExact();
     } catch (ArithmeticException e) {
-      throw createMisfitError(values, row);
+      throw createConversionError(values, row);
     }
     int unusedBits = Long.SIZE - bitCount;
     if ((value << unusedBits) >> unusedBits != value) {
-      throw createMisfitError(values, row);
+      throw createConversionError(values, row);
     }
     return value;
   }
@@ -155,7 +155,7 @@ final class FieldEncoder {
     float narrowed = (float) value;
     if (Double.compare(narrowed, value) != 0
         && Double.parseDouble(Float.toString(narrowed)) != value) {
-      throw createMisfitError(values, row);
+      throw createConversionError(values, row);
     }
     return narrowed;
   }
@@ -170,7 +170,7 @@ final class FieldEncoder {
     }
     BigDecimal value = getDecimal(values, row);
     if (BigDecimal.valueOf(value.doubleValue()).compareTo(value) != 0) {
-      throw createMisfitError(values, row);
+      throw createConversionError(values, row);
     }
     return value.doubleValue();
   }
@@ -184,7 +184,7 @@ final class FieldEncoder {
         default -> BigDecimal.valueOf(values.getLong(row));
       };
     } catch (NumberFormatException e) {
-      throw createMisfitError(values, row);
+      throw createConversionError(values, row);
     }
   }
 
@@ -199,7 +199,7 @@ final class FieldEncoder {
     if (value.scale() > targetType.getScale()
         && value.signum() != 0
         && value.stripTrailingZeros().scale() > targetType.getScale()) {
-      throw createMisfitError(values, row);
+      throw createConversionError(values, row);
     }
     output.putNumeric(value);
   }
@@ -214,7 +214,7 @@ final class FieldEncoder {
     String text = value instanceof BigDecimal decimal ? decimal.toPlainString() : "" + value;
     int characterCount = text.codePointCount(0, text.length());
     if (characterCount > targetType.getMaxLength()) {
-      throw column.createMisfitError("a value of " + characterCount + " characters");
+      throw column.createConversionError("a value of " + characterCount + " characters");
     }
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     output.beginField(bytes.length).put(bytes);
@@ -228,14 +228,14 @@ final class FieldEncoder {
     try {
       UUID uuid = UUID.fromString(values.getString(row));
       if (!uuid.toString().equalsIgnoreCase(values.getString(row))) {
-        throw column.createMisfitError("text that is not a UUID");
+        throw column.createConversionError("text that is not a UUID");
       }
       output
           .beginField(16)
           .putLong(uuid.getMostSignificantBits())
           .putLong(uuid.getLeastSignificantBits());
     } catch (IllegalArgumentException e) {
-      throw column.createMisfitError("text that is not a UUID");
+      throw column.createConversionError("text that is not a UUID");
     }
   }
 
@@ -243,7 +243,7 @@ final class FieldEncoder {
   private int getDate(ColumnVector values, int row) throws SQLException {
     long days = values.getLong(row) - EPOCH_DAYS;
     if (days <= Integer.MIN_VALUE) {
-      throw createMisfitError(values, row);
+      throw createConversionError(values, row);
     }
     return (int) days;
   }
@@ -252,12 +252,12 @@ final class FieldEncoder {
     long micros = values.getLong(row);
     if (micros <= Long.MIN_VALUE + EPOCH_MICROS
         || (timestampUnitMicros != 1 && micros % timestampUnitMicros != 0)) {
-      throw createMisfitError(values, row);
+      throw createConversionError(values, row);
     }
     return micros - EPOCH_MICROS;
   }
 
-  private SQLException createMisfitError(ColumnVector values, int row) {
-    return column.createMisfitError(requireNonNull(values.getObject(row)));
+  private SQLException createConversionError(ColumnVector values, int row) {
+    return column.createConversionError(requireNonNull(values.getObject(row)));
   }
 }

@@ -130,7 +130,7 @@ final class PostgresSinkTest extends SqlSinkContract {
             "7|1.1|éé|2026-03-01 10:00:00.123|[1]|calm|" + token + "|1.1|5|-0.00000015");
   }
 
-  static Stream<Arguments> listMisfits() {
+  static Stream<Arguments> listUnconvertibleValues() {
     return Stream.of(
         Arguments.of("int64", "integer", 1L << 31),
         Arguments.of("int64", "float8", (1L << 53) + 1),
@@ -146,7 +146,7 @@ final class PostgresSinkTest extends SqlSinkContract {
   }
 
   @ParameterizedTest
-  @MethodSource("listMisfits")
+  @MethodSource("listUnconvertibleValues")
   void rejectsValueThatDoesNotFit(String logType, String sqlType, Object value) throws Exception {
     executeSql("CREATE TABLE events (id bigint, amount " + sqlType + ")");
     SinkDriver driver = openDriver(createSchema("id int64", "amount " + logType), Map.of());

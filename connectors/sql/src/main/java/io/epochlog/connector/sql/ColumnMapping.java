@@ -18,7 +18,7 @@ public record ColumnMapping(int bufferIndex, Column source, TableColumn target) 
   }
 
   /** Returns the error for a value that the target column would round, truncate or alter. */
-  public SQLDataException createMisfitError(Object value) {
+  public SQLDataException createConversionError(Object value) {
     return new SQLDataException(
         "column %s (%s) cannot hold %s exactly".formatted(getSqlName(), target.typeName(), value),
         "22000");

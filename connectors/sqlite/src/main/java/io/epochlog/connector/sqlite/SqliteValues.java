@@ -71,7 +71,7 @@ final class SqliteValues {
   private Object convertInteger(long value) throws SQLException {
     if (affinity == Affinity.REAL
         && (value > MAX_EXACT_REAL_INTEGER || value < -MAX_EXACT_REAL_INTEGER)) {
-      throw column.createMisfitError(value);
+      throw column.createConversionError(value);
     }
     return value;
   }
@@ -79,14 +79,14 @@ final class SqliteValues {
   private Object convertDouble(double value) throws SQLException {
     if (isSummed && !Double.isFinite(value)) {
       // Opposite infinities would add up to NaN, and so reset the sum to null.
-      throw column.createMisfitError(value);
+      throw column.createConversionError(value);
     }
     if (hasTextAffinity()) {
       return Double.toString(value);
     }
     if (Double.isNaN(value)) {
       // SQLite would store null.
-      throw column.createMisfitError(value);
+      throw column.createConversionError(value);
     }
     return value;
   }
@@ -99,7 +99,7 @@ final class SqliteValues {
       return convertInteger(value.longValue());
     }
     if (!fitsReal(value)) {
-      throw column.createMisfitError(value);
+      throw column.createConversionError(value);
     }
     return value.doubleValue();
   }
@@ -108,7 +108,7 @@ final class SqliteValues {
     if (convertsNumericText()
         && NUMBER_PATTERN.matcher(value).matches()
         && !CANONICAL_INTEGER_PATTERN.matcher(value).matches()) {
-      throw column.createMisfitError("text that SQLite would convert to a number");
+      throw column.createConversionError("text that SQLite would convert to a number");
     }
     return value;
   }
