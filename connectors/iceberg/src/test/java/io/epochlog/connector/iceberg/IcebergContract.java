@@ -1,6 +1,7 @@
 package io.epochlog.connector.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
@@ -14,12 +15,14 @@ import io.epochlog.testing.SinkContract;
 import io.epochlog.testing.SinkDriver;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.IcebergGenerics;
@@ -166,6 +169,22 @@ abstract class IcebergContract extends SinkContract {
 
     assertFailure(SinkException.Kind.FENCED, () -> driver.addRow(0, 3, "c").commitRows());
     assertThat(openDriver(2).getCommittedRowCount()).isEqualTo(1);
+  }
+
+  @Test
+  void namesTheClockIfTheLastCommitLiesInTheFuture() throws Exception {
+    openDriver(1).addRow(0, 1, "a").commitRows();
+    Path file =
+        Path.of(((HasTableOperations) loadTable()).operations().current().metadataFileLocation());
+    String metadata = Files.readString(file);
+    Files.writeString(
+        file, metadata.replaceFirst("(\"last-updated-ms\" *: *)\\d+", "$1" + 4_102_444_800_000L));
+
+    assertThatThrownBy(openDriver(1).addRow(0, 2, "b")::commitRows)
+        .hasMessageContaining("dated 2100-01-01T00:00:00Z, and this worker's clock");
+    Files.writeString(file, metadata);
+    openDriver(1).addRow(0, 2, "b").commitRows();
+    assertThat(readIds()).containsExactly(1L, 2L);
   }
 
   @Test
