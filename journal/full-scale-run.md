@@ -1,7 +1,7 @@
 # The full-scale run
 
 The problem: show on a few hundred small machines that a 20-minute outage at 2M rows/s loses nothing, and
-find what breaks only at that size. The figures of the final run are in
+find what breaks only at that size. The figures of the last run are in
 [performance at scale](../docs/performance-at-scale.md).
 
 ## Verifying 4 billion rows in PostgreSQL
@@ -47,6 +47,29 @@ full run started on it, in the same processes.
 was built from a later commit with the same generator. PostgreSQL started about 3 s after its mark, which counts against its catch-up.
 Disk use dips in the plot at the failover only because the new leader had not yet heard from every blob node.
 
+The sections from "Why the failover took 4 s" on describe that run. It had a p99 of 156 to 408 ms, and caught up in 60.5 s and 376 s.
+
+**6. Traced runs on 41, 262 and 110 machines.** [checkpoint-tail-at-scale.md](checkpoint-tail-at-scale.md) has them. Their rows were not verified. One run
+that was meant to kill the leader did not, because of an error in its script. Of four 10-machine runs at saturation, one reached only 0.71M rows/s against 1.24M to 1.66M: a worker
+had no idle time, the sink's lag grew to 45 s, and the backlog cap held back all writers. Plans do not move work off a slow machine.
+
+**7. The second full run (`6fd2367`). Passed the gate.** The rehearsal was its own first three minutes, before the start mark, so the committed history includes a
+leader kill of 2,856 ms there. I went on although that left little margin: the only quick change was a shorter election timeout, which risks needless elections.
+
+- The election took 1.5 s then and 1.2 s in the run, against 0.5 to 0.7 s in attempt 6. Ratis notices a dead leader after up to two timeouts, or 1.05 s. Its
+  election log was off, so whether a pre-vote was repeated is not known. The coordinator's JVM options and segment size had also changed in between.
+- In the run the new leader needed another 1.2 s to hear from all workers, on a machine that lost 41% of its busy time to the hypervisor. Not tried: holding probes until a leader is known, so that
+  230 clients do not each send one every 75 ms during the election.
+- The restarted workers registered 9 to 10 s after their mark, so the move onto them (817, 654, 1,432 and 828 ms) counts as outside faults. The mark was not moved. In attempt 5 the
+  move cost 559 ms. The compiler's lower priority and the warm-up of new connections are suspects; neither was measured.
+- A real-time thread on each worker and coordinator logged late wake-ups. Stalls of 40 ms or more coincided with only 3 of the 81 slow checkpoints, so my guess that they made most of the tail was wrong.
+- Five blob nodes were named 556 times in 1,283 switches. Placement still does not know which nodes are slow.
+- The digest sink's catch-up fell from 60.5 s to 42.1 s. Machines, collector and read budget all differed, so the cause is not known. The run included a change to the floor of historical
+  reads that `2ab97c8` removed afterwards.
+
+**8. Saturation (`6fd2367`).** Three rounds on the machines of attempt 7, with five clusters at a time. In the first round the shards were being verified on other machines. Only the
+100-machine clusters had four-core coordinators.
+
 ## Why the failover took 4 s
 
 | Step | Seconds |
@@ -88,7 +111,7 @@ p50 was 63 ms and p99 **596 ms**, against 61 and 156 ms in the run's outage. It 
 That blamed the wrong change: without it (`c87b8e7`) p99 was 473 ms over 144 checkpoints. So the trial is inconclusive, and
 there is an **open question**: checkpoints of 300 ms or more rose from 2% at `64f5b9c` to 5% and 9% in the two later runs. The runs were
 consecutive on the same machines and not interleaved, and the nodes' logs were not kept. The shorter election timeout is among the
-changes in that range, so it is the first thing to rule out.
+changes in that range, so it is the first thing to rule out. (Later traces pointed to [cold connections](checkpoint-tail-at-scale.md) instead.)
 
 ## Saturation
 

@@ -91,6 +91,9 @@ again while the abandoned copies were still queued:
 
 The two changes, and the reuse of large buffers, were measured only together.
 
+The delay, the rotation and the limit on pending bytes were changed later; see
+[checkpoint-tail-at-scale.md](checkpoint-tail-at-scale.md).
+
 ## Memory and credit
 
 | What | Bound |
