@@ -81,7 +81,7 @@ load generator on other machines; its own pauses were 25 to 37 ms with G1.
 
 In the last case both sides are nearly idle. I blamed the generator's heap, but it had no allocation stall, and
 a pre-touched heap still gave recoveries. Its few samples are in the first use of classes, so its threads
-probably wait for class loading. The warm-up has not run with 1,000 workers.
+probably wait for class loading. One run with the warm-up, on an idle machine, had no recovery.
 
 ## The Raft commit
 

@@ -62,6 +62,21 @@ On a Zen 5 machine, one run each after a 25 s outage: 45 ms and 3.6 s without, 2
 checkpoint, and pausing them costs about half a second. Turning deletions off as well gained nothing visible (32 ms, in a noisier run), so I did not
 build the rate limit on deletions that I had planned.
 
+## A disk that stalls
+
+On the idle Zen 3 machines, many runs with an outage of 30 s or more saved a row 4 to 18 s late, although no checkpoint took 3 s.
+
+- **First guess: the benchmark.** Its monitor stopped polling while it started the outage or evicted the page cache, and a missed checkpoint counts as late. That flaw was real and is fixed, but the failures stayed.
+- **The disk.** Samples of `/proc/diskstats` showed the mean write latency rising from 1 ms to 15-25 ms in every failed run, once about 23 GB had been written and not freed. Nine plain
+  `O_DIRECT` writers at the same 425 MB/s saw 6 to 11 ms at that volume in three runs of three, for 4 to 8 s. The host's cache is presumably full then. Our stalls lasted from 2 to 28 s.
+- **Second guess: the floor of the read budget.** In one stall the disk gave 380-430 MB/s of writes and exactly the floor's 178 MB/s of reads. Commit 0d32216 lowered the floor to an eighth for 30 s after a very slow
+  checkpoint. Five alternating pairs: with it, 2 runs failed the gate, and the catch-ups that met a stall took 14, 26 and 42 s; without it, 1 failed, after 15 s. Writes stalled just as long beside 50 MB/s of
+  reads. Removed in 2ab97c8.
+- **Unfair turns.** In that series one run wrote nearly its whole input throughout, under 1 s behind in total, and still saved a row 8 s late. Actors took equal turns, so a shortage fell
+  entirely on the busiest one. See [checkpoint-latency.md](checkpoint-latency.md#sharing-a-shortage).
+
+What remains is a disk whose throughput is below the input, which nothing here can help.
+
 ## PostgreSQL
 
 `benchmarks/compare-postgres-copy 150000 45` compares a catch-up through 400 readers with plain binary `COPY` over the same 16 connections. PostgreSQL 15 with the default `max_connections` and 1 GB of shared buffers, on a loaded machine:

@@ -1,6 +1,6 @@
 # Where a checkpoint's time goes
 
-The aim is a p99 of 25 ms with 400 actors at 2M rows/s. **It is not met**: the median is 17 to 22 ms, and the slowest of 15 to 25 checkpoints takes 25 to 40 ms. In the first 16 s of a job the median is 25 to 37 ms, because the code is still cold.
+The aim is a p99 of 25 ms with 400 actors at 2M rows/s. It was met only after the coordinator's changes in [barrier-fan-out.md](barrier-fan-out.md), at 23 ms over 301 checkpoints. This page is from before them, when the median was 17 to 22 ms and the slowest of 15 to 25 checkpoints took 25 to 40 ms. In the first 16 s of a job the median is 25 to 37 ms, because the code is still cold.
 
 Numbers are from an otherwise idle 32-core virtual machine with TLS and all nodes on one disk. A throwaway patch logged a timestamp at each step, and the JVMs logged their safepoints. Each variant ran once, so differences of a few milliseconds are not significant.
 
@@ -47,3 +47,18 @@ Now the limit falls below 16 MiB only when appends take over 500 ms. With 150 ms
 | After | 2.0, 1.6, 1.9 | 241, 308, 259 |
 
 The cost is that a saturated writer on a slow link keeps up to 16 MiB ahead of a barrier, and not 4. I did not measure that. Nothing helps a disk whose throughput is below the input.
+
+## Sharing a shortage
+
+Actors were polled in turn, one buffer each. When uploads cannot keep up, that is max-min fairness: light actors stay current, and the busiest one bears the whole shortage. The gate is on the latest row, so it wants the opposite.
+
+| Option | Verdict |
+|---|---|
+| Serve the actor that was drained longest ago until it is drained | Not built: a large file never drains, and would starve the rest |
+| More consecutive turns for actors above the mean rate | Not built: light actors still get their full rate, so little moves |
+| **Fair queuing, weighted by each source's rate between two drains** (`ReadyQueue`) | Kept. A source that never drained has the mean weight, so files and replays behave as before. |
+
+In `SourcePollingTest`, 8 actors fall 2 s behind in total, and one has 5 times the rate of the others. Its delay was 4.4 s with equal turns, and is under 2.5 s now.
+
+Four alternating pairs on real processes prove less, because the disk's stalls differed. Long stalls gave save delays of 2.0 s before, and 1.9 and 2.0 s after. One deep stall after the change gave 4.07 s, which is what the disk's
+deficit of 2.3 s, the interval and the slowest checkpoint add up to. Rows per core-second did not change visibly (605k to 758k before, 710k to 784k after).

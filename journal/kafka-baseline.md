@@ -52,6 +52,9 @@ In a profile of the client process, our record codec was 1.7% to encode and at m
 
 The short client backoff was a wrong guess. A producer's first send after a commit is refused until the commit's markers are written, and fast retries added load to the brokers that were late with the markers. `add.partitions.to.txn.retry.backoff.max.ms` keeps that wait inside the broker. The rows change several things at once, so the gain of each is not known. No run on this machine held 2M rows/s with 400 producers. If a quiet machine does not either, suspect the limit on senders (`SEND_PERMITS`) and the segment size before Kafka.
 
+At a load of about 20 the same settings held 2M rows/s from the tenth second, with a median of 40 ms and a longest checkpoint of 185 ms in 20 s, during which
+the kernel wrote back up to 2 GB/s. So the limit on senders was not the cause. With the log on tmpfs it held the rate for 301 s with a p99 of 97 ms, which is the figure that we compare with.
+
 ## Catch-up and fsync
 
 At 500k rows/s with 12 producers and a cold backlog of 6 to 6.5 million rows, the catch-up took 0.8 s, or 5.1 s with `--read-quota 200MiB`. The longest checkpoint in it was 47 ms both times, so that backlog is too small to show whether a quota helps. With `--fsync` the same rate passed with a p50 of 85 ms, against 36 to 47 ms without.
