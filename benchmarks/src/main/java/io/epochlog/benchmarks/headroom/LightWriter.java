@@ -24,6 +24,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Answers each barrier at once, with rows in every vnode and a new offset for every split. After
@@ -33,6 +34,9 @@ final class LightWriter {
   static final long ROWS_PER_EPOCH = 500;
   static final long BYTES_PER_ROW = 72;
   private static final int INDEX_BYTES = 1_000;
+
+  /** A real writer replaces its standby this long after the cut. */
+  private static final Duration ROTATION_DELAY = Duration.ofMillis(100);
 
   private final PollingClient client;
   private final WriterAssignment assignment;
@@ -64,6 +68,8 @@ final class LightWriter {
             .setWorker(worker)
             .build();
     nextSequence = assignment.getNextSequences(0);
+    // As in a real writer, the first blob lasts between half and all of the usual time.
+    blobCutCount = ThreadLocalRandom.current().nextInt(cutsPerBlob / 2);
   }
 
   /** Records an open blob and a standby, and then reports the start phase. */
@@ -171,7 +177,7 @@ final class LightWriter {
       cut.addClosedBlobIds(blobs.remove().getBlobId());
       blobCutCount = 0;
       blobLength = 0;
-      allocateBlobs(1, () -> {});
+      client.getLoop().schedule(ROTATION_DELAY, () -> allocateBlobs(1, () -> {}));
     }
   }
 
