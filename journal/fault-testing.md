@@ -65,6 +65,44 @@ At cad1d53, with TLS: 3 coordinators and 6 blob nodes with one core each, 4 work
 
 Without the fsync, 12 blobs had no complete replica. The readers stopped with "waiting for a replica with epochs 5 to 13: cannot read blob 2", whose copies had 143,360 of at least 2,656,046 bytes. I had expected `O_DIRECT` to hide the missing fsync, but the file's length was lost. Status advised starting blob nodes that were all up; that text is fixed. The removal of the coordinators' fsync was not tried. The first run was planned with 44 faults, and I cut it short because I had started the plan too late for the observer's duration.
 
+## Every source and sink
+
+The audit was repeated by a tester that wrote none of the system. The test gained the file, Kafka and external sources, seven more sinks on the same log, five coordinators (of which two lose their disks at once), rolling restarts and `sink update`. The last two change the schedule of every seed, so the seeds above replay only at their commits.
+
+**One input for all.** A checker for each connector was the alternative. Instead every source offers the chained rows, and `HistoryChecker` follows a chain by its split and no longer by its vnode. The keyed and digest sinks are compared with a reduction of the appended table, which is itself checked row by row. A later upsert hides a wrong one, so each sample also compares that table with its progress. Two planted faults were caught in 15 s each: an upsert that prefers the oldest epoch, and a digest sink that forgets its position at a claim.
+
+| Seed | Commit | Source | Added sinks | Coordinators | Interval | Faults | Rows | Result |
+|---|---|---|---|---|---|---|---|---|
+| 9101 | before d8dcc94 | external | all | 5 | 1 s | 32 | 1,161,460 | passed |
+| 9102 | the same | Kafka | upsert, digest | 3 | 1 s | 10 | 415,482 | passed |
+| 9103 | the same | file | increment, sharded | 3 | 1 s | 15 | 384,386 | passed |
+| 9104 | the same | chained | all | 3 | 1 s | 59 | 1,342,412 | passed |
+| 9201 | d8dcc94 | chained | all | 5 | 1 s | 73 | 1,958,814 | passed |
+| 9202 | d8dcc94 | external | all | 3 | 200 ms | 78 | 1,103,975 | passed |
+| 9203 | d8dcc94 | Kafka | upsert, sharded increment | 3 | 100 ms | 76 | 2,409,281 | passed |
+| 9204 | 65bfc76 | chained | Iceberg | 3 | 1 s | 36, and C | 144,362 | passed |
+| 9205 | 65bfc76 | file | upsert, SQLite, digest | 5 | 250 ms | 119 | 2,189,688 | passed |
+| 9206 | f4913ae | external | sharded increment, Iceberg, upsert | 5 | 100 ms | 7 | | **Failed**: D |
+| 9206 | f4913ae | the same | the same | 5 | 100 ms | 98 | 2,299,832 | passed |
+
+**C, a limit of Iceberg.** `TableMetadata` refuses a commit that is dated over a minute before its predecessor, and takes the date from the system clock. With the workers' clocks 110 s ahead for 7 s, the sink stalled for about 50 s with "[BUG] Expected sorted snapshot log entries", and then caught up. No row was lost. The sink cannot set that date, so its error now names both times (f4913ae), the limit is documented, and runs with Iceberg move a worker's clock at most a minute ahead.
+
+**D, not a fault of the system.** A frozen coordinator woke early and exited without an error, in the second in which the shell command that had started the run ended. A stopped `sleep` was ended in the same way, while a running one survived.
+
+**On 15 machines**, at f4913ae: 5 coordinators, 5 blob nodes and 3 workers with one core each, PostgreSQL with four and the observer with two. Six sinks shared the log: append, sharded append, upsert, increment, sharded increment and digest. The runs took 7.6 core-hours.
+
+| Source | Faults | Result |
+|---|---|---|
+| Chained, 20,000 rows/s | As in the next run | No result. The first power loss damaged `postgresql.conf`, which the set-up had not synced, so the sinks never returned. |
+| Chained, 20,000 rows/s | 5 partitions (3 one-way), 4 freezes, 6 power losses (one of all 14 servers), a replaced blob machine and a replaced coordinator machine | passed; 4,787,507 rows |
+| External, 10,000 rows/s | 3 partitions of the writers (2 one-way), a freeze, 4 power losses (one of all 14 servers) | passed; 1,159,839 rows |
+
+**Generator.** `fault-test failover --rate 100000` at 4760f26 verified 40,351,783 rows. The longest of five checkpoints took 67 and 116 ms for a killed and a frozen blob node, 1,200 and 1,191 ms for a worker, and 982 and 1,284 ms for the leader.
+
+**Simulator.** No seed failed in 910,001 to 940,000 and -940,000 to -910,001 at 42fd782, or in 950,001 to 980,000 and -980,000 to -950,001 at 4760f26. Two planted faults had stopped applying or compiling. After their update, all 24 were caught at 4760f26.
+
+**Reading the changes since 8764103** found no way to lose, double or reorder a row, with one exception that needs an operator's mistake. After `sink update` to a database or a `progress_table` without progress, a lane stops only if its own vnodes have a recorded commit. Any other lane starts from the beginning there, which doubles its first commit if that was made in the same table and not yet reported. The runbook says so; it was not reproduced. The changed tests are as strict as before: `EngineRun` keeps its deadline and its 30 rows a tick, `HistoricalReadsObeyBudget` no longer counts tail grants as budget for historical reads, and the transport and Raft tests have only longer timeouts. The selection of Flink's cuts had no test, and now has `CutCollectorTest`.
+
 ## Does the test notice a broken system?
 
 | Planted fault | Result |
@@ -112,7 +150,7 @@ The three patches end in the progress timeout and not in the history check, beca
 
 ## Not covered on real processes under faults
 
-Several sinks, the `upsert` and `increment` modes, sharded sinks, external checkpoints, groups of five coordinators, torn sectors, and a file system that is really full.
+Torn sectors, a file system that is really full, retractions in the keyed modes, a REST catalog, the loss of a Kafka broker or of Flink's processes among random faults (fixed sequences cover them), and deletions under external checkpoints.
 
 ## Races in the tests themselves
 
@@ -125,4 +163,7 @@ All but the last were found by reading. The last appeared when the test JVM was 
 | `AddColumnIT` had to act within two windows of 6.7 s | A sink rate and an invalid last row hold the state |
 | Transport tests declared a peer silent after 600 ms | The production tick |
 | A count of requests included an earlier call's abandoned attempt; a directory walk met a renamed snapshot | A distinct request; a walk that tolerates it |
+| `FileToPostgresIT` had to finish its faults within 51 s of input | A line near the end of each file is invalid until the last kill |
+| `RescaleIT` had to see a frozen worker's sessions before their successors ended them | The role cannot log in until they have been seen |
+| `StaleReportsIT` lost its generation after a stall of 1.2 s | One coordinator in the test's process, with timeouts of 5 minutes. Its assertions are unchanged. |
 | The corrupt snapshot test timed out, presumably after an election | An election timeout of 2 s, and no other candidate |
