@@ -89,7 +89,7 @@ The audit was repeated by a tester that wrote none of the system. The test gaine
 
 **D, not a fault of the system.** A frozen coordinator woke early and exited without an error, in the second in which the shell command that had started the run ended. A stopped `sleep` was ended in the same way, while a running one survived.
 
-**On 15 machines**, at f4913ae: 5 coordinators, 5 blob nodes and 3 workers with one core each, PostgreSQL with four and the observer with two. Six sinks shared the log: append, sharded append, upsert, increment, sharded increment and digest. The runs took 7.6 core-hours.
+**On 15 machines**, at f4913ae: 5 coordinators, 5 blob nodes and 3 workers with one core each, PostgreSQL with four and the observer with two. Six sinks shared the log: append, sharded append, upsert, increment, sharded increment and digest. The runs took 7.7 core-hours.
 
 | Source | Faults | Result |
 |---|---|---|
