@@ -9,6 +9,7 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.AddSinkRequest;
 import io.epochlog.rpc.proto.ColumnMessage;
+import io.epochlog.rpc.proto.ConnectorOption;
 import io.epochlog.rpc.proto.DropJobRequest;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.JobSpec;
@@ -30,6 +31,9 @@ import java.util.Set;
 
 /** Applies an administrator's changes to jobs and sinks. Each method validates before it writes. */
 final class JobCommands {
+  /** The option with which a sink names where it keeps its progress. */
+  private static final String PROGRESS_OPTION = "progress_table";
+
   private static final int MAX_PARALLELISM = VnodeRange.MAX_VNODE_COUNT;
 
   private final ClusterState state;
@@ -205,6 +209,19 @@ final class JobCommands {
         next.getName(),
         next.getConnector().getType(),
         next.getShardCount());
+    // A reader whose first commit is not recorded yet would take a new table for an empty sink.
+    require(
+        findProgressOption(next).equals(findProgressOption(current)),
+        ErrorCode.FAILED_PRECONDITION,
+        "sink %s cannot change its option %s, because it could then write rows twice",
+        current.getName(),
+        PROGRESS_OPTION);
+  }
+
+  private static List<ConnectorOption> findProgressOption(SinkSpec spec) {
+    return spec.getConnector().getOptionsList().stream()
+        .filter(option -> option.getKey().equals(PROGRESS_OPTION))
+        .toList();
   }
 
   private static void checkSinkLimits(SinkSpec spec) {

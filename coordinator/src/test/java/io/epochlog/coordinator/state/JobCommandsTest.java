@@ -46,6 +46,8 @@ class JobCommandsTest extends StateMachineFixture {
     assertRefused(
         Command.newBuilder().setTruncate(stale),
         "is not the current generation " + (stale.getGeneration() + 1));
+    update.getSpecBuilder().getConnectorBuilder().addOptionsBuilder().setKey("progress_table");
+    assertRefused(Command.newBuilder().setUpdateSink(update), "could then write rows twice");
     update.getSpecBuilder().getConnectorBuilder().setType("other");
     assertRefused(Command.newBuilder().setUpdateSink(update), "add a new sink instead");
   }
