@@ -70,6 +70,16 @@ is a tail of 119 to 176 ms that was not broken down. Relays would shorten the wa
 leader's collections (8 to 17 ms, every few seconds), the commit or the apply step. Measure next with the
 load generator on other machines; its own pauses were 25 to 37 ms with G1.
 
+### Two wrong guesses about the tail
+
+On a machine that ran nothing else, with no recovery, one run gave a p50 of 32 ms, a p99 of 146 and a maximum of 239. So other work on the machine was not the cause.
+
+- All light writers rotated their blobs at the same barrier, three times in 100 checkpoints, and allocated ahead of their reports. Real writers spread their rotations and allocate after the cut. With the same
+  behaviour in the benchmark (`bf45b0b`), p99 was 346 and 199 ms.
+- With ZGC in the coordinators it was 150 and 251 ms, so the leader's collections are not the main cause either.
+
+The host kept that machine's processors waiting for 32 to 129 s in these four runs, and the worst run had the longest wait; the run before them had under 5 s. The next step is to time each step of the slow checkpoints themselves.
+
 ## The recoveries
 
 | Cause | Fix |
