@@ -167,3 +167,10 @@ All but the last were found by reading. The last appeared when the test JVM was 
 | `RescaleIT` had to see a frozen worker's sessions before their successors ended them | The role cannot log in until they have been seen |
 | `StaleReportsIT` lost its generation after a stall of 1.2 s | One coordinator in the test's process, with timeouts of 5 minutes. Its assertions are unchanged. |
 | The corrupt snapshot test timed out, presumably after an election | An election timeout of 2 s, and no other candidate |
+
+## A rolling restart on an overloaded machine
+
+`RollingRestartIT` failed once at 40c9695 with a checkpoint of 4,076 ms, while two whole test suites shared 32 cores (a load of about 50, and a median
+checkpoint of 136 ms). After the leader's stop, the transfer took 1.0 s, the nodes needed 1.6 s more to reach the new leader, and the new generation
+started 0.3 s later. No single step was stuck, so a shortage of processor time is the likely cause. The same test in the other suite had a maximum of 794 ms.
+**This is not fixed**, and the test is unchanged. The largest step is the nodes' return to the new leader.
