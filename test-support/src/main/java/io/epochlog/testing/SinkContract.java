@@ -30,6 +30,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.assertj.core.api.AbstractStringAssert;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -101,6 +102,16 @@ public abstract class SinkContract {
     return openDriver(createSink(SCHEMA), SCHEMA, generation);
   }
 
+  /** Claims all vnodes as a reader does once the coordinator has recorded their first claim. */
+  protected List<VnodeProgress> repeatClaim(Sink sink) throws SinkException {
+    try (SinkDriver driver = createDriver(sink, SCHEMA, 1, ALL_VNODES)) {
+      return driver
+          .getConnection()
+          .claimVnodes(
+              IntStream.range(0, ALL_VNODES.end()).mapToObj(VnodeProgress::createMissing).toList());
+    }
+  }
+
   /** Asserts that {@code call} fails with {@code kind}, and continues with the message. */
   protected static AbstractStringAssert<?> assertFailure(Kind kind, ThrowingCallable call) {
     SinkException error = assertThatExceptionOfType(SinkException.class).isThrownBy(call).actual();
@@ -132,6 +143,17 @@ public abstract class SinkContract {
     assertThat(first.getConnection().claimVnodes(initial)).isEqualTo(initial);
     assertThat(createDriver(createSink(SCHEMA), SCHEMA, 2, vnodes).claimVnodes())
         .isEqualTo(initial);
+  }
+
+  @Test
+  void reportsMissingProgressUnlessItWasClaimed() throws Exception {
+    assertThat(repeatClaim(createSink(SCHEMA))).allMatch(VnodeProgress::isMissing);
+  }
+
+  @Test
+  void findsProgressOfClaimWithoutCommit() throws Exception {
+    openDriver(1).close();
+    assertThat(repeatClaim(createSink(SCHEMA))).noneMatch(VnodeProgress::isMissing);
   }
 
   @Test

@@ -137,6 +137,12 @@ public abstract class SqlSinkContract extends SinkContract {
   }
 
   @Test
+  void storesNothingForMissingProgress() throws Exception {
+    repeatClaim(createSink(SCHEMA));
+    assertThat(queryText("SELECT count(*) FROM epochlog_progress")).containsExactly("0");
+  }
+
+  @Test
   void createsTableWithLogPositionAndQuotedNames() throws Exception {
     Schema schema = createSchema("a\"b? %s int64", "select string");
     SinkDriver driver = openDriver(schema, Map.of("table", "odd'; name?%s", "mode", "upsert"));

@@ -1,5 +1,6 @@
 package io.epochlog.client.connector;
 
+import io.epochlog.core.id.Epoch;
 import java.util.List;
 
 /**
@@ -10,6 +11,15 @@ import java.util.List;
  * complete range of epochs too, so it does not matter which of two committers wins.
  */
 public interface CoordinatedConnection extends SinkConnection {
+  /**
+   * Durably marks the table as this sink's, so that it differs from a copy of its rows even before
+   * the first commit is known. It must not change the progress, and may be repeated.
+   */
+  void markTable() throws SinkException;
+
+  /** Returns whether the table has the mark of {@link #markTable}. */
+  boolean isTableMarked() throws SinkException;
+
   /** Opens the connection if necessary, and returns the table's latest progress for this sink. */
   TableProgress readProgress() throws SinkException;
 
@@ -30,11 +40,22 @@ public interface CoordinatedConnection extends SinkConnection {
   void commitStagedRows(TableProgress expected, TableProgress next, List<byte[]> descriptions)
       throws SinkException;
 
-  /** Only opens the connection, because the table stores no progress for single vnodes. */
+  /**
+   * The table stores no progress for single vnodes. The lane of vnode 0, which takes part in every
+   * commit, marks the table at the first claim and checks it at later ones.
+   */
   @Override
   default List<VnodeProgress> claimVnodes(List<VnodeProgress> initial) throws SinkException {
-    readProgress();
-    return initial;
+    boolean hasProgress = !readProgress().equals(TableProgress.NONE);
+    VnodeProgress first = initial.get(0);
+    if (first.vnode() == 0 && !isTableMarked()) {
+      if (!first.isMissing()) {
+        markTable();
+      } else if (!hasProgress) {
+        return initial;
+      }
+    }
+    return initial.stream().map(item -> new VnodeProgress(item.vnode(), new Epoch(0), 0)).toList();
   }
 
   /** Marks the end of an epoch. The rows remain uncommitted. */

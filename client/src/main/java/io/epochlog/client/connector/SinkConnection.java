@@ -12,7 +12,9 @@ public interface SinkConnection extends AutoCloseable {
    * Opens the connection and stores the claim's generation for each of its vnodes, with a write
    * that is ordered after every commit still in flight.
    *
-   * @param initial for each vnode in order, the progress to store if the sink has none
+   * @param initial for each vnode in order, the progress to store and return if the sink has none.
+   *     After a vnode's first claim it is {@linkplain VnodeProgress#isMissing missing}: a claim
+   *     that returns it stops the reader, and need not store anything.
    * @return the sink's progress for each vnode in order
    * @throws SinkException of kind {@code FENCED} if a vnode has a higher generation
    */

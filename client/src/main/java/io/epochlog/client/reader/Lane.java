@@ -16,6 +16,7 @@ import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -40,6 +41,9 @@ final class Lane {
 
   private final ReaderAssignment assignment;
   private final Supplier<Sink> sink;
+
+  /** Whether the coordinator has recorded a claim of every vnode. Also read on the executor. */
+  volatile boolean isClaimRecorded;
 
   Lane(ReaderContext context, ReaderAssignment assignment, Schema schema, Supplier<Sink> sink) {
     this.context = context;
@@ -82,14 +86,20 @@ final class Lane {
     return IntStream.range(vnodes.start(), vnodes.end()).boxed().toList();
   }
 
-  /** Returns the progress that a sink without any stands for: its starting position. */
+  /**
+   * Returns the progress that a sink without any stands for. It is the starting position only until
+   * a vnode's claim is recorded, because the sink may hold rows of that vnode from then on.
+   */
   List<VnodeProgress> getInitialProgress() {
     Epoch epoch = new Epoch(0);
+    BitSet claimedVnodes = BitSet.valueOf(assignment.getClaimedVnodes().toByteArray());
     return IntStream.range(0, vnodes.getSize())
         .mapToObj(
             index ->
-                new VnodeProgress(
-                    vnodes.start() + index, epoch, assignment.getStartingSequences(index)))
+                isClaimRecorded || claimedVnodes.get(index)
+                    ? VnodeProgress.createMissing(vnodes.start() + index)
+                    : new VnodeProgress(
+                        vnodes.start() + index, epoch, assignment.getStartingSequences(index)))
         .toList();
   }
 }

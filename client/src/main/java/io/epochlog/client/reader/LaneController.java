@@ -22,6 +22,9 @@ import org.slf4j.LoggerFactory;
  * <p>The cycle is disconnected, claiming, writing, closing, disconnected. A failure, a pause and
  * fencing all close the connection and drop what was prefetched. The next connection starts from
  * the truncation points and the sink's own progress, so there is one recovery path.
+ *
+ * <p>Writing starts only when the coordinator has recorded the claim. A sink that may hold rows is
+ * therefore never taken for a new one, even if its first commit was not reported.
  */
 final class LaneController implements LaneReporter.Listener, TransactionWriter.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(LaneController.class);
@@ -67,7 +70,8 @@ final class LaneController implements LaneReporter.Listener, TransactionWriter.L
 
   @Override
   public ReportLaneRequest.Builder createReport() {
-    ReportLaneRequest.Builder report = ReportLaneRequest.newBuilder();
+    ReportLaneRequest.Builder report =
+        ReportLaneRequest.newBuilder().setRecordClaim(writer != null && !lane.isClaimRecorded);
     if (paused && sink == null) {
       return report.setState(LaneState.LANE_PAUSED);
     }
@@ -87,6 +91,9 @@ final class LaneController implements LaneReporter.Listener, TransactionWriter.L
   public void handleResponse(ReportLaneResponse response) {
     admitted = true;
     paused = response.getPaused();
+    if (response.getClaimRecorded()) {
+      lane.isClaimRecorded = true;
+    }
     lane.rateLimiter.setRowsPerSecond(response.getRowsPerSecond());
     advance();
   }
@@ -144,7 +151,7 @@ final class LaneController implements LaneReporter.Listener, TransactionWriter.L
     if (sink != null) {
       if (!shouldRun || disconnecting) {
         disconnectSink(sink);
-      } else if (writer != null) {
+      } else if (writer != null && lane.isClaimRecorded) {
         writer.advance();
       }
     } else if (shouldRun) {

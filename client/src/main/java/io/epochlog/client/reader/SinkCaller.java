@@ -142,6 +142,14 @@ final class SinkCaller {
           "the sink's claim returned %d entries; expected one for each vnode of %s, in order"
               .formatted(progress.size(), lane.vnodes));
     }
+    for (VnodeProgress stored : progress) {
+      if (stored.isMissing()) {
+        throw LaneFailure.createStopped(
+            ("the sink's progress is missing: it was stored for vnode %d, so rows could be written"
+                    + " twice; restore the progress together with the rows, or add the sink again")
+                .formatted(stored.vnode()));
+      }
+    }
     return progress;
   }
 

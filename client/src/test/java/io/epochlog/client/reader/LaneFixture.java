@@ -2,6 +2,7 @@ package io.epochlog.client.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.NodeId;
@@ -36,6 +37,7 @@ abstract class LaneFixture {
   final ScriptedSink sink = new ScriptedSink(cluster);
   ReaderOptions options = ReaderOptions.DEFAULT;
   long commitIntervalMs;
+  ByteString claimedVnodes = ByteString.EMPTY;
 
   private final List<LogReader> readers = new ArrayList<>();
   private final List<ScriptedSink> sinks = new ArrayList<>();
@@ -86,6 +88,7 @@ abstract class LaneFixture {
                     .setGeneration(1))
             .setSink(SinkSpec.newBuilder().setCommitIntervalMs(commitIntervalMs))
             .setTruncation(truncation)
+            .setClaimedVnodes(claimedVnodes)
             .addAllStartingSequences(Collections.nCopies(truncation.getEpochsCount(), 0L))
             .build();
     LogReader reader = LogReader.start(context, assignment, ScriptedLog.SCHEMA, () -> target);

@@ -6,6 +6,7 @@ import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.AcquireReadBudgetResponse;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.PollLogResponse;
 import io.epochlog.rpc.proto.ReadBlobRequest;
 import io.epochlog.rpc.proto.ReadPriority;
@@ -37,6 +38,7 @@ final class ScriptedServer {
   long maxGrantBytes = Long.MAX_VALUE;
   long maxEpochsPerPoll = Integer.MAX_VALUE;
   boolean fencing;
+  boolean recordingClaims = true;
 
   ReportLaneRequest lastReport = ReportLaneRequest.getDefaultInstance();
   TruncationPoints truncation = TruncationPoints.getDefaultInstance();
@@ -46,6 +48,7 @@ final class ScriptedServer {
   long historicalBytes;
   long grantedBytes;
 
+  private final Set<LaneId> claimedLanes = new HashSet<>();
   private final ScriptedLog log;
   private final EventLoop loop;
 
@@ -77,11 +80,14 @@ final class ScriptedServer {
 
   private ReportLaneResponse recordReport(ReportLaneRequest report) {
     lastReport = report;
+    if (report.getRecordClaim() && recordingClaims) {
+      claimedLanes.add(report.getLane());
+    }
     if (report.hasTruncation()) {
       truncation = report.getTruncation();
       laneResponse.setTruncatedEpoch(Collections.min(truncation.getEpochsList()));
     }
-    return laneResponse.build();
+    return laneResponse.setClaimRecorded(claimedLanes.contains(report.getLane())).build();
   }
 
   private AcquireReadBudgetResponse grantBudget(long requestedBytes) {

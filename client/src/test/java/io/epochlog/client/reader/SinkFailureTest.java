@@ -2,6 +2,7 @@ package io.epochlog.client.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.LaneState;
 import java.time.Duration;
@@ -96,6 +97,45 @@ class SinkFailureTest extends LaneFixture {
     runForSeconds(2);
     assertReported(LaneState.LANE_STOPPED, "behind the truncation point", "sequence 4", "below 6");
     assertThat(sink.commitCount).isZero();
+  }
+
+  @Test
+  void writesNothingUntilTheClaimIsRecorded() {
+    server.recordingClaims = false;
+    log.commitEpochs(3, 5);
+    startLane();
+    runForSeconds(10);
+    assertThat(sink.claimCount).isOne();
+    assertThat(sink.writeCount).isZero();
+
+    server.recordingClaims = true;
+    assertDeliveredWithin(1);
+  }
+
+  @Test
+  void stopsWhenProgressDisappearsAfterAnUnreportedFirstCommit() {
+    sink.lostCommitReplyCount = 1;
+    log.commitEpochs(1, 5);
+    startLane();
+    cluster.runUntil(() -> sink.commitCount == 1, Duration.ofSeconds(1));
+    sink.progress.clear();
+    runForSeconds(30);
+
+    assertReported(LaneState.LANE_STOPPED, "progress is missing", "vnode 0");
+    assertThat(sink.commitCount).isOne();
+  }
+
+  @Test
+  void stopsWhenOneVnodeOfAnEarlierGenerationHasNoProgress() {
+    claimedVnodes = ByteString.copyFrom(new byte[] {1 << 5});
+    log.commitEpochs(1, 5);
+    startLane();
+    runForSeconds(2);
+    assertReported(LaneState.LANE_STOPPED, "progress is missing", "vnode 5");
+    assertThat(server.lastReport.getRecordClaim()).isFalse();
+
+    setSinkProgress(new VnodeRange(5, 6), 0, 0);
+    assertDeliveredWithin(11);
   }
 
   @Test

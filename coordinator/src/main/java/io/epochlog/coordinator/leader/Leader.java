@@ -101,10 +101,9 @@ public final class Leader {
           acquireReadBudget(request.getAcquireReadBudget())
               .thenApply(response::setAcquireReadBudget);
       case REPORT_LANE ->
-          completedFuture(
-              response.setReportLane(
-                  getReaders(request.getReportLane().getLane())
-                      .reportLane(request.getReportLane())));
+          getReaders(request.getReportLane().getLane())
+              .reportLane(request.getReportLane())
+              .thenApply(response::setReportLane);
       case POLL_COMMIT_TASK ->
           getReaders(request.getPollCommitTask().getLane())
               .pollCommitTask(request.getPollCommitTask())

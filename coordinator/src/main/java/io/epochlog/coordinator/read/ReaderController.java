@@ -11,6 +11,7 @@ import io.epochlog.coordinator.phase.ReportResult;
 import io.epochlog.coordinator.plan.Planner;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.Plan;
+import io.epochlog.coordinator.proto.RecordClaim;
 import io.epochlog.coordinator.proto.StartGeneration;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.PlanState;
@@ -21,6 +22,7 @@ import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.CommitTask;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.LaneId;
@@ -169,6 +171,7 @@ public final class ReaderController {
               .addAllActors(lane.getGroup().getActorsList())
               .setTruncation(sink.getTruncationPoints(lane.getRange()))
               .addAllStartingSequences(sink.getStartingSequences(lane.getRange()))
+              .setClaimedVnodes(sink.encodeClaimedVnodes(lane.getRange()))
               .build());
     }
     return assignments;
@@ -188,11 +191,27 @@ public final class ReaderController {
     return PhaseReports.recordReport(startTracker, report);
   }
 
-  /** Records a lane's state and truncation points, and answers with the sink's settings. */
-  public ReportLaneResponse reportLane(ReportLaneRequest report) {
+  /** Records a lane's state, claim and truncation points, and answers with the sink's settings. */
+  public CompletableFuture<ReportLaneResponse> reportLane(ReportLaneRequest report) {
     LaneSession lane = getLane(report.getLane());
     lane.recordReport(report, term.getActiveNanos(), backgroundCommands);
+    if (!report.getRecordClaim() || sink.isClaimRecorded(lane.getRange())) {
+      return CompletableFuture.completedFuture(createLaneResponse(lane));
+    }
+    RecordClaim.Builder claim =
+        RecordClaim.newBuilder()
+            .setLogId(startPhase.getLogId())
+            .setSinkId(startPhase.getSinkId())
+            .setGeneration(startPhase.getGeneration())
+            .setVnodes(VnodeRanges.toMessage(lane.getRange()));
+    return commands
+        .submitCommand(Command.newBuilder().setRecordClaim(claim))
+        .thenApply(_ -> createLaneResponse(getLane(report.getLane())));
+  }
+
+  private ReportLaneResponse createLaneResponse(LaneSession lane) {
     return ReportLaneResponse.newBuilder()
+        .setClaimRecorded(sink.isClaimRecorded(lane.getRange()))
         .setTruncatedEpoch(sink.getTruncatedEpoch(lane.getRange()).value())
         .setPaused(sink.isPaused())
         .setMinReportIntervalMs(

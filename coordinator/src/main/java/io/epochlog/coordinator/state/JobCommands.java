@@ -209,7 +209,7 @@ final class JobCommands {
         next.getName(),
         next.getConnector().getType(),
         next.getShardCount());
-    // A reader whose first commit is not recorded yet would take a new table for an empty sink.
+    // Another table may hold an older copy of the progress, which no reader can recognize.
     require(
         findProgressOption(next).equals(findProgressOption(current)),
         ErrorCode.FAILED_PRECONDITION,

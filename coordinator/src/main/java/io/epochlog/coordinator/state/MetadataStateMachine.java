@@ -13,6 +13,7 @@ import io.epochlog.coordinator.proto.CommandResult;
 import io.epochlog.coordinator.proto.CommandResults;
 import io.epochlog.coordinator.proto.CommitCheckpoint;
 import io.epochlog.coordinator.proto.DeleteBlobs;
+import io.epochlog.coordinator.proto.RecordClaim;
 import io.epochlog.coordinator.proto.ReplaceReplica;
 import io.epochlog.coordinator.proto.ReplicaSet;
 import io.epochlog.coordinator.proto.SnapshotHeader;
@@ -137,6 +138,7 @@ public final class MetadataStateMachine {
           getLog(command.getRecordCompletion().getLogId())
               .getHistory()
               .recordCompletion(command.getRecordCompletion());
+      case RECORD_CLAIM -> recordClaim(command.getRecordClaim());
       case TRUNCATE -> truncateLog(command.getTruncate());
       case ALLOCATE_BLOBS -> result.addAllBlobIds(allocateBlobs(command.getAllocateBlobs()));
       case DELETE_BLOBS -> deleteBlobs(command.getDeleteBlobs());
@@ -180,6 +182,10 @@ public final class MetadataStateMachine {
   private CheckpointCommitter checkCheckpoint(CommitCheckpoint command) {
     return new CheckpointCommitter(
         getLog(command.getPhase().getLogId()), state.getBlobs(), command);
+  }
+
+  private void recordClaim(RecordClaim command) {
+    getSink(getLog(command.getLogId()), command.getSinkId()).recordClaim(command);
   }
 
   private void truncateLog(Truncate command) {

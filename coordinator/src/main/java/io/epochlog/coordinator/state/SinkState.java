@@ -4,6 +4,8 @@ import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import io.epochlog.coordinator.proto.RecordClaim;
 import io.epochlog.coordinator.proto.SinkRecord;
 import io.epochlog.coordinator.proto.Truncate;
 import io.epochlog.core.id.Epoch;
@@ -15,6 +17,7 @@ import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /** A sink's settings, reader generation and truncation points. */
@@ -25,6 +28,7 @@ public final class SinkState {
   private final VnodeCounters truncated;
   private final long[] startingSequences;
   private final long startingRowCount;
+  private final BitSet claimedVnodes;
   private SinkSpec spec;
   private int parallelism;
   private boolean paused;
@@ -37,6 +41,7 @@ public final class SinkState {
     truncated = new VnodeCounters(points.getNextSequencesList(), points.getStoredBytesList());
     startingSequences = Longs.toArray(stored.getStartingSequencesList());
     startingRowCount = Arrays.stream(startingSequences).sum();
+    claimedVnodes = BitSet.valueOf(stored.getClaimedVnodes().toByteArray());
     spec = stored.getSpec();
     parallelism = stored.getParallelism();
     paused = stored.getPaused();
@@ -53,6 +58,7 @@ public final class SinkState {
         .setPlan(readers.getPlan())
         .setTruncation(getTruncationPoints(allVnodes))
         .addAllStartingSequences(getStartingSequences(allVnodes))
+        .setClaimedVnodes(encodeClaimedVnodes(allVnodes))
         .build();
   }
 
@@ -101,6 +107,16 @@ public final class SinkState {
     return Longs.asList(startingSequences).subList(range.start(), range.end());
   }
 
+  /** Returns whether the sink has stored progress for every vnode of {@code range}. */
+  public boolean isClaimRecorded(VnodeRange range) {
+    return claimedVnodes.nextClearBit(range.start()) >= range.end();
+  }
+
+  /** Returns the vnodes with a recorded claim, as a bit set that starts at {@code range}. */
+  public ByteString encodeClaimedVnodes(VnodeRange range) {
+    return ByteString.copyFrom(claimedVnodes.get(range.start(), range.end()).toByteArray());
+  }
+
   /** Returns a copy of the truncation points of {@code range}. */
   public TruncationPoints getTruncationPoints(VnodeRange range) {
     return TruncationPoints.newBuilder()
@@ -125,6 +141,12 @@ public final class SinkState {
     if (update.hasRowsPerSecond()) {
       spec = spec.toBuilder().setRowsPerSecond(update.getRowsPerSecond()).build();
     }
+  }
+
+  /** A claim of an ended generation may have gone to a target that the sink no longer names. */
+  void recordClaim(RecordClaim command) {
+    readers.requireCurrent(command.getGeneration());
+    claimedVnodes.set(command.getVnodes().getStart(), command.getVnodes().getEnd());
   }
 
   /** Advances the points that are ahead of the stored ones, after checking all against the log. */

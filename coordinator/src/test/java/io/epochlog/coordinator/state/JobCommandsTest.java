@@ -3,7 +3,10 @@ package io.epochlog.coordinator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.RecordClaim;
 import io.epochlog.coordinator.proto.Truncate;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.AddSinkRequest;
 import io.epochlog.rpc.proto.ColumnMessage;
 import io.epochlog.rpc.proto.DropJobRequest;
@@ -28,6 +31,26 @@ class JobCommandsTest extends StateMachineFixture {
                     .setAddedColumn(ColumnMessage.newBuilder().setName("note").setType("string"))));
 
     assertRefused(Command.newBuilder().setTruncate(stale), "is not the current generation");
+  }
+
+  @Test
+  void storesOnlyTheClaimsOfTheCurrentGeneration() {
+    commitEpoch();
+    VnodeRange vnodes = getLog().getAllVnodes();
+    long generation = createTruncation(SINK_ID).getGeneration();
+    SinkState sink = getLog().findSink(SINK_ID);
+    RecordClaim.Builder claim =
+        RecordClaim.newBuilder()
+            .setLogId(LOG_ID)
+            .setSinkId(SINK_ID)
+            .setVnodes(VnodeRanges.toMessage(vnodes));
+    assertRefused(
+        Command.newBuilder().setRecordClaim(claim.setGeneration(generation - 1)),
+        "is not the current generation");
+    assertThat(sink.isClaimRecorded(vnodes)).isFalse();
+
+    applyCommand(Command.newBuilder().setRecordClaim(claim.setGeneration(generation)));
+    assertThat(new SinkState(sink.toRecord()).isClaimRecorded(vnodes)).isTrue();
   }
 
   @Test

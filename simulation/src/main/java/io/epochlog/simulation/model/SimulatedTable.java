@@ -16,10 +16,19 @@ final class SimulatedTable {
   private final SimulatedSink sink;
   private final List<List<SourceRow>> files = new ArrayList<>();
   private TableProgress progress = TableProgress.NONE;
+  private boolean marked;
 
   SimulatedTable(World world, SimulatedSink sink) {
     this.world = world;
     this.sink = sink;
+  }
+
+  void markTable() {
+    marked = true;
+  }
+
+  boolean isMarked() {
+    return marked;
   }
 
   TableProgress getProgress() {

@@ -13,6 +13,17 @@ record SimulatedTableConnection(
     implements CoordinatedConnection {
 
   @Override
+  public void markTable() throws SinkException {
+    connection.injectCallFaults();
+    sink.getTable().markTable();
+  }
+
+  @Override
+  public boolean isTableMarked() {
+    return sink.getTable().isMarked();
+  }
+
+  @Override
   public TableProgress readProgress() throws SinkException {
     connection.injectCallFaults();
     return sink.getTable().getProgress();

@@ -14,6 +14,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -21,6 +22,16 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class MoveSinkIT {
   private static final int FILE_ROW_COUNT = 100_000;
   private static final String SINK = "{name: warehouse, type: sqlite, path: %s, table: events}";
+  private static final String JOB =
+      """
+      name: events
+      parallelism: 2
+      vnodes: 16
+      backlog_cap: 1GiB
+      schema: {key: [id], columns: [{name: id, type: int64}]}
+      source: {type: file, path: input.jsonl, rows_per_second: 100}
+      sinks: [%s]
+      """;
 
   @RegisterExtension
   final TestCluster cluster =
@@ -30,22 +41,29 @@ class MoveSinkIT {
               .setNodeCount(Role.BLOB, 3)
               .setNodeCount(Role.WORKER, 1));
 
-  @Test
-  void stopsAtADatabaseWithoutItsProgressAndContinuesInACopy() throws Exception {
+  @BeforeEach
+  void writeInput() throws IOException {
     Files.write(
         cluster.getDirectory().resolve("input.jsonl"),
         IntStream.range(0, FILE_ROW_COUNT).mapToObj("{\"id\": %d}"::formatted).toList());
-    cluster.submitJob(
-        """
-        name: events
-        parallelism: 2
-        vnodes: 16
-        backlog_cap: 1GiB
-        schema: {key: [id], columns: [{name: id, type: int64}]}
-        source: {type: file, path: input.jsonl, rows_per_second: 100}
-        sinks: [%s]
-        """
-            .formatted(SINK.formatted("old.db")));
+  }
+
+  /** The coordinator knows of no committed row, as after a crash in the first commit. */
+  @Test
+  void stopsAtADatabaseWithoutItsProgressBeforeTheFirstCommit() throws Exception {
+    SinkDatabase.createSqlite(cluster.getDirectory().resolve("old.db"))
+        .executeSql("CREATE TABLE events (id integer CHECK (id < 0))");
+    cluster.submitJob(JOB.formatted(SINK.formatted("old.db")));
+    cluster.waitForJob("a rejected row", job -> job.getSinks(0).getLastError().contains("CHECK"));
+
+    assertThat(updateSink("empty.db").exitCode()).isZero();
+    cluster.waitForJob(
+        "a stopped sink", job -> job.getSinks(0).getLastError().contains("progress is missing"));
+  }
+
+  @Test
+  void stopsAtADatabaseWithoutItsProgressAndContinuesInACopy() throws Exception {
+    cluster.submitJob(JOB.formatted(SINK.formatted("old.db")));
     cluster.waitForJob("committed rows", job -> job.getSinks(0).getCommittedRows() > 0);
     pauseAndDrain();
     Path copy = cluster.getDirectory().resolve("copy.db");
@@ -59,7 +77,7 @@ class MoveSinkIT {
         "a stopped sink with a backlog",
         job ->
             job.getBacklogRows() > 0
-                && job.getSinks(0).getLastError().contains("behind the truncation point"));
+                && job.getSinks(0).getLastError().contains("progress is missing"));
     assertThat(updateSink("copy.db").exitCode()).isZero();
 
     assertEachIdOnce(SinkDatabase.createSqlite(copy), pauseAndDrain());

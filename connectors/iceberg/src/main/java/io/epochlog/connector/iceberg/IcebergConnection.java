@@ -57,6 +57,20 @@ final class IcebergConnection implements CoordinatedConnection {
   }
 
   @Override
+  public void markTable() throws SinkException {
+    callCatalog(
+        () -> {
+          new SnapshotCommitter(getTable(), claim.sinkId()).markTable();
+          return true;
+        });
+  }
+
+  @Override
+  public boolean isTableMarked() throws SinkException {
+    return callCatalog(() -> new SnapshotCommitter(getTable(), claim.sinkId()).isTableMarked());
+  }
+
+  @Override
   public TableProgress readProgress() throws SinkException {
     return callCatalog(() -> new SnapshotCommitter(getTable(), claim.sinkId()).readProgress());
   }

@@ -40,6 +40,7 @@ final class SnapshotCommitter {
   private final Table table;
   private final TableOperations operations;
   private final String key;
+  private final String markKey;
 
   private record Marker(TableProgress progress, long sequenceNumber) {}
 
@@ -47,6 +48,16 @@ final class SnapshotCommitter {
     this.table = table;
     this.operations = ((HasTableOperations) table).operations();
     this.key = "epochlog.progress." + sinkId;
+    this.markKey = "epochlog.table-uuid." + sinkId;
+  }
+
+  /** The mark is the table's UUID, so that it is void in a table that copies the properties. */
+  void markTable() {
+    table.updateProperties().set(markKey, table.uuid().toString()).commit();
+  }
+
+  boolean isTableMarked() {
+    return table.uuid().toString().equals(table.properties().get(markKey));
   }
 
   TableProgress readProgress() {

@@ -9,6 +9,7 @@ import io.epochlog.client.connector.CoordinatedConnection;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TableProgress;
+import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.SinkContract;
@@ -185,6 +186,23 @@ abstract class IcebergContract extends SinkContract {
     Files.writeString(file, metadata);
     openDriver(1).addRow(0, 2, "b").commitRows();
     assertThat(readIds()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void reportsMissingProgressInACopyOfItsRowsAndProperties() throws Exception {
+    openDriver(1).addRow(0, 1, "a").commitRows();
+    Table original = loadTable();
+    catalog.renameTable(TABLE, TableIdentifier.of("lake", "original"));
+    catalog
+        .buildTable(TABLE, original.schema())
+        .withProperties(original.properties())
+        .create()
+        .newAppend()
+        .appendFile(original.newScan().planFiles().iterator().next().file())
+        .commit();
+
+    assertThat(readIds()).containsExactly(1L);
+    assertThat(repeatClaim(createSink(SCHEMA))).allMatch(VnodeProgress::isMissing);
   }
 
   @Test

@@ -219,7 +219,12 @@ public class ProgressStore {
                 .mapToInt(ProgressRow::initialColumnCount)
                 .min()
                 .orElse(columnCount));
-    insertRow(row);
+    if (claimed.listProgress().stream().anyMatch(VnodeProgress::isMissing)) {
+      // The reader stops, and a stored row would conflict with the restored ones.
+      connection.rollback();
+    } else {
+      insertRow(row);
+    }
     // This commits. Connection.commit would make the SQLite driver take the write lock again.
     connection.setAutoCommit(true);
     return row;
