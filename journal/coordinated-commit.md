@@ -41,6 +41,7 @@ Checked again against the source of 1.12.0:
 | Branches | Holds; now tested |
 | Type promotion | **Fault:** widening `int`, `float` or a decimal stopped the sink. Fixed, with a test. |
 | Write defaults (format 3) | **Fault:** a column that the job lacks got null instead of its default, and a required one stopped the sink. Fixed, with a test. |
+| A last commit from the future | The constructor of `TableMetadata` refuses a snapshot or metadata date over 60 s before the previous one. The sink cannot date its commit later: `TableMetadata.Builder` reads the system clock, and a REST catalog builds the metadata again with its own. Rewriting the JSON would work for JDBC only, and would spread the wrong date to snapshot expiry. So the sink waits, and `CommitClock` names the cause. **Faults** of the first check: it missed schema changes, a snapshot dated after its metadata and a REST catalog's refusal, and each retry left manifests behind. |
 
 ## Speed
 

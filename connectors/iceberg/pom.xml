@@ -82,9 +82,8 @@
       <scope>runtime</scope>
     </dependency>
     <dependency>
-      <groupId>org.postgresql</groupId>
-      <artifactId>postgresql</artifactId>
-      <scope>runtime</scope>
+      <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-postgres</artifactId>
     </dependency>
     <dependency>
       <groupId>org.xerial</groupId>

@@ -1,6 +1,7 @@
 package io.epochlog.system;
 
 import com.google.common.collect.ImmutableList;
+import io.epochlog.connector.iceberg.Catalogs;
 import io.epochlog.connector.iceberg.LocalFileIo;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,19 +23,20 @@ public final class IcebergTable {
 
   /** Connects to the JDBC catalog at {@code url}. */
   public static JdbcCatalog openCatalog(String url, String user, Path warehouse) {
-    JdbcCatalog catalog = new JdbcCatalog();
-    catalog.initialize(
-        "default",
-        Map.of(
-            "uri",
-            url,
-            "jdbc.user",
-            user,
-            "warehouse",
-            warehouse.toString(),
-            "io-impl",
-            LocalFileIo.class.getName()));
-    return catalog;
+    return (JdbcCatalog)
+        Catalogs.openCatalog(
+            "default",
+            Map.of(
+                "type",
+                "jdbc",
+                "uri",
+                url,
+                "jdbc.user",
+                user,
+                "warehouse",
+                warehouse.toString(),
+                "io-impl",
+                LocalFileIo.class.getName()));
   }
 
   /** Returns the current snapshot and its ancestors, oldest first. */

@@ -1,6 +1,7 @@
 package io.epochlog.system.faults;
 
 import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.connector.postgres.PostgresConnections;
 import io.epochlog.connector.sql.ProgressStore;
 import io.epochlog.system.faults.Observation.Position;
 import java.sql.Connection;
@@ -102,6 +103,8 @@ record SinkShards(List<String> urls, String user) {
   private Connection openConnection(String url) throws SQLException {
     Properties properties = new Properties();
     properties.putAll(Map.of("user", user, "connectTimeout", "2", "socketTimeout", "30"));
-    return DriverManager.getConnection(url, properties);
+    return isPostgres()
+        ? PostgresConnections.openConnection(url, properties)
+        : DriverManager.getConnection(url, properties);
   }
 }

@@ -15,7 +15,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.apache.iceberg.CatalogUtil;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Catalog;
 import org.apache.iceberg.exceptions.BadRequestException;
@@ -130,8 +129,7 @@ final class IcebergConnection implements CoordinatedConnection {
 
   private Table getTable() throws SinkException {
     if (catalog == null) {
-      catalog =
-          CatalogUtil.buildIcebergCatalog(options.catalogName(), options.resolveProperties(), null);
+      catalog = Catalogs.openCatalog(options.catalogName(), options.resolveProperties());
     }
     if (table == null) {
       table = TableSchemas.openTable(catalog, options.table(), schema);
@@ -207,7 +205,8 @@ final class IcebergConnection implements CoordinatedConnection {
     // The cause is left out, because its messages are not redacted.
     return new SinkException(
         isPermanent ? SinkException.Kind.REJECTED : SinkException.Kind.RETRYABLE,
-        options.redactSecrets("table " + options.table() + ": " + message),
+        options.redactSecrets(
+            "table " + options.table() + ": " + CommitClock.explainRefusal(message)),
         null);
   }
 }

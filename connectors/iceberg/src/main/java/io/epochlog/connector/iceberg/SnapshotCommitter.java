@@ -8,8 +8,6 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TableProgress;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.SinkId;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -33,9 +31,6 @@ import org.apache.iceberg.exceptions.CommitFailedException;
 final class SnapshotCommitter {
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_ATTEMPT_COUNT = 10;
-
-  /** The tolerance of {@link TableMetadata} for a commit that is dated before its predecessor. */
-  private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
 
   private final Table table;
   private final TableOperations operations;
@@ -75,6 +70,7 @@ final class SnapshotCommitter {
   void commitFiles(TableProgress expected, TableProgress next, List<byte[]> descriptions)
       throws SinkException {
     checkProgress(operations.refresh(), expected);
+    CommitClock.checkCommitTime(operations.current());
     // Iceberg polls for the tasks of a thread pool, with a sleep of 10 ms for each step.
     ExecutorService sameThread = MoreExecutors.newDirectExecutorService();
     AppendFiles append =
@@ -94,7 +90,6 @@ final class SnapshotCommitter {
       Snapshot snapshot = append.apply();
       TableMetadata base = operations.current();
       checkProgress(base, expected);
-      checkCommitTime(base, snapshot);
       String marker = formatProgress(next) + " sequence-number=" + snapshot.sequenceNumber();
       try {
         operations.commit(
@@ -148,16 +143,6 @@ final class SnapshotCommitter {
                   expected.epoch()),
           null);
     }
-  }
-
-  /** Iceberg would refuse the commit too, with a message that does not mention a clock. */
-  private static void checkCommitTime(TableMetadata base, Snapshot snapshot) {
-    checkArgument(
-        base.lastUpdatedMillis() - snapshot.timestampMillis() <= MAX_CLOCK_SKEW.toMillis(),
-        "the last commit is dated %s, and this worker's clock shows %s; Iceberg accepts no commit that is over %s s older than the last, so correct the clock or wait",
-        Instant.ofEpochMilli(base.lastUpdatedMillis()),
-        Instant.ofEpochMilli(snapshot.timestampMillis()),
-        MAX_CLOCK_SKEW.toSeconds());
   }
 
   /** A removal of orphan files during a long outage of the catalog can take a staged file. */

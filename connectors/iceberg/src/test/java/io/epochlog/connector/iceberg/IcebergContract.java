@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -180,11 +181,21 @@ abstract class IcebergContract extends SinkContract {
     String metadata = Files.readString(file);
     Files.writeString(
         file, metadata.replaceFirst("(\"last-updated-ms\" *: *)\\d+", "$1" + 4_102_444_800_000L));
+    Set<String> metadataFiles = Set.of(file.getParent().toFile().list());
 
-    assertThatThrownBy(openDriver(1).addRow(0, 2, "b")::commitRows)
+    SinkDriver driver = openDriver(1);
+    List<byte[]> staged = List.of(stageRows(driver.addRow(0, 2, "b")));
+    TableProgress expected = getTableConnection(driver).readProgress();
+    TableProgress next = new TableProgress(new Epoch(2), 2);
+    assertThatThrownBy(() -> getTableConnection(driver).commitStagedRows(expected, next, staged))
         .hasMessageContaining("dated 2100-01-01T00:00:00Z, and this worker's clock");
+    assertThat(file.getParent().toFile().list()).hasSameElementsAs(metadataFiles);
+    Schema extended = createSchema("id int64", "name string", "score float64");
+    assertThatThrownBy(() -> openDriver(createSink(extended), extended, 1))
+        .hasMessageContaining("the clocks of this worker, the catalog and the last writer differ");
+
     Files.writeString(file, metadata);
-    openDriver(1).addRow(0, 2, "b").commitRows();
+    getTableConnection(openDriver(1)).commitStagedRows(expected, next, staged);
     assertThat(readIds()).containsExactly(1L, 2L);
   }
 

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TableProgress;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.PostgresServer;
 import io.epochlog.testing.SinkDriver;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -159,6 +161,27 @@ class JdbcCatalogTest extends IcebergContract {
                         List.of(description)))
         .contains("is missing");
     assertThat(loadTable().snapshots()).isEmpty();
+  }
+
+  /** The host 127.1 reaches the test's server, and is not spelled like a loopback address. */
+  @Test
+  void requiresVerifiedTlsOfRemotePostgresByDefault() throws Exception {
+    try (PostgresServer server = PostgresServer.startNew()) {
+      String uri = server.getUrl().replace("127.0.0.1", "127.1");
+      ConnectorOptions remote =
+          createOptions()
+              .withOption("uri", uri)
+              .withOption("properties.jdbc.user", PostgresServer.USER);
+      assertFailure(SinkException.Kind.RETRYABLE, () -> claimTable(remote))
+          .contains("does not support SSL", "sslmode=verify-full", "sslmode=disable");
+      claimTable(remote.withOption("uri", uri + "?sslmode=disable"));
+      claimTable(remote.withOption("properties.jdbc.sslmode", "disable"));
+      claimTable(remote.withOption("uri", server.getUrl()));
+    }
+  }
+
+  private void claimTable(ConnectorOptions options) throws SinkException {
+    openDriver(new IcebergSinkFactory().createSink(options, SCHEMA), SCHEMA, 1).close();
   }
 
   @ParameterizedTest

@@ -1,0 +1,40 @@
+package io.epochlog.connector.iceberg;
+
+import io.epochlog.connector.postgres.TlsDefault;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Properties;
+import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.CatalogUtil;
+import org.apache.iceberg.catalog.Catalog;
+import org.apache.iceberg.jdbc.JdbcCatalog;
+import org.apache.iceberg.jdbc.UncheckedSQLException;
+import org.apache.iceberg.util.PropertyUtil;
+
+/** Opens catalog clients. A catalog in PostgreSQL gets {@link TlsDefault}. */
+public final class Catalogs {
+  private Catalogs() {}
+
+  /** Returns the client of the catalog whose {@code type} and {@code uri} are in the properties. */
+  public static Catalog openCatalog(String name, Map<String, String> properties) {
+    Properties driverProperties = new Properties();
+    driverProperties.putAll(
+        PropertyUtil.propertiesWithPrefix(properties, JdbcCatalog.PROPERTY_PREFIX));
+    TlsDefault tls =
+        new TlsDefault(properties.getOrDefault(CatalogProperties.URI, ""), driverProperties);
+    Map<String, String> effective = new HashMap<>(properties);
+    tls.getProperties()
+        .forEach((key, value) -> effective.put(JdbcCatalog.PROPERTY_PREFIX + key, value));
+    try {
+      return CatalogUtil.buildIcebergCatalog(name, effective, null);
+    } catch (UncheckedSQLException failure) {
+      if (failure.getCause() instanceof SQLException cause) {
+        SQLException explained = tls.explainFailure(cause);
+        throw new UncheckedSQLException(
+            explained, "cannot open the catalog: %s", explained.getMessage());
+      }
+      throw failure;
+    }
+  }
+}
