@@ -1,7 +1,9 @@
 package io.epochlog.system.faults;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.primitives.Longs;
 import io.epochlog.cli.bench.CheckpointHistory;
@@ -16,6 +18,7 @@ import io.epochlog.cli.verify.SinkDatabase;
 import io.epochlog.cli.verify.TemporaryCluster;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.rpc.proto.GetStatusResponse;
+import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.tls.Role;
 import java.io.IOException;
@@ -47,11 +50,32 @@ final class FailoverCommand implements Callable<Integer> {
   private static final ImmutableMap<Role, Long> TARGET_MILLIS =
       ImmutableMap.of(Role.BLOB, 500L, Role.WORKER, 3_000L, Role.COORDINATOR, 3_000L);
 
-  @Option(names = "--rate", required = true, description = "Rows per second.")
-  private long rowsPerSecond;
+  private enum Fault {
+    KILLED,
+    FROZEN,
+    STOPPED
+  }
 
-  @Option(names = "--repeats", description = "Measurements of each fault.")
+  @Option(names = "--rate", description = "Rows per second. Without it the source has no limit.")
+  private @Nullable Long rowsPerSecond;
+
+  @Option(names = "--repeats", description = "Measurements of each fault; 0 measures no fault.")
   private int repeatCount = 5;
+
+  @Option(names = "--roles", split = ",", description = "Among BLOB, WORKER and COORDINATOR.")
+  private List<Role> roles = TARGET_MILLIS.keySet().asList();
+
+  @Option(names = "--faults", split = ",", description = "Among ${COMPLETION-CANDIDATES}.")
+  private List<Fault> faults = List.of(Fault.KILLED, Fault.FROZEN);
+
+  @Option(
+      names = "--offset-ms",
+      description =
+          "From a barrier to each fault. By default the repeats spread over the interval.")
+  private @Nullable Long offsetMillis;
+
+  @Option(names = "--keep-logs", description = "Keep the nodes' logs after a successful run too.")
+  private boolean keepsLogs;
 
   @Option(names = "--dir", description = "The parent of the cluster's directory.")
   private @Nullable Path directory;
@@ -70,10 +94,12 @@ final class FailoverCommand implements Callable<Integer> {
         JobControl control = new JobControl(admin, JOB_NAME);
         admin.submitJob(job.request());
         Polling.sleepFor(SETTLING_TIME.multipliedBy(3));
+        measureHealthyCluster(control);
         boolean meetsTargets = true;
-        for (Role role : TARGET_MILLIS.keySet()) {
-          meetsTargets &= measureFault(cluster, control, role, false);
-          meetsTargets &= measureFault(cluster, control, role, true);
+        for (Role role : repeatCount == 0 ? List.<Role>of() : roles) {
+          for (Fault fault : faults) {
+            meetsTargets &= measureFault(cluster, control, role, fault);
+          }
         }
         long[] savedCounts = Longs.toArray(control.pauseAndDrain().getNextSequencesList());
         CheckResult result =
@@ -84,7 +110,9 @@ final class FailoverCommand implements Callable<Integer> {
           return 1;
         }
       }
-      temporary.markSucceeded();
+      if (!keepsLogs) {
+        temporary.markSucceeded();
+      }
       return 0;
     }
   }
@@ -94,7 +122,11 @@ final class FailoverCommand implements Callable<Integer> {
     fields.put("name", JOB_NAME);
     fields.put("parallelism", RecordedJob.PARALLELISM);
     fields.put("backlog_cap", "1TiB");
-    fields.put("source", Map.of("type", "generator", "rows_per_second", rowsPerSecond));
+    fields.put(
+        "source",
+        rowsPerSecond == null
+            ? Map.of("type", "generator")
+            : Map.of("type", "generator", "rows_per_second", rowsPerSecond));
     fields.put(
         "sinks",
         List.of(
@@ -103,7 +135,27 @@ final class FailoverCommand implements Callable<Integer> {
     return GeneratorJob.create(jobDirectory.resolve("job.yaml"), fields);
   }
 
-  private boolean measureFault(LocalCluster cluster, JobControl job, Role role, boolean freezes)
+  /** Prints the saved rate, which is the peak rate if the source has no limit. */
+  private static void measureHealthyCluster(JobControl job) {
+    JobStatus first = job.getStatus();
+    Polling.sleepFor(SETTLING_TIME.multipliedBy(2));
+    JobStatus last = job.getStatus();
+    long startMillis = first.getLastCheckpoint().getDueAtMs();
+    long endMillis = last.getLastCheckpoint().getDueAtMs();
+    System.out.printf(
+        "no fault: %d rows/s saved; backlog %d rows; longest checkpoint %d ms%n",
+        (last.getSavedRows() - first.getSavedRows()) * 1_000 / Math.max(1, endMillis - startMillis),
+        last.getBacklogRows(),
+        computeMaximum(readHistory(job), startMillis, endMillis + 1));
+  }
+
+  private static CheckpointHistory readHistory(JobControl job) {
+    CheckpointHistory history = new CheckpointHistory();
+    history.addCheckpoints(job.admin().getHistory(JOB_NAME, 0));
+    return history;
+  }
+
+  private boolean measureFault(LocalCluster cluster, JobControl job, Role role, Fault fault)
       throws IOException {
     List<Long> outageMillis = new ArrayList<>();
     List<Long> returnMillis = new ArrayList<>();
@@ -111,16 +163,20 @@ final class FailoverCommand implements Callable<Integer> {
       LocalNode node = selectNode(cluster, job.admin(), role, repeat);
       // The repeats spread evenly over the interval, because the cost depends on the offset.
       long barrierMillis = job.getStatus().getLastCheckpoint().getDueAtMs();
-      long faultMillis = barrierMillis + CHECKPOINT_INTERVAL.toMillis() * repeat / repeatCount;
+      long faultMillis =
+          barrierMillis
+              + requireNonNullElse(
+                  offsetMillis, CHECKPOINT_INTERVAL.toMillis() * repeat / repeatCount);
       Polling.sleepFor(
           Duration.ofMillis(
               Math.floorMod(
                   faultMillis - System.currentTimeMillis(), CHECKPOINT_INTERVAL.toMillis())));
       long startMillis = System.currentTimeMillis() - CHECKPOINT_INTERVAL.toMillis();
-      if (freezes) {
-        node.freezeProcess();
-      } else {
-        node.killProcess();
+      RecordedJob.printEvent(node.getId() + " is " + Ascii.toLowerCase(fault.name()));
+      switch (fault) {
+        case KILLED -> node.killProcess();
+        case FROZEN -> node.freezeProcess();
+        case STOPPED -> node.stopProcess();
       }
       Polling.sleepFor(OUTAGE);
       long restartMillis = System.currentTimeMillis();
@@ -130,15 +186,14 @@ final class FailoverCommand implements Callable<Integer> {
       Polling.sleepFor(SETTLING_TIME);
       long endMillis = System.currentTimeMillis();
       job.waitForSavedRows();
-      CheckpointHistory history = new CheckpointHistory();
-      history.addCheckpoints(job.admin().getHistory(JOB_NAME, 0));
+      CheckpointHistory history = readHistory(job);
       outageMillis.add(computeMaximum(history, startMillis, restartMillis));
       returnMillis.add(computeMaximum(history, restartMillis, endMillis));
     }
     long targetMillis = requireNonNull(TARGET_MILLIS.get(role));
     System.out.printf(
         "%s %s: longest checkpoint in ms %s, and after its return %s; target %s%n",
-        role.getName(), freezes ? "frozen" : "killed", outageMillis, returnMillis, targetMillis);
+        role.getName(), Ascii.toLowerCase(fault.name()), outageMillis, returnMillis, targetMillis);
     return Math.max(Collections.max(outageMillis), Collections.max(returnMillis)) <= targetMillis;
   }
 
