@@ -12,6 +12,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.sql.Connection;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -65,6 +66,13 @@ final class FakeEndpoint implements Endpoint {
   /** Has no effect, because a fake connection needs no handshake. */
   @Override
   public void connect(String address) {}
+
+  /** Keepalives are not simulated as messages, so only a frozen peer is silent. */
+  @Override
+  public long getSilenceNanos(String address) {
+    FakeEndpoint server = network.findListener(address);
+    return server == null ? 0 : server.node.getFrozenNanos();
+  }
 
   @Override
   public void listen(String address, RequestHandler requestHandler) {

@@ -24,6 +24,7 @@ public final class FakeNode implements NodeRuntime {
   private int processorCount = 2;
   private long maxTaskDelayNanos = 100_000;
   private long wallClockOffsetMillis;
+  private long freezeNanos;
   private boolean frozen;
   private boolean stopped;
 
@@ -91,6 +92,7 @@ public final class FakeNode implements NodeRuntime {
 
   /** Suspends every thread, as SIGSTOP does. */
   public void freeze() {
+    freezeNanos = frozen ? freezeNanos : cluster.getNanoTime();
     frozen = true;
   }
 
@@ -103,6 +105,11 @@ public final class FakeNode implements NodeRuntime {
 
   public boolean isFrozen() {
     return frozen;
+  }
+
+  /** Returns how long this node has been frozen, or 0 if it is not frozen. */
+  long getFrozenNanos() {
+    return frozen ? cluster.getNanoTime() - freezeNanos : 0;
   }
 
   public boolean isStopped() {

@@ -15,6 +15,9 @@ import java.util.concurrent.CompletableFuture;
  * repeated.
  */
 public interface Endpoint extends AutoCloseable {
+  /** See {@link #getSilenceNanos}. */
+  Duration KEEPALIVE_INTERVAL = Duration.ofMillis(20);
+
   /** Returns the loop that owns this endpoint. */
   EventLoop getLoop();
 
@@ -52,6 +55,14 @@ public interface Endpoint extends AutoCloseable {
     connect(address);
     return CompletableFuture.completedFuture(true);
   }
+
+  /**
+   * Returns the time since the peer at {@code address} last sent anything, or 0 without a
+   * connection. A peer that is receiving or handling a request with a payload sends a keepalive
+   * every {@link #KEEPALIVE_INTERVAL}, so a longer silence distinguishes a frozen or unreachable
+   * peer from one with a slow disk or link. Must be called on the loop.
+   */
+  long getSilenceNanos(String address);
 
   /**
    * Serves requests on {@code address}. Returns once it is bound; must not be called on the loop.

@@ -28,6 +28,9 @@ final class Append {
   /** By replica index, whether the append waits for that replica to have room. */
   final boolean[] withheld;
 
+  /** By replica index, when the last request was sent. */
+  final long[] replicaSentNanos;
+
   int missingReplicaCount;
   long lastAcknowledgementNanos;
 
@@ -49,6 +52,7 @@ final class Append {
     this.endsCut = frames.stream().anyMatch(IndexFrame.class::isInstance);
     this.missingReplicaCount = blob.replicas.size();
     this.attemptNumbers = new int[missingReplicaCount];
+    this.replicaSentNanos = new long[missingReplicaCount];
     this.withheld = new boolean[missingReplicaCount];
   }
 

@@ -53,6 +53,7 @@ final class AppendSender {
 
   private void sendToReplica(Append append, int replicaIndex) {
     TargetBlob blob = append.blob;
+    append.replicaSentNanos[replicaIndex] = loop.getNanoTime();
     int attemptNumber = append.attemptNumbers[replicaIndex];
     loop.handleOutcome(
         context.blobClient.appendFrames(

@@ -64,7 +64,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     this.listener = listener;
     this.standbys = new StandbyBlobs(context, loop, writer, this);
     this.sender = new AppendSender(context, loop, inFlightAppends, this);
-    this.hedgeTimer = new HedgeTimer(loop, options, inFlightAppends, this::switchFromSlowReplicas);
+    this.hedgeTimer = new HedgeTimer(loop, context, inFlightAppends, this::switchFromSlowReplicas);
   }
 
   /** Allocates the first blob and its standbys ahead of the first frame. */
@@ -318,8 +318,9 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   }
 
   /** Without a standby that avoids the slow replicas, waiting for them is the fastest option. */
-  private void switchFromSlowReplicas(Append append) {
-    List<String> slowNodes = append.blob.findLaggingNodes(append.endOffset);
+  private void switchFromSlowReplicas(HedgeTimer.SlowReplicas slow) {
+    Append append = slow.append();
+    List<String> slowNodes = slow.nodeIds();
     standbys.suspectNodes(slowNodes);
     TargetBlob standby = standbys.takeWarmStandby(slowNodes);
     if (standby == null) {
@@ -327,13 +328,14 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
       return;
     }
     long nowNanos = loop.getNanoTime();
-    hedgeTimer.recordSwitch();
+    hedgeTimer.recordSwitch(slow);
     switchBlob(
-        "%s lagged %d ms behind the other replicas of blob %s"
+        "%s lagged %d ms behind the other replicas of blob %s%s"
             .formatted(
                 slowNodes,
                 Duration.ofNanos(nowNanos - append.lastAcknowledgementNanos).toMillis(),
-                append.blob.id));
+                append.blob.id,
+                slow.silent() ? " and sent no keepalive" : ""));
     openBlob = standby;
     flushFrames();
   }

@@ -1,6 +1,6 @@
 package io.epochlog.client.writer;
 
-import java.time.Duration;
+import io.epochlog.rpc.Endpoint;
 
 /**
  * How long a replica may lag behind the others before the writer switches blobs. The delay follows
@@ -13,21 +13,21 @@ final class HedgeDelay {
    */
   private static final long NANOS_PER_BYTE = 31;
 
-  private static final long SWITCH_DECAY_NANOS = Duration.ofSeconds(2).toNanos();
+  /** Five keepalives, which exceeds the pauses of a blob node's garbage collector. */
+  private static final long MIN_SILENCE_NANOS = 5 * Endpoint.KEEPALIVE_INTERVAL.toNanos();
 
   /** More recent switches than this raise the delay above its usual maximum. */
   private static final int TOLERATED_SWITCH_COUNT = 4;
 
-  private static final int MAX_SWITCH_COUNT = 8;
   private static final int CHECKPOINT_DELAY_DIVISOR = 4;
 
   private final long minNanos;
   private final long maxNanos;
+  private final SwitchCounter allSwitches = new SwitchCounter();
+  private final SwitchCounter silenceSwitches = new SwitchCounter();
   private long meanLatencyNanos;
   private long meanLagNanos;
   private long lagDeviationNanos;
-  private int switchCount;
-  private long lastSwitchNanos;
 
   HedgeDelay(UploadOptions options) {
     minNanos = options.minHedgeDelay().toNanos();
@@ -44,20 +44,20 @@ final class HedgeDelay {
     meanLagNanos += (sampleNanos - meanLagNanos) / 8;
   }
 
-  void recordSwitch(long nowNanos) {
-    switchCount = Math.min(MAX_SWITCH_COUNT, countRecentSwitches(nowNanos) + 1);
-    lastSwitchNanos = nowNanos;
+  void recordSwitch(long nowNanos, boolean causedBySilence) {
+    allSwitches.recordSwitch(nowNanos);
+    if (causedBySilence) {
+      silenceSwitches.recordSwitch(nowNanos);
+    }
   }
 
   /** Returns the delay, whose minimum is lower if {@code checkpointWaiting}. */
   long getDelayNanos(long appendBytes, long nowNanos, boolean checkpointWaiting) {
-    int recentCount = countRecentSwitches(nowNanos);
     long floorNanos = checkpointWaiting ? minNanos / CHECKPOINT_DELAY_DIVISOR : minNanos;
     long baseNanos = Math.max(floorNanos, meanLagNanos + 4 * lagDeviationNanos);
-    long limitNanos = maxNanos << Math.max(0, recentCount - TOLERATED_SWITCH_COUNT);
     // Resending takes about as long as an append, so an earlier switch would rarely finish sooner.
     long resendNanos = meanLatencyNanos * 2;
-    return Math.max(resendNanos, Math.min(baseNanos << recentCount, limitNanos))
+    return Math.max(resendNanos, applyBackoff(baseNanos, allSwitches, nowNanos))
         + appendBytes * NANOS_PER_BYTE;
   }
 
@@ -67,9 +67,18 @@ final class HedgeDelay {
         getDelayNanos(appendBytes, nowNanos, false), maxNanos + appendBytes * NANOS_PER_BYTE);
   }
 
-  private int countRecentSwitches(long nowNanos) {
-    return switchCount == 0
-        ? 0
-        : (int) Math.max(0, switchCount - (nowNanos - lastSwitchNanos) / SWITCH_DECAY_NANOS);
+  /**
+   * Returns how long a replica may send nothing, not even a keepalive. Waiting for such a replica
+   * is no alternative to resending, so the latency of appends has no influence. The mean lag allows
+   * for a replica that is farther away than the others.
+   */
+  long getSilenceLimitNanos(long nowNanos) {
+    return applyBackoff(MIN_SILENCE_NANOS + meanLagNanos, silenceSwitches, nowNanos);
+  }
+
+  private long applyBackoff(long baseNanos, SwitchCounter switches, long nowNanos) {
+    int recentCount = switches.countRecentSwitches(nowNanos);
+    return Math.min(
+        baseNanos << recentCount, maxNanos << Math.max(0, recentCount - TOLERATED_SWITCH_COUNT));
   }
 }

@@ -2,9 +2,12 @@ package io.epochlog.client.writer;
 
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.core.runtime.ScheduledTask;
+import io.epochlog.rpc.Endpoint;
 import java.time.Duration;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +16,13 @@ import org.jspecify.annotations.Nullable;
  * Confined to the writer's loop.
  */
 final class HedgeTimer {
+  /**
+   * The replicas for which {@code append} should wait no longer.
+   *
+   * @param silent whether they have sent nothing, not even a keepalive
+   */
+  record SlowReplicas(Append append, List<String> nodeIds, boolean silent) {}
+
   /** A timer that is this late means that this process was paused, and has replies to read. */
   private static final Duration PAUSE_THRESHOLD = Duration.ofMillis(20);
 
@@ -23,9 +33,10 @@ final class HedgeTimer {
   private static final int PROGRESSING_DELAY_FACTOR = 4;
 
   private final EventLoop loop;
+  private final Endpoint endpoint;
   private final HedgeDelay delay;
   private final Deque<Append> inFlightAppends;
-  private final Consumer<Append> onExpired;
+  private final Consumer<SlowReplicas> onExpired;
   private @Nullable ScheduledTask timer;
   private long dueNanos;
 
@@ -35,11 +46,12 @@ final class HedgeTimer {
   /** Creates a timer. {@code inFlightAppends} is a live view, in the order of sending. */
   HedgeTimer(
       EventLoop loop,
-      UploadOptions options,
+      WriterContext context,
       Deque<Append> inFlightAppends,
-      Consumer<Append> onExpired) {
+      Consumer<SlowReplicas> onExpired) {
     this.loop = loop;
-    this.delay = new HedgeDelay(options);
+    this.delay = new HedgeDelay(context.uploadOptions);
+    this.endpoint = context.endpoint;
     this.inFlightAppends = inFlightAppends;
     this.onExpired = onExpired;
     this.resumeNanos = loop.getNanoTime();
@@ -54,8 +66,8 @@ final class HedgeTimer {
     return !detectPause() && late && append.sentNanos - resumeNanos >= 0;
   }
 
-  void recordSwitch() {
-    delay.recordSwitch(loop.getNanoTime());
+  void recordSwitch(SlowReplicas cause) {
+    delay.recordSwitch(loop.getNanoTime(), cause.silent());
   }
 
   /** Sets the timer for the oldest append, if some replica has acknowledged it. */
@@ -71,6 +83,27 @@ final class HedgeTimer {
   }
 
   private long computeRemainingNanos(Append append) {
+    long remainingNanos = computeRemainingLagNanos(append);
+    for (int index = 0; index < append.blob.replicas.size(); index++) {
+      remainingNanos = Math.min(remainingNanos, computeRemainingSilenceNanos(append, index));
+    }
+    return remainingNanos;
+  }
+
+  /** A replica that has refused an append sends no keepalives while the resend is delayed. */
+  private long computeRemainingSilenceNanos(Append append, int replicaIndex) {
+    if (!append.isAwaiting(replicaIndex) || append.blob.resendScheduled[replicaIndex]) {
+      return Long.MAX_VALUE;
+    }
+    long nowNanos = loop.getNanoTime();
+    long silenceNanos =
+        Math.min(
+            nowNanos - append.replicaSentNanos[replicaIndex],
+            endpoint.getSilenceNanos(append.blob.replicas.get(replicaIndex).getAddress()));
+    return delay.getSilenceLimitNanos(nowNanos) - silenceNanos;
+  }
+
+  private long computeRemainingLagNanos(Append append) {
     long nowNanos = loop.getNanoTime();
     // An overloaded replica gets the full delay, which includes the wait before a resend.
     boolean checkpointWaiting =
@@ -79,21 +112,21 @@ final class HedgeTimer {
         delay.getDelayNanos(append.getLength(), nowNanos, checkpointWaiting)
             * append.missingReplicaCount;
     long lagNanos = nowNanos - append.lastAcknowledgementNanos;
-    long silenceNanos = Math.min(lagNanos, findLongestSilenceNanos(append, nowNanos));
-    return Math.min(delayNanos - silenceNanos, PROGRESSING_DELAY_FACTOR * delayNanos - lagNanos);
+    long stallNanos = Math.min(lagNanos, findLongestStallNanos(append, nowNanos));
+    return Math.min(delayNanos - stallNanos, PROGRESSING_DELAY_FACTOR * delayNanos - lagNanos);
   }
 
   /** Returns the longest time for which an awaited replica has acknowledged nothing. */
-  private static long findLongestSilenceNanos(Append append, long nowNanos) {
+  private static long findLongestStallNanos(Append append, long nowNanos) {
     TargetBlob blob = append.blob;
     long longestNanos = 0;
     for (int index = 0; index < blob.replicas.size(); index++) {
       if (append.isAwaiting(index)) {
-        long silenceNanos =
+        long stallNanos =
             blob.acknowledgedLengths[index] == 0
                 ? Long.MAX_VALUE
                 : nowNanos - blob.acknowledgementNanos[index];
-        longestNanos = Math.max(longestNanos, silenceNanos);
+        longestNanos = Math.max(longestNanos, stallNanos);
       }
     }
     return longestNanos;
@@ -110,17 +143,32 @@ final class HedgeTimer {
 
   private void scheduleTimer(Append append, long delayNanos) {
     dueNanos = loop.getNanoTime() + delayNanos;
-    timer =
-        loop.schedule(
-            Duration.ofNanos(delayNanos),
-            () -> {
-              if (detectPause() && !append.deferred) {
-                append.deferred = true;
-                scheduleTimer(append, PAUSE_THRESHOLD.toNanos());
-              } else {
-                timer = null;
-                onExpired.accept(append);
-              }
-            });
+    timer = loop.schedule(Duration.ofNanos(delayNanos), () -> handleTimer(append));
+  }
+
+  private void handleTimer(Append append) {
+    boolean paused = detectPause();
+    // A keepalive moves the deadline without restarting the timer.
+    long remainingNanos = computeRemainingNanos(append);
+    if (remainingNanos > 0) {
+      scheduleTimer(append, remainingNanos);
+    } else if (paused && !append.deferred) {
+      append.deferred = true;
+      scheduleTimer(append, PAUSE_THRESHOLD.toNanos());
+    } else {
+      timer = null;
+      onExpired.accept(findSlowReplicas(append));
+    }
+  }
+
+  private SlowReplicas findSlowReplicas(Append append) {
+    List<String> silentNodeIds =
+        IntStream.range(0, append.blob.replicas.size())
+            .filter(index -> computeRemainingSilenceNanos(append, index) <= 0)
+            .mapToObj(append.blob.nodeIds::get)
+            .toList();
+    return silentNodeIds.isEmpty()
+        ? new SlowReplicas(append, append.blob.findLaggingNodes(append.endOffset), false)
+        : new SlowReplicas(append, silentNodeIds, true);
   }
 }

@@ -59,6 +59,32 @@ class BlobSwitchTest {
   }
 
   @Test
+  void switchesFromFrozenReplicaWithoutWaitingForSlowAppends() {
+    fixture.delayAppendReplies(message -> Duration.ofMillis(300));
+    fixture.appendBlocks(60);
+    fixture.runForMillis(400);
+    fixture.blobNodes.getNode("blob-0").freeze();
+
+    // One latency for the other replicas and one for the resend; the lag rule would add two.
+    assertThat(getBlobIds(fixture.completeCheckpoint(Duration.ofMillis(620)))).hasSize(2);
+  }
+
+  @Test
+  void switchesFromFrozenReplicaWhileAnotherIsSlow() {
+    fixture.delayAppendReplies(
+        message ->
+            Duration.ofMillis(
+                message.sender().equals("blob-1")
+                        && message.request().getAppendBlob().getBlobId() == 1
+                    ? 2000
+                    : 0));
+    fixture.blobNodes.getNode("blob-0").freeze();
+    fixture.appendBlocks(2);
+
+    assertThat(getBlobIds(fixture.completeCheckpoint(Duration.ofMillis(120)))).doesNotContain(1L);
+  }
+
+  @Test
   void rotatesWithoutResendingWhileLateReplicaKeepsAcknowledging() {
     fixture.appendBlocks(40);
     fixture.runForMillis(100);

@@ -45,6 +45,7 @@ final class ClientConnection extends Connection {
   private final Map<Long, OpenCall> openCalls = new LinkedHashMap<>();
   private @Nullable CompletableFuture<?> warmUp;
   private long lastCallId;
+  private long lastReadNanos;
   private boolean transportReady;
   private boolean calledSinceRead;
   private int silentTicks;
@@ -63,6 +64,7 @@ final class ClientConnection extends Connection {
     super(context);
     this.address = address;
     this.onClosed = onClosed;
+    this.lastReadNanos = context.loop().getNanoTime();
   }
 
   /** Takes the payload's reference, unless it refuses the call with an {@link RpcException}. */
@@ -96,6 +98,10 @@ final class ClientConnection extends Connection {
       warmUp = starter.get();
     }
     return warmUp;
+  }
+
+  long getSilenceNanos() {
+    return context.loop().getNanoTime() - lastReadNanos;
   }
 
   @Override
@@ -152,6 +158,7 @@ final class ClientConnection extends Connection {
 
   @Override
   void recordRead() {
+    lastReadNanos = context.loop().getNanoTime();
     silentTicks = 0;
     pingTicks = -1;
     calledSinceRead = false;

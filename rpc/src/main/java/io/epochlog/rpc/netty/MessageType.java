@@ -8,6 +8,7 @@ enum MessageType {
   RESPONSE,
   /** From a client. The server's transport answers with {@link #PONG}. */
   PING,
+  /** From a server, as the answer to {@link #PING} or as a keepalive. */
   PONG,
   /** The next fragment of the one unfinished message. */
   CONTINUATION

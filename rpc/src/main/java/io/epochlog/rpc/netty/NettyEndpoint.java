@@ -156,6 +156,13 @@ final class NettyEndpoint implements Endpoint {
     return getOrOpenConnection(address).startWarmUpOnce(() -> sendPadding(address));
   }
 
+  @Override
+  public long getSilenceNanos(String address) {
+    checkOnLoop();
+    ClientConnection connection = clients.get(address);
+    return connection == null ? 0 : connection.getSilenceNanos();
+  }
+
   private CompletableFuture<Boolean> sendPadding(String address) {
     Request request = Request.newBuilder().setWarmUp(Empty.getDefaultInstance()).build();
     ByteBuf padding = getAllocator().directBuffer(WARM_UP_BYTES).writeZero(WARM_UP_BYTES);

@@ -1,5 +1,6 @@
 package io.epochlog.rpc.netty;
 
+import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RequestHandler;
 import io.epochlog.rpc.RpcException;
@@ -30,6 +31,11 @@ final class ServerConnection extends Connection {
   private final Consumer<ServerConnection> onClosed;
   private int idleTicks;
 
+  /** The requests with a payload that are being received or handled. */
+  private int payloadRequestCount;
+
+  private boolean keepaliveScheduled;
+
   ServerConnection(
       EndpointContext context,
       Channel channel,
@@ -52,7 +58,7 @@ final class ServerConnection extends Connection {
   @Override
   boolean admitCall(WireHeader header) {
     if (header.type() == MessageType.PING) {
-      queueReply(new OutboundMessage(MessageType.PONG, 0, NO_ENVELOPE));
+      sendPong();
       return false;
     }
     if (header.type() != MessageType.REQUEST) {
@@ -64,13 +70,46 @@ final class ServerConnection extends Connection {
       return false;
     }
     budget.addMessage(header.getBodyBytes());
+    if (header.payloadBytes() > 0) {
+      payloadRequestCount++;
+      scheduleKeepalive();
+    }
     return true;
+  }
+
+  private void releaseRequest(WireHeader header) {
+    context.requestBudget().removeMessage(header.getBodyBytes());
+    if (header.payloadBytes() > 0) {
+      payloadRequestCount--;
+    }
+  }
+
+  /**
+   * The server sends keepalives unasked, because a ping would wait behind the client's payloads.
+   */
+  private void scheduleKeepalive() {
+    if (!keepaliveScheduled) {
+      keepaliveScheduled = true;
+      context.loop().schedule(Endpoint.KEEPALIVE_INTERVAL, this::sendKeepalive);
+    }
+  }
+
+  private void sendKeepalive() {
+    keepaliveScheduled = false;
+    if (payloadRequestCount > 0 && !isClosed()) {
+      sendPong();
+      scheduleKeepalive();
+    }
+  }
+
+  private void sendPong() {
+    queueReply(new OutboundMessage(MessageType.PONG, 0, NO_ENVELOPE));
   }
 
   @Override
   public void abandonMessage(WireHeader header) {
     if (header.type() == MessageType.REQUEST) {
-      context.requestBudget().removeMessage(header.getBodyBytes());
+      releaseRequest(header);
     }
   }
 
@@ -121,7 +160,7 @@ final class ServerConnection extends Connection {
   }
 
   private void finishRequest(WireHeader request, Reply reply, @Nullable Throwable failure) {
-    context.requestBudget().removeMessage(request.getBodyBytes());
+    releaseRequest(request);
     if (failure != null) {
       Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
       if (!(cause instanceof RpcException)) {

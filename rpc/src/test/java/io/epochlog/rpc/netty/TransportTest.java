@@ -121,6 +121,39 @@ class TransportTest {
   }
 
   @Test
+  void sendsKeepalivesWhileRequestWithPayloadIsOpen() throws IOException {
+    CompletableFuture<Reply> heldReply = new CompletableFuture<>();
+    CompletableFuture<Long> arrivalNanos = new CompletableFuture<>();
+    String address =
+        startServer(
+            server,
+            (request, payload) -> {
+              payload.release();
+              arrivalNanos.complete(System.nanoTime());
+              return heldReply;
+            });
+    // With this tick interval the caller sends no ping.
+    Endpoint caller =
+        network.createEndpoint(
+            PLAINTEXT,
+            new TransportOptions(
+                MEBIBYTE, MEBIBYTE, MEBIBYTE, MEBIBYTE, Duration.ofHours(1), true));
+    CompletableFuture<Reply> reply =
+        sendRequest(caller, address, createAppend(0), createPayload(1));
+    long thresholdNanos = arrivalNanos.join() + 3 * Endpoint.KEEPALIVE_INTERVAL.toNanos();
+    Supplier<Boolean> hasReadSinceThreshold =
+        () -> System.nanoTime() - thresholdNanos > caller.getSilenceNanos(address);
+
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> CompletableFuture.supplyAsync(hasReadSinceThreshold, caller.getLoop()).join());
+
+    assertThat(reply).isNotDone();
+    heldReply.complete(new Reply(LoopbackNetwork.EMPTY));
+    reply.join().payload().release();
+  }
+
+  @Test
   void deliversEnvelopeLargerThanOneFragment() throws IOException {
     ReadBlobRequest.Builder read = ReadBlobRequest.newBuilder();
     LongStream.range(0, 500_000).forEach(read::addOffsets);
