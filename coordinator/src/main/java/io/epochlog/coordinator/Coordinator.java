@@ -12,27 +12,39 @@ import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RequestHandler;
 import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.Empty;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.RpcError;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The coordinator role without I/O: the replicated metadata, and a {@link Leader} while this node
  * leads. Confined to its loop.
  */
 public final class Coordinator implements ReplicatedStateMachine, RequestHandler {
+  private static final Logger EVENT_LOGGER = LoggerFactory.getLogger(Term.class);
+  private static final int MAX_PROBE_HOLD_MILLIS = 1_000;
+
   private final NodeId self;
   private final EventLoop loop;
   private final RandomGenerator random;
   private final ReplicatedLog log;
   private final CoordinatorOptions options;
   private final MetadataStateMachine stateMachine = new MetadataStateMachine();
+  private final Map<Long, CompletableFuture<Reply>> heldProbes = new LinkedHashMap<>();
+  private long lastProbeNumber;
   private @Nullable Leader leader;
 
   /** Creates a follower with empty metadata. */
@@ -73,8 +85,17 @@ public final class Coordinator implements ReplicatedStateMachine, RequestHandler
   @Override
   public void startLeading() {
     stopLeading();
-    leader = new Leader(self, new Term(loop, random, log, options, stateMachine));
+    leader = new Leader(self, new Term(loop, random, log, options, stateMachine, EVENT_LOGGER));
     leader.start();
+    // The commit of this term's first entry has just confirmed the leadership.
+    Response empty = Response.newBuilder().setEmpty(Empty.getDefaultInstance()).build();
+    heldProbes.values().forEach(probe -> probe.complete(new Reply(empty)));
+    heldProbes.clear();
+  }
+
+  /** Completes once a change of leader would delay no checkpoint, or after about a second. */
+  CompletableFuture<Void> prepareHandover() {
+    return leader == null ? CompletableFuture.completedFuture(null) : leader.prepareHandover();
   }
 
   @Override
@@ -90,20 +111,39 @@ public final class Coordinator implements ReplicatedStateMachine, RequestHandler
   public CompletableFuture<Reply> handleRequest(Request request, ByteBuf payload) {
     payload.release();
     if (leader == null) {
-      String leaderId =
-          log.findLeader().filter(id -> !id.equals(self)).map(NodeId::value).orElse("");
-      return CompletableFuture.failedFuture(
-          new RpcException(
-              RpcError.newBuilder()
-                  .setCode(ErrorCode.NOT_LEADER)
-                  .setMessage(self + " is not the leader")
-                  .setLeaderId(leaderId)
-                  .build()));
+      int holdMillis = Math.min(request.getProbeLeader().getHoldMs(), MAX_PROBE_HOLD_MILLIS);
+      return holdMillis > 0
+          ? holdProbe(Duration.ofMillis(holdMillis))
+          : CompletableFuture.failedFuture(createNotLeaderError());
     }
     try {
       return leader.handleRequest(request).thenApply(response -> new Reply(response.build()));
     } catch (RpcException refusal) {
       return CompletableFuture.failedFuture(refusal);
     }
+  }
+
+  private CompletableFuture<Reply> holdProbe(Duration holdDuration) {
+    CompletableFuture<Reply> probe = new CompletableFuture<>();
+    long probeNumber = ++lastProbeNumber;
+    heldProbes.put(probeNumber, probe);
+    loop.schedule(
+        holdDuration,
+        () -> {
+          if (heldProbes.remove(probeNumber) != null) {
+            probe.completeExceptionally(createNotLeaderError());
+          }
+        });
+    return probe;
+  }
+
+  private RpcException createNotLeaderError() {
+    String leaderId = log.findLeader().filter(id -> !id.equals(self)).map(NodeId::value).orElse("");
+    return new RpcException(
+        RpcError.newBuilder()
+            .setCode(ErrorCode.NOT_LEADER)
+            .setMessage(self + " is not the leader")
+            .setLeaderId(leaderId)
+            .build());
   }
 }

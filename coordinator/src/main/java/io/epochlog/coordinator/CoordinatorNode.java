@@ -18,8 +18,10 @@ import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,12 @@ import org.jspecify.annotations.Nullable;
 /** A coordinator on real sockets and files. */
 public final class CoordinatorNode implements AutoCloseable {
   private static final int MAX_IO_THREAD_COUNT = 8;
+
+  /** Applies only if the loop is blocked; {@link Coordinator#prepareHandover} ends earlier. */
+  private static final Duration HANDOVER_WAIT_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Lets the node join its group first. */
+  private static final Duration WARM_UP_DELAY = Duration.ofSeconds(1);
 
   private final DataDirectory directory;
   private final NodeRuntime runtime;
@@ -76,11 +84,24 @@ public final class CoordinatorNode implements AutoCloseable {
               config.nodeId(), endpoint.getLoop(), runtime.createRandom(), log, options);
       endpoint.listen(config.listenAddress(), routeRequests(log, coordinator));
       log.start(coordinator);
+      scheduleWarmUp(runtime);
       return new CoordinatorNode(directory, runtime, log, endpoint.getLoop(), coordinator);
     } catch (IOException | RuntimeException failure) {
       closeResources(directory, runtime, log);
       throw failure;
     }
+  }
+
+  /** The warm-up has its own thread, so that it delays no Raft request. */
+  private static void scheduleWarmUp(NodeRuntime runtime) {
+    Endpoint endpoint = runtime.createEndpoint("warm-up");
+    EventLoop loop = endpoint.getLoop();
+    loop.schedule(
+        WARM_UP_DELAY,
+        () ->
+            new LeaderWarmUp(loop, runtime.createRandom())
+                .runTerm()
+                .whenComplete((_, _) -> endpoint.close()));
   }
 
   private static RequestHandler routeRequests(RatisLog log, Coordinator coordinator) {
@@ -115,9 +136,18 @@ public final class CoordinatorNode implements AutoCloseable {
   public synchronized void close() {
     if (!closed) {
       closed = true;
+      waitForHandoverTime();
       log.transferLeadership();
       closeResources(directory, runtime, log);
     }
+  }
+
+  private void waitForHandoverTime() {
+    CompletableFuture.supplyAsync(coordinator::prepareHandover, loop)
+        .thenCompose(Function.identity())
+        .completeOnTimeout(null, HANDOVER_WAIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionally(_ -> null)
+        .join();
   }
 
   private static void closeResources(

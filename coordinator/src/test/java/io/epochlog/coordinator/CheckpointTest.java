@@ -3,13 +3,13 @@ package io.epochlog.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochlog.rpc.proto.Empty;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.PollWriterResponse;
+import io.epochlog.rpc.proto.ProbeLeaderRequest;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.ReportLaneRequest;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
@@ -62,7 +62,8 @@ class CheckpointTest {
 
   @Test
   void answersTheProbeThatFindsANewLeader() {
-    Request.Builder probe = Request.newBuilder().setProbeLeader(Empty.getDefaultInstance());
+    Request.Builder probe =
+        Request.newBuilder().setProbeLeader(ProbeLeaderRequest.getDefaultInstance());
 
     assertThat(coordinator.call(probe).hasEmpty()).isTrue();
   }

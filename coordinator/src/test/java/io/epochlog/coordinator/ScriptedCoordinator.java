@@ -175,6 +175,10 @@ final class ScriptedCoordinator implements ReplicatedLog {
     coordinator.startLeading();
   }
 
+  Coordinator getCoordinator() {
+    return coordinator;
+  }
+
   void stopNode(String nodeId) {
     liveWorkers.remove(nodeId);
     liveBlobNodes.remove(nodeId);

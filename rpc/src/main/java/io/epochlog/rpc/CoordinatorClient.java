@@ -5,7 +5,6 @@ import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.config.CoordinatorAddress;
-import io.epochlog.rpc.proto.Empty;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
@@ -24,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A frozen or partitioned leader looks like a long poll, so timeouts cannot detect it quickly.
  * Instead, while calls are open and no leader has answered for {@link Options#probeDelay}, the
- * client probes the coordinators in turn. Once another one answers as leader, every open call is
- * resent to it.
+ * client probes all coordinators. Once another one answers as leader, every open call is resent to
+ * it.
  */
 public final class CoordinatorClient implements AutoCloseable {
   /**
@@ -35,12 +34,16 @@ public final class CoordinatorClient implements AutoCloseable {
    * @param probeDelay how long calls may go unanswered before probing starts
    * @param leaderProbeDelay replaces {@code probeDelay} until a call to the known leader fails. It
    *     exceeds the longest poll, or every idle client would probe a healthy group.
+   * @param probeInterval the least time between two probes of one coordinator
+   * @param probeHoldDuration how long a follower holds a probe, which it answers as soon as it is
+   *     elected. If positive, probing also starts at once when a call to the known leader fails.
    */
   public record Options(
       Duration attemptTimeout,
       Duration probeDelay,
       Duration leaderProbeDelay,
       Duration probeInterval,
+      Duration probeHoldDuration,
       Duration initialRetryDelay,
       Duration maxRetryDelay) {
     /** The production values. */
@@ -49,7 +52,8 @@ public final class CoordinatorClient implements AutoCloseable {
             Duration.ofSeconds(1),
             Duration.ofMillis(500),
             Duration.ofMillis(500),
-            Duration.ofMillis(75),
+            Duration.ofMillis(200),
+            Duration.ofMillis(500),
             Duration.ofMillis(4),
             Duration.ofMillis(100));
 
@@ -59,7 +63,8 @@ public final class CoordinatorClient implements AutoCloseable {
             MAX_POLL_DURATION.plusMillis(200),
             DEFAULT.probeDelay(),
             MAX_POLL_DURATION,
-            Duration.ofMillis(250),
+            Duration.ofMillis(750),
+            Duration.ZERO,
             DEFAULT.initialRetryDelay(),
             DEFAULT.maxRetryDelay());
 
@@ -72,7 +77,8 @@ public final class CoordinatorClient implements AutoCloseable {
             FOLLOWER.attemptTimeout(),
             DEFAULT.probeDelay(),
             MAX_POLL_DURATION,
-            Duration.ofMillis(750),
+            Duration.ofSeconds(1),
+            Duration.ZERO,
             Duration.ofMillis(50),
             Duration.ofMillis(250));
   }
@@ -80,8 +86,6 @@ public final class CoordinatorClient implements AutoCloseable {
   /** The longest time for which the leader of a large cluster holds a writer's or a lane's poll. */
   public static final Duration MAX_POLL_DURATION = Duration.ofMillis(1300);
 
-  private static final Request PROBE =
-      Request.newBuilder().setProbeLeader(Empty.getDefaultInstance()).build();
   private static final int NONE = -1;
 
   /** How much longer than {@link Options#maxRetryDelay} a call waits once probes have started. */
@@ -94,6 +98,7 @@ public final class CoordinatorClient implements AutoCloseable {
   private final List<CoordinatorAddress> coordinators;
   private final RandomGenerator random;
   private final Options options;
+  private final LeaderProber prober;
   private final Set<Call> openCalls = new LinkedHashSet<>();
   private final List<CoordinatorClient> followers = new ArrayList<>();
 
@@ -103,7 +108,9 @@ public final class CoordinatorClient implements AutoCloseable {
   /** The coordinator that last answered as leader. */
   private int leaderIndex = NONE;
 
-  private int probeIndex;
+  /** Whether a call to the known leader has failed, and no leader has answered since. */
+  private boolean lostLeader;
+
   private boolean awaitingLeader;
   private long awaitingSinceNanos;
   private long nextConnectNanos;
@@ -125,6 +132,8 @@ public final class CoordinatorClient implements AutoCloseable {
     this.coordinators = cluster.coordinators();
     this.random = random;
     this.options = options;
+    this.prober =
+        new LeaderProber(endpoint, coordinators, options, this::isSearching, this::confirmLeader);
   }
 
   /**
@@ -173,6 +182,7 @@ public final class CoordinatorClient implements AutoCloseable {
   private void confirmLeader(int index) {
     boolean changed = index != leaderIndex;
     leaderIndex = index;
+    lostLeader = false;
     targetIndex = index;
     awaitingLeader = !openCalls.isEmpty();
     awaitingSinceNanos = loop.getNanoTime();
@@ -202,6 +212,10 @@ public final class CoordinatorClient implements AutoCloseable {
     return coordinators.size() > 1 && getNanosUntilProbing() <= 0;
   }
 
+  private boolean isSearching() {
+    return !openCalls.isEmpty() && (lostLeader || isProbing());
+  }
+
   private long getNanosUntilProbing() {
     Duration delay = leaderIndex == NONE ? options.probeDelay() : options.leaderProbeDelay();
     return awaitingSinceNanos + delay.toNanos() - loop.getNanoTime();
@@ -225,31 +239,8 @@ public final class CoordinatorClient implements AutoCloseable {
       scheduleProbe(Duration.ofNanos(Math.min(remainingNanos, options.probeDelay().toNanos())));
       return;
     }
-    probeIndex = (probeIndex + 1) % coordinators.size();
-    sendProbe(probeIndex, true);
+    prober.startProbes();
     scheduleProbe(options.probeInterval());
-  }
-
-  private void sendProbe(int index, boolean followHint) {
-    long silenceStartNanos = awaitingSinceNanos;
-    endpoint
-        .call(coordinators.get(index).rpcAddress(), PROBE, options.attemptTimeout())
-        .whenComplete(
-            (reply, failure) -> {
-              // A reply that arrives after some leader has answered is stale.
-              boolean current = !closed && silenceStartNanos == awaitingSinceNanos;
-              if (failure == null) {
-                reply.payload().release();
-                if (current) {
-                  confirmLeader(index);
-                }
-              } else if (current && followHint) {
-                int hintIndex = findHint(RpcException.convertFailure(failure));
-                if (hintIndex != NONE && hintIndex != leaderIndex) {
-                  sendProbe(hintIndex, false);
-                }
-              }
-            });
   }
 
   private int findHint(RpcException failure) {
@@ -264,6 +255,8 @@ public final class CoordinatorClient implements AutoCloseable {
   private void changeTarget(int failedIndex, RpcException failure) {
     if (failedIndex == leaderIndex) {
       leaderIndex = NONE;
+      lostLeader = coordinators.size() > 1 && !options.probeHoldDuration().isZero();
+      prober.startProbes();
     }
     if (failedIndex == targetIndex) {
       int hintIndex = findHint(failure);

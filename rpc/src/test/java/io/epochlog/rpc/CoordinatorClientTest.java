@@ -21,9 +21,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
@@ -45,6 +47,7 @@ class CoordinatorClientTest {
           Duration.ofMillis(50),
           Duration.ofMillis(50),
           Duration.ofMillis(10),
+          Duration.ZERO,
           Duration.ofMillis(1),
           Duration.ofMillis(10));
 
@@ -54,6 +57,7 @@ class CoordinatorClientTest {
   private final Queue<ErrorCode> leaderErrors = new ConcurrentLinkedQueue<>();
   private final AtomicInteger countedRequestCount = new AtomicInteger();
   private final AtomicInteger probeCount = new AtomicInteger();
+  private final Map<String, CompletableFuture<Reply>> heldProbes = new ConcurrentHashMap<>();
   private volatile String leaderId = "c2";
   private volatile String frozenId = "";
   private volatile CompletableFuture<Void> longPoll = CompletableFuture.completedFuture(null);
@@ -90,7 +94,7 @@ class CoordinatorClientTest {
             endpoint,
             cluster,
             new SplittableRandom(2),
-            new CoordinatorClient.Options(never, never, never, never, never, never));
+            new CoordinatorClient.Options(never, never, never, never, Duration.ZERO, never, never));
     client.addFollower(follower);
     callForLeader(TIMEOUT).join();
     frozenId = "c2";
@@ -133,6 +137,27 @@ class CoordinatorClientTest {
     leaderId = "c0";
 
     assertThat(call.join()).isEqualTo("c0");
+  }
+
+  @Test
+  void findsSuccessorThroughHeldProbeWithoutRetry() {
+    Duration never = OPTIONS.attemptTimeout();
+    leaderId = "c0";
+    client =
+        new CoordinatorClient(
+            endpoint,
+            cluster,
+            new SplittableRandom(2),
+            new CoordinatorClient.Options(never, never, never, never, never, never, never));
+    callForLeader(TIMEOUT).join();
+    leaderId = "";
+    CompletableFuture<String> call = callForLeader(TIMEOUT);
+    await().atMost(TIMEOUT).until(() -> heldProbes.size() == 3);
+
+    leaderId = "c2";
+    heldProbes.get("c2").complete(new Reply(LoopbackNetwork.EMPTY));
+
+    assertThat(call.join()).isEqualTo("c2");
   }
 
   @Test
@@ -196,6 +221,9 @@ class CoordinatorClientTest {
       return new CompletableFuture<>();
     }
     if (!id.equals(leaderId)) {
+      if (request.getProbeLeader().getHoldMs() > 0) {
+        return heldProbes.computeIfAbsent(id, key -> new CompletableFuture<>());
+      }
       throw new RpcException(
           RpcError.newBuilder().setCode(ErrorCode.NOT_LEADER).setLeaderId(leaderId).build());
     }

@@ -152,6 +152,14 @@ public final class BlobNodeRegistry {
     extents.forEach(extent -> growthActiveNanos.putLast(extent.getBlobId(), term.getActiveNanos()));
   }
 
+  /**
+   * Returns whether {@code nodeId} is the only registered node without a heartbeat in this term.
+   */
+  public boolean isLastUnknownNode(String nodeId) {
+    return !sessions.containsKey(nodeId)
+        && sessions.size() + 1 == term.getState().getBlobNodes().size();
+  }
+
   /** Returns whether nodes in enough failure domains can take a new blob. */
   public boolean canPlaceBlobs() {
     return hasEnoughDomains(placeableNodes);

@@ -90,6 +90,19 @@ final class ClusterController {
     flushBackgroundCommands();
   }
 
+  /**
+   * A new leader's first generation waits for the last node, and should not also wait for a tick.
+   */
+  private void advanceSoon() {
+    term.getLoop()
+        .execute(
+            () -> {
+              if (!term.isStopped()) {
+                advance();
+              }
+            });
+  }
+
   private void advanceReadBudget() {
     readBudget.advance(
         log ->
@@ -107,6 +120,10 @@ final class ClusterController {
     }
   }
 
+  CompletableFuture<Void> prepareHandover() {
+    return new HandoverTimer(term, backgroundCommands, this::getNanosUntilBarrier).waitForGap();
+  }
+
   void stop() {
     jobsByLogId.values().forEach(JobController::stop);
     readBudget.stop();
@@ -115,6 +132,9 @@ final class ClusterController {
   }
 
   CompletableFuture<PollAssignmentsResponse> pollAssignments(PollAssignmentsRequest poll) {
+    if (workers.isLastUnknownWorker(poll.getWorker().getNodeId())) {
+      advanceSoon();
+    }
     workers.recordPoll(poll);
     return assignmentPolls.answerPoll(
         poll.getLeaving() || poll.getVersion() != term.getAssignmentVersion(),
@@ -130,6 +150,9 @@ final class ClusterController {
   }
 
   BlobHeartbeatResponse recordBlobHeartbeat(BlobHeartbeatRequest heartbeat) {
+    if (blobs.getNodes().isLastUnknownNode(heartbeat.getNode().getNodeId())) {
+      advanceSoon();
+    }
     Duration delay = Duration.ofNanos(getNanosUntilBarrier());
     return blobs.recordHeartbeat(heartbeat).toBuilder()
         .setNextBarrierInMs(delay.compareTo(MAX_ANNOUNCED_BARRIER_DELAY) > 0 ? 0 : delay.toMillis())

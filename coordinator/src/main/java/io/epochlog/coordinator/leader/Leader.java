@@ -76,6 +76,11 @@ public final class Leader {
     cluster.stop();
   }
 
+  /** Completes once a change of leader would delay no checkpoint, or after about a second. */
+  public CompletableFuture<Void> prepareHandover() {
+    return cluster.prepareHandover();
+  }
+
   /** Answers a request, or throws or fails with an {@link RpcException}. */
   public CompletableFuture<Response.Builder> handleRequest(Request request) {
     Response.Builder response = Response.newBuilder();

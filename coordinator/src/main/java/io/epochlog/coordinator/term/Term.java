@@ -18,11 +18,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The resources that the leader's components share until leadership is lost. */
 public final class Term {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Term.class);
   private static final int MAX_EVENT_COUNT = 100;
 
   /** A gap between ticks counts for at most this many tick intervals. */
@@ -33,6 +31,7 @@ public final class Term {
   private final ReplicatedLog log;
   private final CoordinatorOptions options;
   private final MetadataStateMachine stateMachine;
+  private final Logger eventLogger;
   private final Queue<ClusterEvent> events = EvictingQueue.create(MAX_EVENT_COUNT);
   private long lastTickNanos;
   private long activeNanos;
@@ -46,12 +45,14 @@ public final class Term {
       RandomGenerator random,
       ReplicatedLog log,
       CoordinatorOptions options,
-      MetadataStateMachine stateMachine) {
+      MetadataStateMachine stateMachine,
+      Logger eventLogger) {
     this.loop = loop;
     this.random = random;
     this.log = log;
     this.options = options;
     this.stateMachine = stateMachine;
+    this.eventLogger = eventLogger;
     lastTickNanos = loop.getNanoTime();
     // A random origin keeps a worker from mistaking another term's version for this one's.
     assignmentVersion = random.nextLong(1, Long.MAX_VALUE / 2);
@@ -139,7 +140,7 @@ public final class Term {
 
   /** Logs {@code message} and keeps it for the status. */
   public void recordEvent(String message) {
-    LOGGER.info("{}", message);
+    eventLogger.info("{}", message);
     events.add(
         ClusterEvent.newBuilder().setTimeMs(loop.getWallTimeMillis()).setMessage(message).build());
   }

@@ -139,6 +139,14 @@ public final class WorkerRegistry {
     return term.hasElapsed(0, term.getOptions().workerTimeout());
   }
 
+  /**
+   * Returns whether {@code nodeId} is the only registered worker that has not polled in this term.
+   */
+  public boolean isLastUnknownWorker(String nodeId) {
+    return !sessions.containsKey(nodeId)
+        && sessions.size() + 1 == term.getState().getWorkers().size();
+  }
+
   /** Returns whether a worker of {@code plan} may be alive without having found this leader yet. */
   public boolean isWaitingForWorkers(Plan plan) {
     return !hasHeartbeatsFromLiveWorkers()

@@ -9,9 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.RpcException;
-import io.epochlog.rpc.proto.Empty;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.GetStatusRequest;
+import io.epochlog.rpc.proto.ProbeLeaderRequest;
 import io.epochlog.rpc.proto.Request;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 
 class IoThreadsTest {
   private static final Request PROBE =
-      Request.newBuilder().setProbeLeader(Empty.getDefaultInstance()).build();
+      Request.newBuilder().setProbeLeader(ProbeLeaderRequest.getDefaultInstance()).build();
   private static final Request STATUS =
       Request.newBuilder().setGetStatus(GetStatusRequest.getDefaultInstance()).build();
 

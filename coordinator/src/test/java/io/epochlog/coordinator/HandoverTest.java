@@ -1,0 +1,86 @@
+package io.epochlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.core.id.Epoch;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.ProbeLeaderRequest;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class HandoverTest {
+  private final ScriptedCoordinator scripted = new ScriptedCoordinator(job -> job);
+  private final Coordinator coordinator = scripted.getCoordinator();
+
+  @Test
+  void answersHeldProbeWhenElected() {
+    coordinator.stopLeading();
+    CompletableFuture<Response> probe = sendProbe(500);
+    scripted.runFor(Duration.ofMillis(400));
+    assertThat(probe).isNotDone();
+
+    coordinator.startLeading();
+
+    assertThat(probe).isCompletedWithValueMatching(Response::hasEmpty);
+  }
+
+  @Test
+  void refusesProbeAfterLimitedHoldDuration() {
+    coordinator.stopLeading();
+    assertThat(sendProbe(0)).isCompletedExceptionally();
+    CompletableFuture<Response> probe = sendProbe(Integer.MAX_VALUE);
+
+    scripted.runFor(Duration.ofMillis(1001));
+
+    assertThat(RpcException.convertFailure(probe.exceptionNow()).getCode())
+        .isEqualTo(ErrorCode.NOT_LEADER);
+  }
+
+  @Test
+  void waitsForOpenCheckpointAndReplicatesItsCompletionTime() {
+    scripted.sendReport(scripted.awaitBarrier("worker-0"));
+    ReportPhaseRequest.Builder lastReport = scripted.awaitBarrier("worker-1");
+    CompletableFuture<Void> prepared = coordinator.prepareHandover();
+    scripted.runFor(Duration.ofMillis(300));
+    assertThat(prepared).isNotDone();
+
+    scripted.sendReport(lastReport);
+    scripted.runFor(Duration.ofMillis(20));
+
+    assertThat(prepared).isDone();
+    assertThat(scripted.getState().getJob("job").getHistory().getRecordsAfter(new Epoch(0)))
+        .singleElement()
+        .matches(checkpoint -> checkpoint.hasCompletedAtMs());
+  }
+
+  @Test
+  void stopsWaitingForCheckpointThatDoesNotComplete() {
+    scripted.awaitBarrier("worker-0");
+    CompletableFuture<Void> prepared = coordinator.prepareHandover();
+
+    scripted.runFor(Duration.ofMillis(1300));
+
+    assertThat(prepared).isDone();
+  }
+
+  @Test
+  void warmUpReachesAllocationOfBlob() {
+    CompletableFuture<Response> allocation =
+        new LeaderWarmUp(scripted.getLoop(), new SplittableRandom(1)).runTerm();
+
+    scripted.runFor(Duration.ofSeconds(2));
+
+    assertThat(allocation.resultNow().getAllocateBlobs().getBlobsList()).hasSize(1);
+  }
+
+  private CompletableFuture<Response> sendProbe(int holdMillis) {
+    return scripted.send(
+        Request.newBuilder().setProbeLeader(ProbeLeaderRequest.newBuilder().setHoldMs(holdMillis)));
+  }
+}
