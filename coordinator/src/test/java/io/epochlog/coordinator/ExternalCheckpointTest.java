@@ -279,6 +279,15 @@ class ExternalCheckpointTest {
   }
 
   @Test
+  void firstWriterLeavesCreditForThoseThatOpenLater() {
+    commit(createNext(INITIAL, low.stageCut(10), high.stageCut(10)));
+    coordinator.runFor(Duration.ofSeconds(2));
+
+    assertThat(openWriter("first", 0, 4).pollCredit(false)).isEqualTo(4000);
+    assertThat(openWriter("second", 4, 8).pollCredit(false)).isEqualTo(4000);
+  }
+
+  @Test
   void jobWithASourceRefusesOutsideWriters() {
     ScriptedCoordinator withSource = new ScriptedCoordinator(job -> job);
 

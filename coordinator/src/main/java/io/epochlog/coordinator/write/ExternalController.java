@@ -73,6 +73,7 @@ public final class ExternalController {
   private final SortedMap<Long, Session> sessions = new TreeMap<>();
   private List<Session> creditHolders = List.of();
   private CreditAllocator credit = new CreditAllocator(0);
+  private long heldVnodeCount;
   private long stagedBytes;
   private long announcedEpoch;
 
@@ -259,6 +260,7 @@ public final class ExternalController {
   private void divideCredit(List<Session> holders) {
     creditHolders.forEach(session -> session.creditIndex = NO_CREDIT_INDEX);
     creditHolders = holders;
+    heldVnodeCount = holders.stream().mapToLong(session -> session.attempt.getVnodes().getSize()).sum();
     credit = new CreditAllocator(holders.size());
     for (int index = 0; index < holders.size(); index++) {
       Session session = holders.get(index);
@@ -267,6 +269,17 @@ public final class ExternalController {
       credit.confirmLimit(
           index, Math.max(session.grantedLimitBytes, session.lastPoll.getHeldCreditBytes()));
     }
+  }
+
+  /**
+   * Reserves the share of the vnodes that have no writer yet. Otherwise the first writer to open
+   * would hold all credit, and the next would wait for two of its polls to get a part back.
+   */
+  private long computeHoldersShare(long availableBytes) {
+    int vnodeCount = log.getSpec().getVnodeCount();
+    return heldVnodeCount >= vnodeCount
+        ? availableBytes
+        : availableBytes / vnodeCount * heldVnodeCount;
   }
 
   private PollWriterResponse createPollResponse(WriterId writer) {
@@ -278,7 +291,8 @@ public final class ExternalController {
             ? 0
             : credit.grantCredit(
                 session.creditIndex,
-                Math.min(diskBytes, capBytes - log.getBacklogBytes() - stagedBytes));
+                computeHoldersShare(
+ Math.min(diskBytes, capBytes - log.getBacklogBytes() - stagedBytes)));
     if (log.getBacklogRows() > 0 || diskBytes == 0) {
       session.extendedLimitBytes = 0;
     } else if (session.lastPoll.getBackpressured()) {
