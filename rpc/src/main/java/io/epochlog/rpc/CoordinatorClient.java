@@ -115,6 +115,7 @@ public final class CoordinatorClient implements AutoCloseable {
   private long awaitingSinceNanos;
   private long nextConnectNanos;
   private boolean probeScheduled;
+  private boolean sentAttempt;
   private boolean closed;
 
   /** Creates a client with the default options. */
@@ -169,6 +170,14 @@ public final class CoordinatorClient implements AutoCloseable {
     followers.add(follower);
   }
 
+  /** Tells {@code other}, a client of the same cluster on any loop, of the leader, if it is known. */
+  public void shareLeader(CoordinatorClient other) {
+    int index = leaderIndex;
+    if (index != NONE) {
+      other.loop.execute(() -> other.followLeader(index));
+    }
+  }
+
   /** Fails open and later calls with {@link ErrorCode#UNAVAILABLE}. The endpoint stays open. */
   @Override
   public void close() {
@@ -193,7 +202,7 @@ public final class CoordinatorClient implements AutoCloseable {
       coordinators.forEach(coordinator -> endpoint.connect(coordinator.rpcAddress()));
     }
     if (changed) {
-      followers.forEach(follower -> follower.loop.execute(() -> follower.followLeader(index)));
+      followers.forEach(this::shareLeader);
     }
     for (Call call : openCalls) {
       if (call.attemptIndex == NONE ? changed : call.attemptIndex != index) {
@@ -280,6 +289,9 @@ public final class CoordinatorClient implements AutoCloseable {
     /** The coordinator of the attempt in flight, or {@code NONE} between attempts. */
     private int attemptIndex = NONE;
 
+    /** The client's first attempt is a guess, so a hint in its reply is followed without delay. */
+    private boolean guessedLeader;
+
     private @Nullable ScheduledTask retry;
 
     Call(Request request, Duration timeout) {
@@ -292,6 +304,8 @@ public final class CoordinatorClient implements AutoCloseable {
       abandonAttempt();
       int number = attemptNumber;
       attemptIndex = targetIndex;
+      guessedLeader = !sentAttempt;
+      sentAttempt = true;
       long timeoutNanos = Math.min(attemptTimeoutNanos, deadlineNanos - loop.getNanoTime());
       endpoint
           .call(
@@ -316,7 +330,11 @@ public final class CoordinatorClient implements AutoCloseable {
       switch (failure.getCode()) {
         case NOT_LEADER, UNAVAILABLE -> {
           changeTarget(attemptIndex, failure);
-          retryAfterDelay(failure);
+          if (guessedLeader && findHint(failure) != NONE) {
+            sendAttempt();
+          } else {
+            retryAfterDelay(failure);
+          }
         }
         case TIMEOUT -> {
           // Probes decide whether the leader has changed.

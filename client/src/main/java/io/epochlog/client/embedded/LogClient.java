@@ -124,18 +124,26 @@ public final class LogClient implements AutoCloseable {
             .setLogId(log.getLogId())
             .setWorker(identity)
             .setVnodes(VnodeRanges.toMessage(vnodes));
-    long attempt =
-        sendRequest(Request.newBuilder().setOpenWriter(request)).getOpenWriter().getAttempt();
-    return new LogWriter(
-        runtime,
-        cluster,
-        WriterId.newBuilder()
-            .setLogId(log.getLogId())
-            .setGeneration(attempt)
-            .setWorker(identity)
-            .build(),
-        schema,
-        vnodes);
+    Endpoint writerEndpoint = runtime.createEndpoint("epochlog-writer-" + vnodes.start());
+    try {
+      CoordinatorClient writerCoordinator =
+          new CoordinatorClient(writerEndpoint, cluster, runtime.createRandom());
+      // The writer then connects while its attempt is replicated.
+      endpoint.getLoop().execute(() -> coordinator.shareLeader(writerCoordinator));
+      long attempt =
+          sendRequest(Request.newBuilder().setOpenWriter(request)).getOpenWriter().getAttempt();
+      WriterId id =
+          WriterId.newBuilder()
+              .setLogId(log.getLogId())
+              .setGeneration(attempt)
+              .setWorker(identity)
+              .build();
+      return new LogWriter(
+          writerEndpoint, writerCoordinator, runtime.createRandom(), id, schema, vnodes);
+    } catch (RuntimeException failure) {
+      writerEndpoint.close();
+      throw failure;
+    }
   }
 
   /**

@@ -16,10 +16,8 @@ import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.BlockingCalls;
 import io.epochlog.rpc.CoordinatorClient;
 import io.epochlog.rpc.Endpoint;
-import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.VnodeRanges;
-import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.StagedCutMessage;
@@ -36,6 +34,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,8 +79,11 @@ public final class LogWriter implements AutoCloseable {
   private int nextMeasuredRowCount;
   private boolean closed;
 
+  /** Takes ownership of {@code endpoint}, on which {@code coordinator} runs. */
   LogWriter(
-      NodeRuntime runtime, ClusterConfig cluster, WriterId id, Schema schema, VnodeRange vnodes) {
+      Endpoint endpoint, CoordinatorClient coordinator, RandomGenerator random, WriterId id, Schema schema, VnodeRange vnodes) {
+    this.endpoint = endpoint;
+    this.coordinator = coordinator;
     this.vnodes = vnodes;
     group = new RowBatch(schema);
     rows = new RowBatch(schema);
@@ -92,15 +94,13 @@ public final class LogWriter implements AutoCloseable {
                 .setNameFormat("epochlog-encoder-" + id.getGeneration())
                 .setDaemon(true)
                 .build());
-    endpoint = runtime.createEndpoint("epochlog-writer-" + id.getGeneration());
-    coordinator = new CoordinatorClient(endpoint, cluster, runtime.createRandom());
     WriterEvents listener = new WriterEvents();
     WriterContext context =
         new WriterContext(
             endpoint,
             coordinator,
             id.getWorker(),
-            runtime.createRandom(),
+            random,
             BufferOptions.DEFAULT,
             UploadOptions.DEFAULT,
             listener::handleFailure);

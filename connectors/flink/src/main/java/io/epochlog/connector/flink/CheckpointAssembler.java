@@ -66,7 +66,8 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
     keyGroupCountState.get().forEach(stored -> keyGroupCount = stored);
     cutCollector = new CutCollector();
     lastBarrierId = context.getRestoredCheckpointId().orElse(0);
-    try (LogClient log = address.connect()) {
+    try (LogLease lease = new LogLease(getRuntimeContext().getJobInfo().getJobId(), address)) {
+      LogClient log = lease.getClient();
       vnodeCount = log.getVnodes().getSize();
       lastCheckpoint = verifyStart(log, Iterables.getFirst(checkpointState.get(), null));
     }

@@ -1,7 +1,6 @@
 package io.epochlog.connector.flink;
 
 import io.epochlog.client.embedded.Checkpoint;
-import io.epochlog.client.embedded.LogClient;
 import org.apache.flink.api.connector.sink2.Committer;
 import org.apache.flink.api.connector.sink2.CommitterInitContext;
 import org.apache.flink.api.connector.sink2.Sink;
@@ -94,7 +93,7 @@ public final class EpochlogSink<T>
 
   @Override
   public SinkWriter<T> createWriter(WriterInitContext context) {
-    LogClient log = address.connect();
+    LogLease log = new LogLease(context.getJobInfo().getJobId(), address);
     try {
       return new SubtaskWriter<>(log, context, keySelector, mapper);
     } catch (RuntimeException failure) {
@@ -130,7 +129,7 @@ public final class EpochlogSink<T>
 
   @Override
   public Committer<Checkpoint> createCommitter(CommitterInitContext context) {
-    return new CheckpointCommitter(address);
+    return new CheckpointCommitter(new LogLease(context.getJobInfo().getJobId(), address));
   }
 
   @Override

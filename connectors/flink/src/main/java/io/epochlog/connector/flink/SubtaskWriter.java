@@ -1,6 +1,5 @@
 package io.epochlog.connector.flink;
 
-import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.LogWriter;
 import io.epochlog.client.embedded.PendingCut;
 import io.epochlog.core.row.RowBuilder;
@@ -16,7 +15,7 @@ import org.apache.flink.metrics.Counter;
 
 /** Writes one subtask's vnodes and stages a cut at each barrier. It has no Flink state. */
 final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
-  private final LogClient log;
+  private final LogLease log;
   private final KeySelector<T, ?> keySelector;
   private final RowMapper<T> mapper;
   private final BiConsumer<T, RowBuilder> columns;
@@ -27,7 +26,7 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
 
   /** Takes ownership of {@code log}. */
   SubtaskWriter(
-      LogClient log,
+      LogLease log,
       WriterInitContext context,
       KeySelector<T, ?> keySelector,
       RowMapper<T> mapper) {
@@ -38,12 +37,12 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
     TaskInfo task = context.getTaskInfo();
     partitioning =
         new KeyPartitioning(
-            log.getVnodes(),
+            log.getClient().getVnodes(),
             task.getMaxNumberOfParallelSubtasks(),
             task.getNumberOfParallelSubtasks(),
             task.getIndexOfThisSubtask());
     sentRecords = context.metricGroup().getNumRecordsSendCounter();
-    writer = log.openWriter(partitioning.getVnodes());
+    writer = log.getClient().openWriter(partitioning.getVnodes());
   }
 
   @Override
