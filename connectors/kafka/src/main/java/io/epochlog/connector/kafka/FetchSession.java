@@ -13,18 +13,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
-import org.apache.kafka.common.ClusterResource;
-import org.apache.kafka.common.ClusterResourceListener;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +34,7 @@ final class FetchSession implements AutoCloseable {
   private final KafkaOptions options;
   private final Fetcher fetcher;
   private final TopicAdmin admin;
-  private final MetadataWatcher metadata;
+  private final TopicIdWatcher topicIds;
   private final KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
   private final Map<ChunkQueue, Long> rejectionNanos = new HashMap<>();
   private final Set<TopicPartition> idlePartitions = new HashSet<>();
@@ -46,42 +42,15 @@ final class FetchSession implements AutoCloseable {
   private CompletableFuture<?> probe = CompletableFuture.completedFuture(null);
   private long probeNanos = System.nanoTime();
 
-  /**
-   * Requests the topic's id at each metadata update, so that the answer arrives during the fetch.
-   * Kafka tells a deserializer of those updates, if it implements the listener.
-   */
-  private static final class MetadataWatcher extends ByteBufferDeserializer
-      implements ClusterResourceListener {
-    private final TopicAdmin admin;
-    private final AtomicReference<@Nullable CompletableFuture<TopicDescription>> description =
-        new AtomicReference<>();
-
-    MetadataWatcher(TopicAdmin admin) {
-      this.admin = admin;
-    }
-
-    @Override
-    public void onUpdate(ClusterResource cluster) {
-      description.set(admin.requestDescription());
-    }
-
-    /** Waits for the id that was requested at the last update, unless it has been checked. */
-    void verifyTopicId() throws IOException {
-      CompletableFuture<TopicDescription> requested = description.getAndSet(null);
-      if (requested != null) {
-        admin.verifyTopicId(requested.join());
-      }
-    }
-  }
-
   FetchSession(KafkaOptions options, Fetcher fetcher, TopicAdmin admin) throws IOException {
     this.options = options;
     this.fetcher = fetcher;
     this.admin = admin;
-    metadata = new MetadataWatcher(admin);
+    topicIds = new TopicIdWatcher(options.topic());
     consumer =
         new KafkaConsumer<>(
-            options.client().loadProperties(), metadata, new ByteBufferDeserializer());
+            options.client().loadProperties(), topicIds, new ByteBufferDeserializer());
+    topicIds.attachConsumer(consumer);
   }
 
   void fetchUntilUnused() throws IOException, InterruptedException {
@@ -136,7 +105,7 @@ final class FetchSession implements AutoCloseable {
     }
     // A consumer follows the name of a recreated topic, at the old offsets and without an error.
     // It learns the new id only from a metadata update, so no record passes one unchecked.
-    metadata.verifyTopicId();
+    topicIds.verifyTopicIds(admin);
     records.nextOffsets().forEach((partition, next) -> queueRecords(partition, records, next));
   }
 

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -21,13 +20,19 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 
-/** Asks the brokers about the topic. A failure is unchecked, for {@link KafkaErrors}. */
+/**
+ * Asks the brokers about the topic. A failure is unchecked, for {@link KafkaErrors}. Not
+ * thread-safe.
+ */
 final class TopicAdmin implements AutoCloseable {
   private final KafkaOptions options;
+  private final Map<String, Object> properties;
 
-  /** Created on another thread, so that a consumer can start meanwhile. */
-  private final CompletableFuture<Admin> admin;
+  /** Created on first use, because a consumer needs it only for an error or an idle partition. */
+  private @Nullable Admin client;
 
   /** The topic's name now belongs to another topic, in which the stored offsets mean nothing. */
   static final class RecreatedTopicException extends IOException {
@@ -47,15 +52,11 @@ final class TopicAdmin implements AutoCloseable {
 
   TopicAdmin(KafkaOptions options) throws IOException {
     this.options = options;
-    Map<String, Object> properties = options.client().loadProperties();
+    properties = options.client().loadProperties();
     int timeoutMillis = (int) options.timeout().toMillis();
     properties.put(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, timeoutMillis);
     // The other half is for a second broker, if the first is frozen.
     properties.put(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, Math.ceilDiv(timeoutMillis, 2));
-    admin =
-        CompletableFuture.supplyAsync(
-            () -> Admin.create(properties),
-            task -> Thread.ofPlatform().daemon().name("kafka-admin-start").start(task));
   }
 
   /** Runs {@code query} on a connection of its own. */
@@ -70,28 +71,18 @@ final class TopicAdmin implements AutoCloseable {
 
   /** Describes the topic, and checks that it is the one that the job was submitted for. */
   TopicDescription describeTopic() throws RecreatedTopicException {
-    return verifyTopicId(requestDescription().join());
-  }
-
-  /** Asks for the topic's description, without waiting. */
-  CompletableFuture<TopicDescription> requestDescription() {
-    return admin.thenCompose(
-        client ->
-            requireNonNull(
-                    client
-                        .describeTopics(List.of(options.topic()))
-                        .topicNameValues()
-                        .get(options.topic()))
-                .toCompletionStage());
-  }
-
-  /** Returns {@code topic} if it is the one that the job was submitted for. */
-  TopicDescription verifyTopicId(TopicDescription topic) throws RecreatedTopicException {
-    String topicId = topic.topicId().toString();
-    if (!options.topicId().isEmpty() && !options.topicId().equals(topicId)) {
-      throw new RecreatedTopicException(options.topicId(), topicId);
-    }
+    var topics =
+        waitForResult(getClient().describeTopics(List.of(options.topic())).allTopicNames());
+    TopicDescription topic = requireNonNull(topics.get(options.topic()));
+    verifyTopicId(topic.topicId());
     return topic;
+  }
+
+  /** Throws unless {@code topicId} is the one that the job was submitted for. */
+  void verifyTopicId(Uuid topicId) throws RecreatedTopicException {
+    if (!options.topicId().isEmpty() && !options.topicId().equals(topicId.toString())) {
+      throw new RecreatedTopicException(options.topicId(), topicId.toString());
+    }
   }
 
   /** Returns each partition's offset at {@code position}, or its end if no record is that late. */
@@ -114,8 +105,7 @@ final class TopicAdmin implements AutoCloseable {
 
   /** Asks each partition's leader, without waiting. */
   ListOffsetsResult requestOffsets(Collection<TopicPartition> partitions, OffsetSpec position) {
-    return admin
-        .join()
+    return getClient()
         .listOffsets(
             partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> position)),
             new ListOffsetsOptions(IsolationLevel.READ_COMMITTED));
@@ -123,11 +113,16 @@ final class TopicAdmin implements AutoCloseable {
 
   @Override
   public void close() {
-    // A failed creation has nothing to close, and its users have received the failure.
-    Admin client = admin.exceptionally(_ -> null).join();
     if (client != null) {
       client.close(Duration.ZERO);
     }
+  }
+
+  private Admin getClient() {
+    if (client == null) {
+      client = Admin.create(properties);
+    }
+    return client;
   }
 
   private static <T> T waitForResult(KafkaFuture<T> future) {
