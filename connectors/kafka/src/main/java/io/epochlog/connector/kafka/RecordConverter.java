@@ -76,7 +76,8 @@ final class RecordConverter {
         throw new InputException("the value is empty; expected a JSON object");
       }
       row.endRow(tombstone ? Operation.DELETE : Operation.INSERT, vnodes);
-      if (end - start > MAX_RETAINED_TEXT_BYTES) {
+      // The parser also refers to data, which is a whole chunk, until it gets the next record.
+      if ((end == data.length ? end : end - start) > MAX_RETAINED_TEXT_BYTES) {
         objects = createObjectParser();
       }
     } catch (InputException | InvalidValueException e) {

@@ -1,0 +1,86 @@
+package io.epochlog.connector.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.SinkContract;
+import java.lang.management.ManagementFactory;
+import java.lang.ref.Reference;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.Test;
+
+class RecordConverterTest {
+  private static final Schema SCHEMA = SinkContract.createSchema("id int64", "name string");
+  private static final int LARGE_BYTES = 3 << 20;
+  private static final int CONVERTER_COUNT = 30;
+
+  /** A converter opens no connection. */
+  private static final KafkaOptions OPTIONS =
+      KafkaOptions.parse(
+          ConnectorOptions.create("kafka", Path.of("."))
+              .withOption("bootstrap_servers", "kafka.invalid:9092")
+              .withOption("topic", "events"));
+
+  @Test
+  void retainsNoBufferOfALargeRecord() {
+    assertNothingIsRetained(converter -> convertChunk(converter, List.of(1, LARGE_BYTES)));
+  }
+
+  @Test
+  void retainsNoBufferOfALargeRecordThatSmallOnesFollow() {
+    assertNothingIsRetained(
+        converter -> {
+          convertChunk(converter, List.of(LARGE_BYTES, 1));
+          convertChunk(converter, List.of(2, 3));
+        });
+  }
+
+  @Test
+  void retainsNoLargeChunkOfSmallRecords() {
+    assertNothingIsRetained(
+        converter -> convertChunk(converter, Collections.nCopies(LARGE_BYTES / 2048, 2048)));
+  }
+
+  /** Any retained buffer has at least {@link #LARGE_BYTES}, which is twice the limit. */
+  private static void assertNothingIsRetained(Consumer<RecordConverter> conversion) {
+    long heapBytesBefore = measureLiveHeapBytes();
+    List<RecordConverter> converters =
+        Stream.generate(() -> new RecordConverter(SCHEMA, OPTIONS)).limit(CONVERTER_COUNT).toList();
+
+    converters.forEach(conversion);
+
+    assertThat(measureLiveHeapBytes() - heapBytesBefore)
+        .isLessThan((long) CONVERTER_COUNT * LARGE_BYTES / 2);
+    Reference.reachabilityFence(converters);
+  }
+
+  private static void convertChunk(RecordConverter converter, List<Integer> nameLengths) {
+    List<ConsumerRecord<ByteBuffer, ByteBuffer>> records = new ArrayList<>();
+    for (int length : nameLengths) {
+      String value = "{\"id\": 1, \"name\": \"" + "x".repeat(length) + "\"}";
+      records.add(new ConsumerRecord<>("events", 0, records.size(), null, UTF_8.encode(value)));
+    }
+    RecordChunk chunk = RecordChunk.copyRecords(records, new PartitionPosition(records.size(), 0));
+    RowBatch rows = new RowBatch(SCHEMA);
+    for (int index = 0; index < nameLengths.size(); index++) {
+      converter.appendRow(chunk, index, rows, new VnodeRange(0, 1));
+      assertThat(rows.getColumn(1).getLength(index)).isEqualTo(nameLengths.get(index));
+    }
+  }
+
+  private static long measureLiveHeapBytes() {
+    ManagementFactory.getMemoryMXBean().gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+}
