@@ -170,7 +170,9 @@ public final class CoordinatorClient implements AutoCloseable {
     followers.add(follower);
   }
 
-  /** Tells {@code other}, a client of the same cluster on any loop, of the leader, if it is known. */
+  /**
+   * Tells {@code other}, a client of the same cluster on any loop, of the leader, if it is known.
+   */
   public void shareLeader(CoordinatorClient other) {
     int index = leaderIndex;
     if (index != NONE) {

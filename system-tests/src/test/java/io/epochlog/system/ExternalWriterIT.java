@@ -7,6 +7,7 @@ import io.epochlog.client.embedded.Checkpoint;
 import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.LogWriter;
 import io.epochlog.core.row.Operation;
+import io.epochlog.core.row.RowBatch;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.UpdateJobRequest;
 import java.nio.file.Files;
@@ -71,7 +72,10 @@ class ExternalWriterIT {
 
   private Checkpoint stageThroughFailures(LogClient log) throws Exception {
     try (LogWriter writer = log.openWriter()) {
-      writeRows(writer, 1000);
+      writeRows(writer, 999);
+      assertThatThrownBy(() -> writer.writeRows(createBatch(log, writer.getVnodes().end())))
+          .hasMessageContaining("outside the writer's");
+      writer.writeRows(createBatch(log, 0));
       writer.stageCut();
       assertThatThrownBy(() -> writer.writeRow(Operation.INSERT, row -> row.setString(0, "text")))
           .hasMessageContaining("id");
@@ -113,6 +117,12 @@ class ExternalWriterIT {
       cluster.runCommand("sink", "resume", "events", "local");
       return rowCount.get();
     }
+  }
+
+  private static RowBatch createBatch(LogClient log, int vnode) {
+    RowBatch batch = new RowBatch(log.getSchema());
+    batch.beginRow().setLong(0, 1).endRow(Operation.INSERT, vnode);
+    return batch;
   }
 
   private void writeRows(LogWriter writer, int rowCount) throws InterruptedException {

@@ -81,7 +81,12 @@ public final class LogWriter implements AutoCloseable {
 
   /** Takes ownership of {@code endpoint}, on which {@code coordinator} runs. */
   LogWriter(
-      Endpoint endpoint, CoordinatorClient coordinator, RandomGenerator random, WriterId id, Schema schema, VnodeRange vnodes) {
+      Endpoint endpoint,
+      CoordinatorClient coordinator,
+      RandomGenerator random,
+      WriterId id,
+      Schema schema,
+      VnodeRange vnodes) {
     this.endpoint = endpoint;
     this.coordinator = coordinator;
     this.vnodes = vnodes;
@@ -153,13 +158,28 @@ public final class LogWriter implements AutoCloseable {
   public <T> void writeRow(
       Operation operation, int vnode, T record, BiConsumer<T, RowBuilder> columns)
       throws InterruptedException {
-    if (!vnodes.contains(vnode)) {
-      throw new IllegalArgumentException("vnode " + vnode + " is outside the writer's " + vnodes);
-    }
+    checkVnode(vnode);
     RowBuilder row = beginRow();
     columns.accept(record, row);
     row.endRow(operation, vnode);
     flushIfFull();
+  }
+
+  /**
+   * Copies a batch of the log's schema, whose rows have their vnodes. Like a single row, it blocks
+   * at the backlog cap and is then admitted whole, so it should not exceed about 1 MiB.
+   */
+  public void writeRows(RowBatch batch) throws InterruptedException {
+    if (batch.isEmpty()) {
+      return;
+    }
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      checkVnode(batch.getVnode(row));
+    }
+    waitForAdmission();
+    flushGroup();
+    rows.appendRows(batch);
+    flushBatchIfFull();
   }
 
   /** Blocks until all rows so far are on three replicas and recorded. The cap does not delay it. */
@@ -217,12 +237,22 @@ public final class LogWriter implements AutoCloseable {
     }
   }
 
-  /** Capacity admits a whole batch, so that a cut never has to wait for it. */
+  private void checkVnode(int vnode) {
+    if (!vnodes.contains(vnode)) {
+      throw new IllegalArgumentException("vnode " + vnode + " is outside the writer's " + vnodes);
+    }
+  }
+
   private RowBuilder beginRow() throws InterruptedException {
+    waitForAdmission();
+    return group.beginRow();
+  }
+
+  /** Capacity admits a whole batch, so that a cut never has to wait for it. */
+  private void waitForAdmission() throws InterruptedException {
     if ((group.isEmpty() && rows.isEmpty()) || failure != null) {
       waitUntil(writer::hasCapacity);
     }
-    return group.beginRow();
   }
 
   private void flushIfFull() {
@@ -231,10 +261,14 @@ public final class LogWriter implements AutoCloseable {
       nextMeasuredRowCount = rowCount + Math.min(MAX_UNMEASURED_ROWS, rowCount / 8);
       if (measureBytes(group) >= GROUP_BYTES) {
         flushGroup();
-        if (measureBytes(rows) >= writer.getBatchBytes()) {
-          flushRows(encoderThread);
-        }
+        flushBatchIfFull();
       }
+    }
+  }
+
+  private void flushBatchIfFull() {
+    if (measureBytes(rows) >= writer.getBatchBytes()) {
+      flushRows(encoderThread);
     }
   }
 

@@ -1,9 +1,10 @@
 package io.epochlog.client.embedded;
 
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A cut whose staging has begun. A checkpoint may be created from {@code cut} at once, but must not
- * count as complete until {@code staging} has succeeded.
+ * count as complete until {@code staging} has succeeded. It completes on the writer's event loop,
+ * so a dependent action that blocks needs an executor.
  */
-public record PendingCut(StagedCut cut, Future<?> staging) {}
+public record PendingCut(StagedCut cut, CompletableFuture<?> staging) {}

@@ -260,7 +260,8 @@ public final class ExternalController {
   private void divideCredit(List<Session> holders) {
     creditHolders.forEach(session -> session.creditIndex = NO_CREDIT_INDEX);
     creditHolders = holders;
-    heldVnodeCount = holders.stream().mapToLong(session -> session.attempt.getVnodes().getSize()).sum();
+    heldVnodeCount =
+        holders.stream().mapToLong(session -> session.attempt.getVnodes().getSize()).sum();
     credit = new CreditAllocator(holders.size());
     for (int index = 0; index < holders.size(); index++) {
       Session session = holders.get(index);
@@ -292,7 +293,7 @@ public final class ExternalController {
             : credit.grantCredit(
                 session.creditIndex,
                 computeHoldersShare(
- Math.min(diskBytes, capBytes - log.getBacklogBytes() - stagedBytes)));
+                    Math.min(diskBytes, capBytes - log.getBacklogBytes() - stagedBytes)));
     if (log.getBacklogRows() > 0 || diskBytes == 0) {
       session.extendedLimitBytes = 0;
     } else if (session.lastPoll.getBackpressured()) {

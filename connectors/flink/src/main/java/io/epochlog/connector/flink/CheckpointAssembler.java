@@ -4,8 +4,6 @@ import com.google.common.collect.Iterables;
 import io.epochlog.client.embedded.Checkpoint;
 import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.StagedCut;
-import io.epochlog.rpc.RpcException;
-import io.epochlog.rpc.proto.ErrorCode;
 import java.util.List;
 import org.apache.flink.api.common.state.ListState;
 import org.apache.flink.api.common.state.ListStateDescriptor;
@@ -119,14 +117,8 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
       }
       return head;
     }
-    try {
-      log.verifyCheckpoint(restored);
-      return restored;
-    } catch (RpcException failure) {
-      throw failure.getCode() == ErrorCode.FAILED_PRECONDITION
-          ? new SuppressRestartsException(failure)
-          : failure;
-    }
+    CheckpointCommitter.suppressRestartsIfRefused(() -> log.verifyCheckpoint(restored));
+    return restored;
   }
 
   private void emitCheckpoint(long checkpointId, List<StagedCut> cuts) {

@@ -1,8 +1,12 @@
 package io.epochlog.connector.flink;
 
 import io.epochlog.client.embedded.Checkpoint;
+import io.epochlog.client.embedded.LogClient;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.ErrorCode;
 import java.util.Collection;
 import org.apache.flink.api.connector.sink2.Committer;
+import org.apache.flink.runtime.execution.SuppressRestartsException;
 
 /**
  * Commits checkpoints once Flink has completed them. Any failure fails the task, and Flink repeats
@@ -20,7 +24,19 @@ final class CheckpointCommitter implements Committer<Checkpoint> {
   @Override
   public void commit(Collection<CommitRequest<Checkpoint>> requests) {
     for (CommitRequest<Checkpoint> request : requests) {
-      log.getClient().commitCheckpoint(request.getCommittable());
+      LogClient client = log.getClient();
+      suppressRestartsIfRefused(() -> client.commitCheckpoint(request.getCommittable()));
+    }
+  }
+
+  /** Ends the job if the log refuses {@code call}, since a restart would meet the same refusal. */
+  static void suppressRestartsIfRefused(Runnable call) {
+    try {
+      call.run();
+    } catch (RpcException failure) {
+      throw failure.getCode() == ErrorCode.FAILED_PRECONDITION
+          ? new SuppressRestartsException(failure)
+          : failure;
     }
   }
 

@@ -124,7 +124,7 @@ public final class EpochlogSink<T>
       gatedCuts.uid("staging-gate");
       checkpoints.uid("checkpoint-assembler");
     }
-    return checkpoints.global();
+    return new CommitterInput(checkpoints);
   }
 
   @Override

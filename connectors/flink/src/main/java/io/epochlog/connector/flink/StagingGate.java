@@ -2,6 +2,9 @@ package io.epochlog.connector.flink;
 
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import org.apache.flink.configuration.CheckpointingOptions;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.core.execution.CheckpointingMode;
 import org.apache.flink.runtime.checkpoint.CheckpointOptions;
 import org.apache.flink.runtime.state.CheckpointStreamFactory;
 import org.apache.flink.runtime.state.SnapshotResult;
@@ -37,6 +40,15 @@ final class StagingGate extends AbstractStreamOperator<CommittableMessage<Writer
     }
   }
 
+  /** The last cut may still be in staging only if an aligned checkpoint follows, which waits. */
+  @Override
+  public void finish() throws Exception {
+    Future<?> staging = lastStaging;
+    if (staging != null && !isFinalCheckpointAligned()) {
+      staging.get();
+    }
+  }
+
   @Override
   public OperatorSnapshotFutures snapshotState(
       long checkpointId, long timestamp, CheckpointOptions options, CheckpointStreamFactory streams)
@@ -53,5 +65,16 @@ final class StagingGate extends AbstractStreamOperator<CommittableMessage<Writer
               }));
     }
     return snapshot;
+  }
+
+  /**
+   * Without alignment the assembler can reach the end of its input, and so take the last cut, ahead
+   * of a barrier that this operator passed before that cut.
+   */
+  private boolean isFinalCheckpointAligned() {
+    Configuration job = getContainingTask().getJobConfiguration();
+    return CheckpointingOptions.isCheckpointingEnabled(job)
+        && CheckpointingOptions.getCheckpointingMode(job) == CheckpointingMode.EXACTLY_ONCE
+        && job.get(CheckpointingOptions.ENABLE_CHECKPOINTS_AFTER_TASKS_FINISH);
   }
 }

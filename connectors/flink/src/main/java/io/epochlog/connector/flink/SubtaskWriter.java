@@ -1,48 +1,77 @@
 package io.epochlog.connector.flink;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.LogWriter;
 import io.epochlog.client.embedded.PendingCut;
+import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.row.RowBuilder;
+import io.epochlog.rpc.RpcException;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import org.apache.flink.api.common.TaskInfo;
 import org.apache.flink.api.connector.sink2.CommittingSinkWriter;
 import org.apache.flink.api.connector.sink2.WriterInitContext;
 import org.apache.flink.api.java.functions.KeySelector;
 import org.apache.flink.metrics.Counter;
+import org.jspecify.annotations.Nullable;
 
-/** Writes one subtask's vnodes and stages a cut at each barrier. It has no Flink state. */
+/**
+ * Writes one subtask's vnodes and stages a cut at each barrier. It has no Flink state. Its attempt
+ * opens while the first rows arrive, and closes during the final checkpoint.
+ */
 final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
+  /** With the byte limit, this bounds {@link #earlyRows} even if its rows have no value bytes. */
+  private static final int MAX_EARLY_ROW_COUNT = 1 << 16;
+
+  private static final int MAX_EARLY_BYTES = 1 << 20;
+
   private final LogLease log;
   private final KeySelector<T, ?> keySelector;
   private final RowMapper<T> mapper;
   private final BiConsumer<T, RowBuilder> columns;
   private final KeyPartitioning partitioning;
   private final Counter sentRecords;
-  private final LogWriter writer;
+  private final ExecutorService lifecycleThread =
+      Executors.newSingleThreadExecutor(
+          new ThreadFactoryBuilder().setNameFormat("epochlog-lifecycle").setDaemon(true).build());
+  private final Future<?> opening;
+
+  /** Set by {@link #lifecycleThread}, even if {@link #opening} is cancelled too late. */
+  private volatile @Nullable LogWriter writer;
+
+  /** The rows that precede the attempt, or null once {@link #writer} has them. */
+  private @Nullable RowBatch earlyRows;
+
   private boolean inputEnded;
 
   /** Takes ownership of {@code log}. */
   SubtaskWriter(
-      LogLease log,
-      WriterInitContext context,
-      KeySelector<T, ?> keySelector,
-      RowMapper<T> mapper) {
+      LogLease log, WriterInitContext context, KeySelector<T, ?> keySelector, RowMapper<T> mapper) {
     this.log = log;
     this.keySelector = keySelector;
     this.mapper = mapper;
     columns = mapper::setColumns;
+    LogClient client = log.getClient();
     TaskInfo task = context.getTaskInfo();
     partitioning =
         new KeyPartitioning(
-            log.getClient().getVnodes(),
+            client.getVnodes(),
             task.getMaxNumberOfParallelSubtasks(),
             task.getNumberOfParallelSubtasks(),
             task.getIndexOfThisSubtask());
     sentRecords = context.metricGroup().getNumRecordsSendCounter();
-    writer = log.getClient().openWriter(partitioning.getVnodes());
+    earlyRows = new RowBatch(client.getSchema());
+    opening = lifecycleThread.submit(() -> writer = client.openWriter(partitioning.getVnodes()));
   }
 
   @Override
@@ -53,7 +82,18 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
     } catch (Exception failure) {
       throw new IOException("the key selector failed", failure);
     }
-    writer.writeRow(mapper.getOperation(record), partitioning.computeVnode(key), record, columns);
+    int vnode = partitioning.computeVnode(key);
+    RowBatch rows = earlyRows;
+    if (rows != null
+        && !opening.isDone()
+        && rows.getRowCount() < MAX_EARLY_ROW_COUNT
+        && rows.getValueBytes() < MAX_EARLY_BYTES) {
+      RowBuilder row = rows.beginRow();
+      mapper.setColumns(record, row);
+      row.endRow(mapper.getOperation(record), vnode);
+    } else {
+      waitForWriter().writeRow(mapper.getOperation(record), vnode, record, columns);
+    }
     sentRecords.inc();
   }
 
@@ -63,21 +103,43 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
     inputEnded = endOfInput;
   }
 
+  /** {@link StagingGate} waits for the staging, also for that of the last cut. */
   @Override
   public Collection<WriterCut> prepareCommit() throws InterruptedException {
+    LogWriter open = waitForWriter();
+    PendingCut pending = open.beginStaging();
     if (inputEnded) {
-      // Without checkpoints, nothing else would wait before the commit and the close.
-      return List.of(new WriterCut(writer.stageCut(), partitioning.getKeyGroupCount()));
+      pending.staging().thenRunAsync(open::close, lifecycleThread);
     }
-    PendingCut pending = writer.beginStaging();
     return List.of(
         new WriterCut(pending.cut(), partitioning.getKeyGroupCount(), pending.staging()));
   }
 
   @Override
   public void close() {
+    opening.cancel(/* mayInterruptIfRunning= */ true);
+    lifecycleThread.shutdown();
+    Uninterruptibles.awaitTerminationUninterruptibly(lifecycleThread);
     try (log) {
-      writer.close();
+      LogWriter open = writer;
+      if (open != null) {
+        open.close();
+      }
     }
+  }
+
+  /** Returns the writer, which has all rows so far. */
+  private LogWriter waitForWriter() throws InterruptedException {
+    RowBatch rows = earlyRows;
+    if (rows != null) {
+      try {
+        opening.get();
+      } catch (ExecutionException failure) {
+        throw RpcException.convertFailure(failure);
+      }
+      requireNonNull(writer).writeRows(rows);
+      earlyRows = null;
+    }
+    return requireNonNull(writer);
   }
 }

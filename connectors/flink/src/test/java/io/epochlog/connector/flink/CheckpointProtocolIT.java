@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.epochlog.client.embedded.LogClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.functions.RichMapFunction;
 import org.apache.flink.api.common.state.CheckpointListener;
 import org.apache.flink.configuration.Configuration;
@@ -158,6 +160,38 @@ class CheckpointProtocolIT {
     assertJobFails(
         events -> events.rebalance().sinkTo(createSink().withPartitionedInput()),
         "remove withPartitionedInput()");
+  }
+
+  @Test
+  void committerIsChainedToTheAssembler() {
+    StreamExecutionEnvironment environment =
+        StreamExecutionEnvironment.createLocalEnvironment(configuration);
+    CountingJob.countEvents(environment, 1, 1).sinkTo(createSink());
+
+    assertThat(environment.getStreamGraph().getJobGraph().getVertices())
+        .filteredOn(vertex -> vertex.getName().contains("Committer"))
+        .singleElement()
+        .matches(vertex -> vertex.getName().contains("Checkpoint assembler"));
+  }
+
+  @Test
+  void clientIsSharedWithinAFlinkJobUntilItsLastLeaseCloses() {
+    LogAddress address = new LogAddress(fixture.getConfigFile(), jobName);
+    JobID flinkJob = new JobID();
+    LogClient shared;
+    try (LogLease last = new LogLease(flinkJob, address);
+        LogLease ofOtherJob = new LogLease(new JobID(), address)) {
+      LogLease first = new LogLease(flinkJob, address);
+      shared = first.getClient();
+      first.close();
+      first.close();
+
+      assertThat(last.getClient()).isSameAs(shared).isNotSameAs(ofOtherJob.getClient());
+      assertThat(shared.fetchLastCheckpoint().getEpoch()).isZero();
+    }
+    try (LogLease afterRestart = new LogLease(flinkJob, address)) {
+      assertThat(afterRestart.getClient()).isNotSameAs(shared);
+    }
   }
 
   private EpochlogSink<long[]> createSink() {

@@ -15,16 +15,44 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(300)
 class StagingGateTest {
+  private final Configuration configuration = new Configuration();
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void checkpointFailsWithTheStagingOfItsCut(boolean isChained) {
-    Configuration configuration = new Configuration();
     configuration.setString("execution.checkpointing.interval", "100ms");
     configuration.setString("pipeline.operator-chaining.enabled", Boolean.toString(isChained));
+
+    assertThatThrownBy(this::runJob)
+        .hasStackTraceContaining(isChained ? "tolerable failure threshold" : "injected fault");
+  }
+
+  /**
+   * Failed checkpoints are tolerated, so only the wait at the end of the input can fail the job.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "execution.checkpointing.interval, 0ms",
+    "execution.checkpointing.mode, AT_LEAST_ONCE",
+    "execution.checkpointing.checkpoints-after-tasks-finish, false",
+    "execution.runtime-mode, BATCH"
+  })
+  void endOfInputWaitsForTheStagingUnlessAnAlignedCheckpointFollows(String key, String value) {
+    configuration.setString("execution.checkpointing.interval", "1h");
+    configuration.setString("execution.checkpointing.tolerable-failed-checkpoints", "1000");
+    configuration.setString(key, value);
+
+    assertThatThrownBy(this::runJob)
+        .hasStackTraceContaining("StagingGate.finish")
+        .hasStackTraceContaining("injected fault");
+  }
+
+  private void runJob() throws Exception {
     configuration.setString("restart-strategy.type", "none");
     StreamExecutionEnvironment environment =
         StreamExecutionEnvironment.createLocalEnvironment(1, configuration);
@@ -35,9 +63,7 @@ class StagingGateTest {
                 StagingGateTest::createFailedCut,
                 CommittableMessageTypeInfo.of(() -> Serializers.WRITER_CUT));
     cuts.transform("gate", cuts.getType(), new StagingGate()).sinkTo(new DiscardingSink<>());
-
-    assertThatThrownBy(environment::execute)
-        .hasStackTraceContaining(isChained ? "tolerable failure threshold" : "injected fault");
+    environment.execute();
   }
 
   private static CommittableMessage<WriterCut> createFailedCut(long checkpointId) {
