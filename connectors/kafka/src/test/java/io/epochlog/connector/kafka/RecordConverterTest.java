@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
-import io.epochlog.testing.SinkContract;
 import java.lang.management.ManagementFactory;
-import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,7 +21,10 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 
 class RecordConverterTest {
-  private static final Schema SCHEMA = SinkContract.createSchema("id int64", "name string");
+  private static final Schema SCHEMA =
+      new Schema(
+          List.of(new Column("id", ColumnType.INT64), new Column("name", ColumnType.STRING)),
+          List.of());
   private static final int LARGE_BYTES = 3 << 20;
   private static final int CONVERTER_COUNT = 30;
 
@@ -62,7 +65,8 @@ class RecordConverterTest {
 
     assertThat(measureLiveHeapBytes() - heapBytesBefore)
         .isLessThan((long) CONVERTER_COUNT * LARGE_BYTES / 2);
-    Reference.reachabilityFence(converters);
+    // This use also keeps the converters reachable during the measurement.
+    converters.forEach(converter -> convertChunk(converter, List.of(1)));
   }
 
   private static void convertChunk(RecordConverter converter, List<Integer> nameLengths) {
