@@ -29,6 +29,9 @@ final class StagingGate extends AbstractStreamOperator<CommittableMessage<Writer
   /** Cuts are staged in order, so the last stands for all. */
   private transient @Nullable Future<?> lastStaging;
 
+  /** The staging that the previous checkpoint waited for. */
+  private transient @Nullable Future<?> checkpointedStaging;
+
   @Override
   public void processElement(StreamRecord<CommittableMessage<WriterCut>> element) {
     if (element.getValue() instanceof CommittableWithLineage<WriterCut> message) {
@@ -47,6 +50,16 @@ final class StagingGate extends AbstractStreamOperator<CommittableMessage<Writer
     if (staging != null && !isFinalCheckpointAligned()) {
       staging.get();
     }
+  }
+
+  /** After the end of the input, no call of the writer would report that a staging has failed. */
+  @Override
+  public void prepareSnapshotPreBarrier(long checkpointId) throws Exception {
+    Future<?> staging = checkpointedStaging;
+    if (staging != null && staging.isDone()) {
+      staging.get();
+    }
+    checkpointedStaging = lastStaging;
   }
 
   @Override

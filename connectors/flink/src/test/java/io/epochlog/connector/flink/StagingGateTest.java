@@ -13,6 +13,7 @@ import org.apache.flink.streaming.api.connector.sink2.CommittableWithLineage;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,7 +38,7 @@ class StagingGateTest {
    */
   @ParameterizedTest
   @CsvSource({
-    "execution.checkpointing.interval, 0ms",
+    "execution.checkpointing.interval, ABSENT",
     "execution.checkpointing.mode, AT_LEAST_ONCE",
     "execution.checkpointing.checkpoints-after-tasks-finish, false",
     "execution.runtime-mode, BATCH"
@@ -45,11 +46,22 @@ class StagingGateTest {
   void endOfInputWaitsForTheStagingUnlessAnAlignedCheckpointFollows(String key, String value) {
     configuration.setString("execution.checkpointing.interval", "1h");
     configuration.setString("execution.checkpointing.tolerable-failed-checkpoints", "1000");
-    configuration.setString(key, value);
+    configuration.removeKey(key);
+    if (!value.equals("ABSENT")) {
+      configuration.setString(key, value);
+    }
 
     assertThatThrownBy(this::runJob)
         .hasStackTraceContaining("StagingGate.finish")
         .hasStackTraceContaining("injected fault");
+  }
+
+  @Test
+  void failedStagingOfTheLastCutFailsTheTaskAlthoughFailedCheckpointsAreTolerated() {
+    configuration.setString("execution.checkpointing.interval", "100ms");
+    configuration.setString("execution.checkpointing.tolerable-failed-checkpoints", "1000");
+
+    assertThatThrownBy(this::runJob).hasStackTraceContaining("injected fault");
   }
 
   private void runJob() throws Exception {
