@@ -1,7 +1,5 @@
 package io.epochlog.testing;
 
-import static java.util.Objects.requireNonNull;
-
 import io.epochlog.client.connector.CoordinatedConnection;
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.Sink;
@@ -20,8 +18,6 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +30,11 @@ public final class SinkDriver implements AutoCloseable {
   private final SinkConnection connection;
   private final SinkClaim claim;
   private final Schema schema;
-  private final Map<Integer, Long> committedSequences = new TreeMap<>();
-  private final Map<Integer, Long> nextSequences = new TreeMap<>();
+
+  // Indexed by vnode. Benchmarks time commitRows, so its bookkeeping is as cheap as a reader's.
+  private final long[] committedSequences;
+  private final long[] nextSequences;
+
   private final RowBatch rows;
   private long epoch = 1;
   private long committedRowCount;
@@ -47,6 +46,8 @@ public final class SinkDriver implements AutoCloseable {
     this.claim = claim;
     this.schema = schema;
     this.rows = new RowBatch(schema);
+    committedSequences = new long[claim.vnodes().end()];
+    nextSequences = new long[claim.vnodes().end()];
   }
 
   /** Returns the connection under test. */
@@ -62,7 +63,8 @@ public final class SinkDriver implements AutoCloseable {
                 .mapToObj(vnode -> new VnodeProgress(vnode, new Epoch(0), 0))
                 .toList());
     for (VnodeProgress progress : stored) {
-      committedSequences.put(progress.vnode(), progress.nextSequence());
+      committedSequences[progress.vnode()] = progress.nextSequence();
+      nextSequences[progress.vnode()] = progress.nextSequence();
       epoch = Math.max(epoch, progress.epoch().value() + 1);
     }
     committedRowCount = stored.stream().mapToLong(VnodeProgress::nextSequence).sum();
@@ -81,7 +83,7 @@ public final class SinkDriver implements AutoCloseable {
 
   /** Returns the next sequence of {@code vnode}, as of the last claim or commit. */
   public long getCommittedSequence(int vnode) {
-    return requireNonNull(committedSequences.get(vnode));
+    return committedSequences[vnode];
   }
 
   /** Adds an insert to the next batch. Values have the classes that a column vector returns. */
@@ -108,9 +110,7 @@ public final class SinkDriver implements AutoCloseable {
       }
     }
     row.endRow(operation, vnode);
-    long sequence = nextSequences.getOrDefault(vnode, getCommittedSequence(vnode));
-    rows.getSequences()[rows.getRowCount() - 1] = sequence;
-    nextSequences.put(vnode, sequence + 1);
+    rows.getSequences()[rows.getRowCount() - 1] = nextSequences[vnode]++;
     return this;
   }
 
@@ -128,23 +128,22 @@ public final class SinkDriver implements AutoCloseable {
   public void commitRows() throws SinkException {
     writeRows();
     List<ProgressUpdate> updates = new ArrayList<>();
-    nextSequences.forEach(
-        (vnode, sequence) ->
-            updates.add(
-                new ProgressUpdate(
-                    getCommittedSequence(vnode),
-                    new VnodeProgress(vnode, new Epoch(epoch), sequence))));
+    long rowCount = 0;
+    for (int vnode = claim.vnodes().start(); vnode < nextSequences.length; vnode++) {
+      if (nextSequences[vnode] > committedSequences[vnode]) {
+        rowCount += nextSequences[vnode] - committedSequences[vnode];
+        updates.add(
+            new ProgressUpdate(
+                committedSequences[vnode],
+                new VnodeProgress(vnode, new Epoch(epoch), nextSequences[vnode])));
+      }
+    }
     connection.commitRows(updates);
-    long rowCount =
-        updates.stream()
-            .mapToLong(update -> update.progress().nextSequence() - update.expectedSequence())
-            .sum();
     if (connection instanceof CoordinatedConnection table) {
       commitStagedRows(table, table.stageRows(), rowCount);
     }
     committedRowCount += rowCount;
-    committedSequences.putAll(nextSequences);
-    nextSequences.clear();
+    System.arraycopy(nextSequences, 0, committedSequences, 0, nextSequences.length);
     epoch++;
   }
 

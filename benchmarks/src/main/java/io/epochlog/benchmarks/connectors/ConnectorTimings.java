@@ -28,7 +28,7 @@ public final class ConnectorTimings {
   private static final int MIN_ROUND_COUNT = 5;
 
   /** Short runs are repeated for this long, because their times vary more. */
-  private static final Duration MIN_DURATION = Duration.ofSeconds(5);
+  private static final Duration MIN_DURATION = Duration.ofSeconds(10);
 
   /** One row of {@link #SCHEMA}, whose count of payments is 1. */
   record Payment(String cardId, long amount, String merchant) {

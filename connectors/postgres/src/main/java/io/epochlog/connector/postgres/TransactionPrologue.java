@@ -12,7 +12,9 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The statements that precede a transaction's rows. They take one round trip, together with the
@@ -26,6 +28,10 @@ final class TransactionPrologue {
   private final Connection connection;
   private final String tableSql;
   private final String plainTableSql;
+
+  /** One for each kind of increment lock. They end with the connection. */
+  private final Map<List<String>, PreparedStatement> statements = new HashMap<>();
+
   private boolean isPlainTable;
 
   TransactionPrologue(Connection connection, TableName table, List<ColumnMapping> columns) {
@@ -66,24 +72,33 @@ final class TransactionPrologue {
    */
   SqlSession.TransactionStart executeStatements(
       BoundStatement progressUpdate, String incrementLockCall) throws SQLException {
-    String incrementSql =
-        incrementLockCall.isEmpty() ? "" : "; SELECT " + plainTableSql + ", " + incrementLockCall;
-    try (PreparedStatement statement =
-        connection.prepareStatement(
-            progressUpdate.sql() + tableSql + incrementSql + SAVEPOINT_SQL)) {
-      Statements.bindParameters(statement, progressUpdate.parameters().toArray());
-      statement.execute();
-      int progressRowCount = statement.getUpdateCount();
-      // Skips the result of LOCK TABLE.
-      statement.getMoreResults();
-      statement.getMoreResults();
-      List<TableColumn> columns =
-          Statements.mapRows(statement.getResultSet(), TransactionPrologue::readColumn);
-      isPlainTable =
-          statement.getMoreResults()
-              && Statements.mapRows(statement.getResultSet(), row -> row.getBoolean(1)).getFirst();
-      return new SqlSession.TransactionStart(progressRowCount, columns);
+    PreparedStatement statement = getStatement(progressUpdate.sql(), incrementLockCall);
+    Statements.bindParameters(statement, progressUpdate.parameters().toArray());
+    statement.execute();
+    int progressRowCount = statement.getUpdateCount();
+    // Skips the result of LOCK TABLE.
+    statement.getMoreResults();
+    statement.getMoreResults();
+    List<TableColumn> columns =
+        Statements.mapRows(statement.getResultSet(), TransactionPrologue::readColumn);
+    isPlainTable =
+        statement.getMoreResults()
+            && Statements.mapRows(statement.getResultSet(), row -> row.getBoolean(1)).getFirst();
+    return new SqlSession.TransactionStart(progressRowCount, columns);
+  }
+
+  private PreparedStatement getStatement(String progressSql, String incrementLockCall)
+      throws SQLException {
+    List<String> key = List.of(progressSql, incrementLockCall);
+    PreparedStatement statement = statements.get(key);
+    if (statement == null) {
+      String incrementSql =
+          incrementLockCall.isEmpty() ? "" : "; SELECT " + plainTableSql + ", " + incrementLockCall;
+      statement =
+          connection.prepareStatement(progressSql + tableSql + incrementSql + SAVEPOINT_SQL);
+      statements.put(key, statement);
     }
+    return statement;
   }
 
   /**

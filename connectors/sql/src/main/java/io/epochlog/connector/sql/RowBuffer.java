@@ -102,13 +102,16 @@ public final class RowBuffer {
   void appendRows(RowBatch batch) {
     rows.appendRows(batch);
     int firstRow = metadata.reserveRows(batch.getRowCount());
-    long epoch = batch.getEpoch().value();
+    int endRow = rows.getRowCount();
+    Arrays.fill(
+        metadata.getColumn(EPOCH_INDEX).getLane(0), firstRow, endRow, batch.getEpoch().value());
+    long[] sequences = metadata.getColumn(SEQUENCE_INDEX).getLane(0);
+    System.arraycopy(batch.getSequences(), 0, sequences, firstRow, batch.getRowCount());
+    long[] vnodes = metadata.getColumn(VNODE_INDEX).getLane(0);
     ColumnVector operations = metadata.getColumn(OPERATION_INDEX);
     int[] offsets = operations.getOffsets();
-    for (int row = firstRow; row < rows.getRowCount(); row++) {
-      metadata.getColumn(EPOCH_INDEX).getLane(0)[row] = epoch;
-      metadata.getColumn(VNODE_INDEX).getLane(0)[row] = rows.getVnode(row);
-      metadata.getColumn(SEQUENCE_INDEX).getLane(0)[row] = rows.getSequence(row);
+    for (int row = firstRow; row < endRow; row++) {
+      vnodes[row] = rows.getVnode(row);
       byte[] name = OPERATION_NAMES[rows.getOperation(row).ordinal()];
       System.arraycopy(
           name, 0, operations.reserveData(row, name.length), offsets[row], name.length);
