@@ -37,6 +37,10 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 @EnabledIfSystemProperty(named = "epochlog.timing", matches = "true")
 class IcebergTimingIT {
   private static final int REPEAT_COUNT = 3;
+
+  /** The first half includes the compilation of the code, in the nodes and in the bare writer. */
+  private static final int SMALL_COMMIT_COUNT = 60;
+
   private static final int CHUNK_ROW_COUNT = 50_000;
 
   @RegisterExtension final TestCluster cluster = new TestCluster();
@@ -49,7 +53,7 @@ class IcebergTimingIT {
   @Test
   void timesSmallCommits() throws Exception {
     Table bareTable = startJob(20_000);
-    for (int repeat = 0; repeat < 10 * REPEAT_COUNT; repeat++) {
+    for (int repeat = 0; repeat < SMALL_COMMIT_COUNT; repeat++) {
       long epoch = cluster.getJob().getCommittedEpoch();
       JobStatus saved = pollJob(status -> status.getCommittedEpoch() > epoch);
       long startNanos = System.nanoTime();

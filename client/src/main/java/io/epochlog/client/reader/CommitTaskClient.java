@@ -5,11 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.TableProgress;
 import io.epochlog.rpc.proto.CommitTask;
+import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PollCommitTaskRequest;
 import io.epochlog.rpc.proto.StagedRows;
 import io.epochlog.rpc.proto.TableProgressMessage;
 import io.epochlog.rpc.proto.TruncationPoints;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the tasks of a coordinated sink's lane, and delivers their results. It outlives sink
@@ -20,6 +22,7 @@ final class CommitTaskClient {
   private final LaneClient client;
   private PollCommitTaskRequest poll = PollCommitTaskRequest.getDefaultInstance();
   private StagedRows lastStagedRows = StagedRows.getDefaultInstance();
+  private @Nullable PhaseId unreportedPhase;
   private long fencedTaskId;
 
   CommitTaskClient(LaneClient client) {
@@ -28,19 +31,26 @@ final class CommitTaskClient {
 
   /** Returns the next task, which has no action if the long poll ended without one. */
   CompletableFuture<CommitTask> pollTask() {
+    PhaseId phase = unreportedPhase;
+    if (phase != null) {
+      unreportedPhase = null;
+      return reportStagedRows(phase);
+    }
     return client
         .pollCommitTask(poll.toBuilder())
         .thenCompose(
             task ->
                 task.hasStage() && task.getTaskId() == lastStagedRows.getTaskId()
-                    ? client
-                        .reportStagedRows(task.getStage().getPhase(), lastStagedRows)
-                        .thenApply(response -> CommitTask.getDefaultInstance())
+                    ? reportStagedRows(task.getStage().getPhase())
                     : completedFuture(task));
   }
 
-  /** Keeps the result of a stage task, which is reported when the task is offered again. */
+  /**
+   * Keeps the result of a stage task, which the next poll reports, as does each poll that is
+   * offered the task again.
+   */
   void recordStagedRows(CommitTask task, TruncationPoints end, byte[] description) {
+    unreportedPhase = task.getStage().getPhase();
     lastStagedRows =
         StagedRows.newBuilder()
             .setTaskId(task.getTaskId())
@@ -68,5 +78,11 @@ final class CommitTaskClient {
   /** Returns whether the sink has refused the commit of {@code task} for good. */
   boolean isFenced(CommitTask task) {
     return task.getTaskId() == fencedTaskId;
+  }
+
+  private CompletableFuture<CommitTask> reportStagedRows(PhaseId phase) {
+    return client
+        .reportStagedRows(phase, lastStagedRows)
+        .thenApply(response -> CommitTask.getDefaultInstance());
   }
 }

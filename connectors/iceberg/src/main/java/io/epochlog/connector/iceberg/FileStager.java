@@ -147,6 +147,10 @@ final class FileStager {
         (key.size() > 0 ? fileNames.newOutputFile(key) : fileNames.newOutputFile())
             .encryptingOutputFile();
     locations.add(file.location());
+    return ParquetClassLoader.buildWriter(() -> createBuilder(file, key));
+  }
+
+  private Parquet.DataWriteBuilder createBuilder(OutputFile file, PartitionKey key) {
     String chunkRowCount = Integer.toString(BatchWriter.CHUNK_ROW_COUNT);
     return Parquet.writeData(file)
         .set(TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES, Long.toString(DEFAULT_ROW_GROUP_BYTES))
@@ -156,8 +160,7 @@ final class FileStager {
         .set(TableProperties.PARQUET_ROW_GROUP_CHECK_MIN_RECORD_COUNT, chunkRowCount)
         .set(TableProperties.PARQUET_ROW_GROUP_CHECK_MAX_RECORD_COUNT, chunkRowCount)
         .withPartition(key)
-        .createWriterFunc((schema, fileSchema) -> new BatchWriter(schema, fileSchema, view))
-        .build();
+        .createWriterFunc((schema, fileSchema) -> new BatchWriter(schema, fileSchema, view));
   }
 
   private void closeLargestFile() throws IOException {

@@ -10,11 +10,13 @@ import io.epochlog.core.schema.Schema;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Catalog;
 import org.apache.iceberg.exceptions.BadRequestException;
@@ -42,6 +44,7 @@ final class IcebergConnection implements CoordinatedConnection {
       Executors.newSingleThreadExecutor(Thread.ofVirtual().name("iceberg-catalog").factory());
 
   private volatile @Nullable Future<?> catalogCall;
+  private volatile @Nullable Future<?> prefetchCall;
   private volatile boolean aborted;
   private @Nullable FileStager stager;
 
@@ -102,15 +105,23 @@ final class IcebergConnection implements CoordinatedConnection {
           new SnapshotCommitter(getTable(), claim.sinkId()).commitFiles(expected, next, withFiles);
           return true;
         });
+    // Nothing waits for the result. The next call repeats what has failed.
+    prefetchCall =
+        catalogExecutor.submit(
+            () ->
+                runCall(
+                    () -> {
+                      new SnapshotCommitter(getTable(), claim.sinkId()).prefetchMetadata();
+                      return true;
+                    }));
   }
 
   @Override
   public void abort() {
     aborted = true;
-    Future<?> call = catalogCall;
-    if (call != null) {
-      call.cancel(true);
-    }
+    Stream.of(prefetchCall, catalogCall)
+        .filter(Objects::nonNull)
+        .forEach(call -> call.cancel(true));
   }
 
   /** Does not wait for the catalog, which may still be in an aborted call. */

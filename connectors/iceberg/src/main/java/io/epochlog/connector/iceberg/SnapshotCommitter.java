@@ -69,7 +69,10 @@ final class SnapshotCommitter {
    */
   void commitFiles(TableProgress expected, TableProgress next, List<byte[]> descriptions)
       throws SinkException {
-    checkProgress(operations.refresh(), expected);
+    // These checks only avoid useless manifests, so cached metadata suffices unless they fail.
+    if (!findProgress(operations.current()).equals(expected)) {
+      checkProgress(operations.refresh(), expected);
+    }
     CommitClock.checkCommitTime(operations.current());
     // Iceberg polls for the tasks of a thread pool, with a sleep of 10 ms for each step.
     ExecutorService sameThread = MoreExecutors.newDirectExecutorService();
@@ -104,6 +107,14 @@ final class SnapshotCommitter {
           throw conflict;
         }
       }
+    }
+  }
+
+  /** Caches the metadata and the manifest list, which the next commit needs unless they change. */
+  void prefetchMetadata() {
+    Snapshot current = operations.refresh().currentSnapshot();
+    if (current != null) {
+      current.dataManifests(table.io());
     }
   }
 

@@ -1,0 +1,39 @@
+package io.epochlog.connector.iceberg;
+
+import java.io.IOException;
+import java.net.URL;
+import java.util.function.Supplier;
+import org.apache.iceberg.io.DataWriter;
+import org.apache.iceberg.parquet.Parquet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hides Hadoop's {@code core-default.xml} from a Parquet writer. Iceberg creates a {@code
+ * Configuration} for each file, which takes 5 ms to parse that resource. Parquet's codecs have
+ * their defaults in code, and a Hadoop file system passes its own configuration.
+ */
+final class ParquetClassLoader extends ClassLoader {
+  private static final ClassLoader INSTANCE = new ParquetClassLoader();
+
+  private ParquetClassLoader() {
+    super(ParquetClassLoader.class.getClassLoader());
+  }
+
+  /** Runs {@code factory} and its builder with this as the context class loader. */
+  static <T> DataWriter<T> buildWriter(Supplier<Parquet.DataWriteBuilder> factory)
+      throws IOException {
+    Thread thread = Thread.currentThread();
+    ClassLoader previousLoader = thread.getContextClassLoader();
+    thread.setContextClassLoader(INSTANCE);
+    try {
+      return factory.get().build();
+    } finally {
+      thread.setContextClassLoader(previousLoader);
+    }
+  }
+
+  @Override
+  public @Nullable URL getResource(String name) {
+    return name.equals("core-default.xml") ? null : super.getResource(name);
+  }
+}
