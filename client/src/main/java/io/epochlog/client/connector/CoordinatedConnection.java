@@ -24,6 +24,11 @@ public interface CoordinatedConnection extends SinkConnection {
   TableProgress readProgress() throws SinkException;
 
   /**
+   * Runs while a range is fetched, to take work off its first write. The range may have no rows.
+   */
+  default void prepareStaging() throws SinkException {}
+
+  /**
    * Makes the rows written since the last call durable. They must outlive this connection.
    *
    * @return a description of them, such as a list of files, of a few megabytes at most

@@ -135,6 +135,28 @@ final class CoordinatedWriter implements LaneWriter, TransactionWriter.Listener 
     }
     ScanRange range = new ScanRange(stage.getPhase().getEpoch(), stage.getCountOnly());
     scan = new TransactionWriter(lane, sink, scanPosition, held, range, this);
+    if (!stage.getCountOnly() && !isScanComplete()) {
+      prepareStaging();
+    }
+  }
+
+  /** Its success says nothing about an earlier failure, so it does not run {@link #onSuccess}. */
+  private void prepareStaging() {
+    sink.callCoordinated(
+            "request to prepare staging",
+            connection -> {
+              connection.prepareStaging();
+              return true;
+            })
+        .whenComplete(
+            lane.context.guardCallback(
+                (result, failure) -> {
+                  if (failure == null) {
+                    listener.handleIdleSink();
+                  } else {
+                    listener.handleFailure(sink.convertFailure(failure, "the next range"), false);
+                  }
+                }));
   }
 
   private boolean isScanComplete() {

@@ -55,6 +55,7 @@ final class FileStager {
   private final Map<PartitionKey, DataWriter<RowView>> openWriters = new LinkedHashMap<>();
   private final List<String> locations = new ArrayList<>();
   private final List<DataFile> closedFiles = new ArrayList<>();
+  private boolean hasRows;
 
   FileStager(Table table, Schema schema, SinkClaim claim, DictionaryAdvisor dictionaries) {
     this.table = table;
@@ -73,8 +74,16 @@ final class FileStager {
             TableProperties.WRITE_TARGET_FILE_SIZE_BYTES_DEFAULT);
   }
 
+  /** Builds the writer of an unpartitioned table. It creates its file with the first row group. */
+  void prepareWriter() throws IOException {
+    if (partition.size() == 0) {
+      getWriter();
+    }
+  }
+
   void writeRows(RowBatch rows) throws SinkException, IOException {
     view.selectBatch(rows);
+    hasRows |= !rows.isEmpty();
     for (int row = 0; row < rows.getRowCount(); ) {
       int runEnd = selectPartition(row, rows.getRowCount());
       DataWriter<RowView> writer = getWriter();
@@ -92,8 +101,12 @@ final class FileStager {
     }
   }
 
-  /** Closes the files, and returns their description. */
+  /** Closes the files, and returns their description, which is empty without rows. */
   byte[] finishFiles() throws IOException {
+    if (!hasRows) {
+      discardFiles();
+      return new byte[0];
+    }
     while (!openWriters.isEmpty()) {
       closeLargestFile();
     }

@@ -47,6 +47,7 @@ final class IcebergConnection implements CoordinatedConnection {
   private volatile @Nullable Future<?> prefetchCall;
   private volatile boolean aborted;
   private @Nullable FileStager stager;
+  private boolean lastRangeHadRows;
 
   // Confined to catalogExecutor.
   private @Nullable Catalog catalog;
@@ -77,6 +78,20 @@ final class IcebergConnection implements CoordinatedConnection {
     return callCatalog(() -> new SnapshotCommitter(getTable(), claim.sinkId()).readProgress());
   }
 
+  /** An idle lane makes no catalog call. */
+  @Override
+  public void prepareStaging() throws SinkException {
+    if (lastRangeHadRows) {
+      FileStager created = callCatalog(this::createStager);
+      stager = created;
+      runCall(
+          () -> {
+            created.prepareWriter();
+            return true;
+          });
+    }
+  }
+
   @Override
   public void writeRows(RowBatch rows) throws SinkException {
     FileStager current = stager == null ? callCatalog(this::createStager) : stager;
@@ -93,6 +108,7 @@ final class IcebergConnection implements CoordinatedConnection {
     FileStager current = stager;
     byte[] description = current == null ? new byte[0] : runCall(current::finishFiles);
     stager = null;
+    lastRangeHadRows = description.length > 0;
     return description;
   }
 

@@ -31,6 +31,7 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JdbcCatalogTest extends IcebergContract {
   @Override
@@ -129,6 +130,28 @@ class JdbcCatalogTest extends IcebergContract {
           .containsEntry(1, Conversions.toByteBuffer(Types.LongType.get(), 2999L))
           .containsEntry(3, Conversions.toByteBuffer(Types.DoubleType.get(), 2999.0));
     }
+  }
+
+  @Test
+  void leavesNoFileOfAPreparedRangeWithoutRows() throws Exception {
+    SinkDriver driver = openDriver(1);
+    driver.addRow(0, 1, "a").commitRows();
+    getTableConnection(driver).prepareStaging();
+    driver.addRow(0, 2, "b").commitRows();
+    getTableConnection(driver).prepareStaging();
+
+    assertThat(stageRows(driver)).isEmpty();
+    assertThat(Path.of(loadTable().location(), "data").toFile().list()).hasSize(2);
+    assertThat(readIds()).containsExactly(1L, 2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"uncompressed", "gzip", "snappy", "zstd"})
+  void writesWithTheCodecOfTheTable(String codec) throws Exception {
+    SinkDriver driver = openDriver(1);
+    loadTable().updateProperties().set(TableProperties.PARQUET_COMPRESSION, codec).commit();
+    driver.addRow(0, 1, "a").commitRows();
+    assertThat(readIds()).containsExactly(1L);
   }
 
   @Test
