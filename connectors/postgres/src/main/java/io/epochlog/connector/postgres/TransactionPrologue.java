@@ -17,8 +17,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The statements that precede a transaction's rows. They take one round trip, together with the
- * driver's BEGIN. Names are literals, because the server plans a query with parameters anew.
+ * The statements that precede a transaction's rows. They take one round trip and one reply, whereas
+ * the driver's own BEGIN gets a reply of its own. Names are literals, because the server plans a
+ * query with parameters anew.
  */
 final class TransactionPrologue {
   /** Immediate constraints fail in the statement that holds the row, and not in the commit. */
@@ -75,6 +76,9 @@ final class TransactionPrologue {
     PreparedStatement statement = getStatement(progressUpdate.sql(), incrementLockCall);
     Statements.bindParameters(statement, progressUpdate.parameters().toArray());
     statement.execute();
+    // The driver sees the open transaction, and sends no other BEGIN.
+    connection.setAutoCommit(false);
+    statement.getMoreResults();
     int progressRowCount = statement.getUpdateCount();
     // Skips the result of LOCK TABLE.
     statement.getMoreResults();
@@ -95,7 +99,8 @@ final class TransactionPrologue {
       String incrementSql =
           incrementLockCall.isEmpty() ? "" : "; SELECT " + plainTableSql + ", " + incrementLockCall;
       statement =
-          connection.prepareStatement(progressSql + tableSql + incrementSql + SAVEPOINT_SQL);
+          connection.prepareStatement(
+              "BEGIN; " + progressSql + tableSql + incrementSql + SAVEPOINT_SQL);
       statements.put(key, statement);
     }
     return statement;

@@ -44,8 +44,9 @@ public interface SqlSession {
   ProgressStore createProgressStore(TableName table, SinkClaim claim);
 
   /**
-   * Runs first in each transaction that writes rows to {@code table}. It executes {@code
-   * progressUpdate}, keeps the table's columns from changing, and sets {@link #ROWS_SAVEPOINT}.
+   * Opens a transaction that writes rows to {@code table}, and leaves auto-commit off. It executes
+   * {@code progressUpdate}, keeps the table's columns from changing, and sets {@link
+   * #ROWS_SAVEPOINT}.
    */
   TransactionStart prepareTransaction(TableName table, BoundStatement progressUpdate)
       throws SQLException;

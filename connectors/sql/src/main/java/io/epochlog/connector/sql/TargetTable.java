@@ -48,7 +48,6 @@ final class TargetTable {
    * @return the number of rows that {@code progressUpdate} changed
    */
   int beginTransaction(BoundStatement progressUpdate) throws SQLException, SinkException {
-    connection.setAutoCommit(false);
     SqlSession.TransactionStart start = session.prepareTransaction(table, progressUpdate);
     hasWrittenSinceSavepoint = false;
     if (!start.columns().equals(tableColumns)) {

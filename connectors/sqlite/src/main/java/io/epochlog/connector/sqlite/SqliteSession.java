@@ -163,6 +163,7 @@ final class SqliteSession implements SqlSession {
     checkNotAborted();
     verifyCommit();
     Connection opened = requireNonNull(connection);
+    opened.setAutoCommit(false);
     int progressRowCount = progressUpdate.executeUpdate(opened);
     Statements.executeSql(opened, "SAVEPOINT " + ROWS_SAVEPOINT);
     long schemaVersion =
