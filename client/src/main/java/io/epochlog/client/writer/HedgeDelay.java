@@ -54,7 +54,7 @@ final class HedgeDelay {
   /** Returns the delay, whose minimum is lower if {@code checkpointWaiting}. */
   long getDelayNanos(long appendBytes, long nowNanos, boolean checkpointWaiting) {
     long floorNanos = checkpointWaiting ? minNanos / CHECKPOINT_DELAY_DIVISOR : minNanos;
-    long baseNanos = Math.max(floorNanos, meanLagNanos + 4 * lagDeviationNanos);
+    long baseNanos = Math.max(floorNanos, estimateMaxLagNanos());
     // Resending takes about as long as an append, so an earlier switch would rarely finish sooner.
     long resendNanos = meanLatencyNanos * 2;
     return Math.max(resendNanos, applyBackoff(baseNanos, allSwitches, nowNanos))
@@ -69,11 +69,16 @@ final class HedgeDelay {
 
   /**
    * Returns how long a replica may send nothing, not even a keepalive. Waiting for such a replica
-   * is no alternative to resending, so the latency of appends has no influence. The mean lag allows
-   * for a replica that is farther away than the others.
+   * is no alternative to resending, so the latency of appends has no influence. The lag estimate
+   * allows for a replica that is farther away than the others, or that often waits for a processor.
    */
   long getSilenceLimitNanos(long nowNanos) {
-    return applyBackoff(MIN_SILENCE_NANOS + meanLagNanos, silenceSwitches, nowNanos);
+    long expectedNanos = estimateMaxLagNanos() + Endpoint.KEEPALIVE_INTERVAL.toNanos();
+    return applyBackoff(Math.max(MIN_SILENCE_NANOS, expectedNanos), silenceSwitches, nowNanos);
+  }
+
+  private long estimateMaxLagNanos() {
+    return meanLagNanos + 4 * lagDeviationNanos;
   }
 
   private long applyBackoff(long baseNanos, SwitchCounter switches, long nowNanos) {

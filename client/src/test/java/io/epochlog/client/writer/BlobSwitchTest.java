@@ -81,7 +81,7 @@ class BlobSwitchTest {
     fixture.blobNodes.getNode("blob-0").freeze();
     fixture.appendBlocks(2);
 
-    assertThat(getBlobIds(fixture.completeCheckpoint(Duration.ofMillis(120)))).doesNotContain(1L);
+    assertThat(getBlobIds(fixture.completeCheckpoint(Duration.ofMillis(200)))).doesNotContain(1L);
   }
 
   @Test
