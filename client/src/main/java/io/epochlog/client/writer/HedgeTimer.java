@@ -100,7 +100,10 @@ final class HedgeTimer {
         Math.min(
             nowNanos - append.replicaSentNanos[replicaIndex],
             endpoint.getSilenceNanos(append.blob.replicas.get(replicaIndex).getAddress()));
-    return delay.getSilenceLimitNanos(nowNanos) - silenceNanos;
+    long limitNanos = delay.getSilenceLimitNanos(nowNanos);
+    // After a stall of all replicas, those that have not answered yet are about to.
+    long lagNanos = nowNanos - append.lastAcknowledgementNanos;
+    return Math.max(limitNanos - silenceNanos, limitNanos / 2 - lagNanos);
   }
 
   private long computeRemainingLagNanos(Append append) {

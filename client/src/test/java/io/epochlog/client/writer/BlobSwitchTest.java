@@ -66,7 +66,21 @@ class BlobSwitchTest {
     fixture.blobNodes.getNode("blob-0").freeze();
 
     // One latency for the other replicas and one for the resend; the lag rule would add two.
-    assertThat(getBlobIds(fixture.completeCheckpoint(Duration.ofMillis(620)))).hasSize(2);
+    assertThat(getBlobIds(fixture.completeCheckpoint(Duration.ofMillis(700)))).hasSize(2);
+  }
+
+  @Test
+  void keepsBlobAfterStallOfAllReplicas() {
+    List<String> nodeIds = List.of("blob-0", "blob-1", "blob-2");
+    nodeIds.forEach(nodeId -> fixture.blobNodes.getNode(nodeId).freeze());
+    fixture.appendBlocks(2);
+    fixture.runForMillis(500);
+    for (String nodeId : nodeIds) {
+      fixture.blobNodes.getNode(nodeId).resume();
+      fixture.runForMillis(30);
+    }
+
+    assertThat(getBlobIds(fixture.completeCheckpoint())).containsExactly(1L);
   }
 
   @Test
