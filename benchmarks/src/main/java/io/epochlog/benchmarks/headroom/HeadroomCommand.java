@@ -14,9 +14,8 @@ import io.epochlog.cli.common.Polling;
 import io.epochlog.cli.verify.TemporaryCluster;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.core.id.VnodeRange;
-import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.config.ClusterConfig;
-import io.epochlog.rpc.netty.NettyRuntime;
+import io.epochlog.rpc.config.LocalPorts;
 import io.epochlog.rpc.proto.ClusterEvent;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobSpec;
@@ -26,23 +25,27 @@ import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.proto.UpdateJobRequest;
 import io.epochlog.rpc.tls.Role;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
 
 /** {@code benchmarks/run-headroom}. The nodes answer at once, so a latency is the coordinator's. */
 @Command(
     name = "run-headroom",
+    subcommands = NodesCommand.class,
     sortOptions = false,
     showDefaultValues = true,
     description = "Measure real coordinators under many lightweight workers or a long backlog.")
@@ -51,23 +54,15 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(20);
   private static final Duration SETTLING_TIME = Duration.ofSeconds(20);
   private static final Duration INTERVAL = Duration.ofSeconds(1);
-  private static final int SECONDS_PER_BLOB = 30;
   private static final int WARM_UP_ACTOR_COUNT = 4;
 
-  /** Fills the checkpoint history too, in the time that it takes to fill a day of blobs. */
-  private static final int CUTS_PER_BACKLOG_BLOB = 4;
-
-  @Option(names = "--workers", paramLabel = "N")
-  int workerCount = 1_000;
+  @Mixin LoadOptions load = new LoadOptions();
 
   @Option(names = "--actors", paramLabel = "N")
   int actorCount = 4_000;
 
   @Option(names = "--vnodes", paramLabel = "N", description = "Each has its own split.")
   int vnodeCount = VnodeRange.MAX_VNODE_COUNT;
-
-  @Option(names = "--blob-nodes", paramLabel = "N")
-  int blobNodeCount = 110;
 
   @Option(names = "--sinks", paramLabel = "N")
   int sinkCount = 1;
@@ -79,10 +74,12 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
   Duration duration = Duration.ofSeconds(100);
 
   @Option(
-      names = "--backlog",
-      paramLabel = "TIME",
-      description = "Keep the sink down, and add the blob records of an outage this long.")
-  Duration backlog = Duration.ZERO;
+      names = "--deployment",
+      paramLabel = "DIR",
+      description =
+          "Measure the running coordinators of this 'cluster configure' output, with no failovers."
+              + " Start the lightweight nodes with the 'nodes' command.")
+  @Nullable Path deploymentDirectory;
 
   @Option(names = "--failovers", paramLabel = "N", description = "How often to kill the leader.")
   int failoverCount = 3;
@@ -93,6 +90,7 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
+      scope = ScopeType.INHERIT,
       description = "Show this help.")
   boolean helpRequested;
 
@@ -103,6 +101,19 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
 
   @Override
   public Integer call() throws IOException {
+    if (deploymentDirectory == null) {
+      measureLocalCluster();
+    } else {
+      try (AdminClient admin =
+          AdminClient.create(ClusterConfig.readFile(deploymentDirectory.resolve("client.yaml")))) {
+        measurePeriods(admin, period -> measureCheckpoints(admin, period));
+        admin.dropJob(JOB_NAME, /* discardUndelivered= */ true);
+      }
+    }
+    return ExitCode.OK;
+  }
+
+  private void measureLocalCluster() throws IOException {
     try (TemporaryCluster temporary =
         new TemporaryCluster(null, "epochlog-headroom-", this::printNotice)) {
       LocalClusterOptions options =
@@ -112,25 +123,38 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
       // Only their credentials are used.
       Iterables.concat(cluster.getNodes(Role.WORKER), cluster.getNodes(Role.BLOB))
           .forEach(LocalNode::killProcess);
-      startLightNodes(
+      LightNodes.startBlobNodes(
           cluster.getNode("blob-0").readConfig().cluster(),
-          cluster.getNode("worker-0").readConfig().cluster());
+          load.blobNodeCount,
+          LocalPorts.HOST,
+          LocalPorts.HOST,
+          LocalPorts.findFreeRange(load.blobNodeCount));
+      LightNodes.startWorkers(
+          cluster.getNode("worker-0").readConfig().cluster(),
+          load.workerCount,
+          LocalPorts.HOST,
+          load.backlog);
       try (AdminClient admin = cluster.createAdminClient()) {
-        waitForStatus(admin, this::areOnlyLightNodesUp);
-        warmUpLoadGenerator(admin);
-        submitJob(admin, actorCount);
-        measureCheckpoints(admin, cluster, "at the start");
-        if (backlog.isPositive()) {
-          fillBacklog(admin);
-          measureCheckpoints(admin, cluster, "with the backlog");
-        }
+        measurePeriods(admin, period -> measureLocalProcesses(admin, cluster, period));
         for (int i = 0; i < failoverCount; i++) {
           measureFailover(admin, cluster);
         }
       }
       temporary.markSucceeded();
     }
-    return ExitCode.OK;
+  }
+
+  private void measurePeriods(AdminClient admin, Consumer<String> measurePeriod) {
+    waitForStatus(admin, this::areOnlyLightNodesUp);
+    warmUpLoadGenerator(admin);
+    submitJob(admin, actorCount);
+    Polling.sleepFor(SETTLING_TIME);
+    measurePeriod.accept("at the start");
+    if (load.backlog.isPositive()) {
+      fillBacklog(admin);
+      Polling.sleepFor(SETTLING_TIME);
+      measurePeriod.accept("with the backlog");
+    }
   }
 
   /** A plan or a blob on one of the killed real nodes would cause a recovery. */
@@ -140,30 +164,8 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
             .filter(node -> node.getState().equals("up") && !node.getRole().equals("coordinator"))
             .map(NodeStatus::getId)
             .toList();
-    return upNodeIds.size() == workerCount + blobNodeCount
-        && upNodeIds.stream().allMatch(nodeId -> nodeId.startsWith("light-"));
-  }
-
-  /** The nodes' threads are daemons, and end with the process. */
-  private void startLightNodes(ClusterConfig blobCredentials, ClusterConfig workerCredentials) {
-    NodeRuntime blobRuntime = new NettyRuntime(blobCredentials);
-    NodeRuntime workerRuntime = new NettyRuntime(workerCredentials);
-    Map<String, LightBlobNode> blobNodes = new HashMap<>();
-    for (int i = 0; i < blobNodeCount; i++) {
-      String nodeId = "light-blob-" + i;
-      blobNodes.put(
-          nodeId,
-          new LightBlobNode(new PollingClient(blobRuntime, blobCredentials, nodeId), nodeId));
-    }
-    blobNodes.values().forEach(LightBlobNode::start);
-    for (int i = 0; i < workerCount; i++) {
-      String nodeId = "light-worker-" + i;
-      new LightWorker(new PollingClient(workerRuntime, workerCredentials, nodeId), nodeId)
-          .start(
-              blobNodes,
-              backlog.isPositive() ? CUTS_PER_BACKLOG_BLOB : SECONDS_PER_BLOB,
-              backlog.isZero());
-    }
+    return upNodeIds.size() == load.workerCount + load.blobNodeCount
+        && upNodeIds.stream().allMatch(nodeId -> nodeId.startsWith(LightNodes.ID_PREFIX));
   }
 
   /**
@@ -197,36 +199,48 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
           .getSpecBuilder()
           .setName("sink" + i)
           .setShardCount(1)
-          .setMaxConnections(workerCount * lanesPerWorker);
+          .setMaxConnections(load.workerCount * lanesPerWorker);
     }
     admin.submitJob(request.build());
   }
 
   private void fillBacklog(AdminClient admin) {
-    long blobCount = workerCount * backlog.toSeconds() / SECONDS_PER_BLOB;
+    long blobCount = load.workerCount * load.backlog.toSeconds() / LightNodes.SECONDS_PER_BLOB;
     UpdateJobRequest.Builder update = UpdateJobRequest.newBuilder().setJobName(JOB_NAME);
     admin.updateJob(update.setCheckpointIntervalMs(1).build());
     waitForStatus(admin, status -> status.getBlobCount() >= blobCount);
     admin.updateJob(update.setCheckpointIntervalMs(INTERVAL.toMillis()).build());
   }
 
-  private void measureCheckpoints(AdminClient admin, LocalCluster cluster, String period)
-      throws IOException {
-    Polling.sleepFor(SETTLING_TIME);
-    ProcessHandle leader =
-        cluster.getNode(admin.getStatus().getLeader()).findProcess().orElseThrow();
-    Duration leaderStartCpuTime = getCpuTime(leader);
+  private void measureLocalProcesses(AdminClient admin, LocalCluster cluster, String period) {
+    LocalNode leader = cluster.getNode(admin.getStatus().getLeader());
+    ProcessHandle process = leader.findProcess().orElseThrow();
+    Duration leaderStartCpuTime = getCpuTime(process);
     Duration generatorStartCpuTime = getCpuTime(ProcessHandle.current());
     long startRequestCount = PollingClient.getRequestCount();
-    long startMillis = System.currentTimeMillis();
-    Polling.sleepFor(duration);
+    long startNanos = System.nanoTime();
+    measureCheckpoints(admin, period);
+    double elapsedNanos = (double) (System.nanoTime() - startNanos);
     printText(
-        "%s: %d requests/s, cores of the leader %.2f, cores of the load generator %.2f%n"
+        "%s: %.0f requests/s, cores of the leader %.2f, cores of the load generator %.2f%n"
             .formatted(
                 period,
-                (PollingClient.getRequestCount() - startRequestCount) * 1000 / duration.toMillis(),
-                computeCoreCount(leader, leaderStartCpuTime),
-                computeCoreCount(ProcessHandle.current(), generatorStartCpuTime)));
+                (PollingClient.getRequestCount() - startRequestCount) * 1e9 / elapsedNanos,
+                getCpuTime(process).minus(leaderStartCpuTime).toNanos() / elapsedNanos,
+                getCpuTime(ProcessHandle.current()).minus(generatorStartCpuTime).toNanos()
+                    / elapsedNanos));
+    try {
+      printText(
+          "%s: live heap of the leader %s%n"
+              .formatted(period, Formats.formatBytes(leader.measureLiveHeapBytes())));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private void measureCheckpoints(AdminClient admin, String period) {
+    long startMillis = System.currentTimeMillis();
+    Polling.sleepFor(duration);
     Latencies.Summary latencies = fetchLatencies(admin, startMillis);
     GetStatusResponse status = admin.getStatus();
     status.getEventsList().stream()
@@ -234,17 +248,9 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
         .filter(message -> message.contains("recovering") || message.contains("is the leader"))
         .forEach(this::printNotice);
     printText(
-        "%s: checkpoint milliseconds %s, generation %d, %d blobs, live heap of the leader %s%n"
+        "%s: checkpoint milliseconds %s, generation %d, %d blobs%n"
             .formatted(
-                period,
-                latencies,
-                status.getJobs(0).getGeneration(),
-                status.getBlobCount(),
-                Formats.formatBytes(cluster.getNode(status.getLeader()).measureLiveHeapBytes())));
-  }
-
-  private double computeCoreCount(ProcessHandle process, Duration startCpuTime) {
-    return (double) getCpuTime(process).minus(startCpuTime).toMillis() / duration.toMillis();
+                period, latencies, status.getJobs(0).getGeneration(), status.getBlobCount()));
   }
 
   private static Duration getCpuTime(ProcessHandle process) {

@@ -1,15 +1,20 @@
 package io.epochlog.benchmarks.headroom;
 
+import io.epochlog.rpc.Reply;
+import io.epochlog.rpc.proto.AppendBlobRequest;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.BlobHeartbeatResponse;
 import io.epochlog.rpc.proto.Replica;
 import io.epochlog.rpc.proto.ReplicaLength;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** Sends a blob node's heartbeats and inventory, and stores nothing. */
 final class LightBlobNode {
@@ -21,16 +26,17 @@ final class LightBlobNode {
   private final Set<Long> changedBlobIds = new HashSet<>();
   private boolean sendFullInventory = true;
 
-  LightBlobNode(PollingClient client, String nodeId) {
+  LightBlobNode(PollingClient client, String nodeId, String address) {
     this.client = client;
     heartbeat =
         BlobHeartbeatRequest.newBuilder()
-            .setNode(Replica.newBuilder().setNodeId(nodeId).setAddress(nodeId + ".invalid:7400"))
+            .setNode(Replica.newBuilder().setNodeId(nodeId).setAddress(address))
             .setFailureDomain(nodeId)
             .setFreeBytes(1L << 44);
   }
 
-  void start() {
+  void start(String listenAddress) {
+    client.getEndpoint().listen(listenAddress, this::handleRequest);
     client.getLoop().execute(this::sendHeartbeat);
   }
 
@@ -46,15 +52,12 @@ final class LightBlobNode {
     client.getLoop().schedule(Duration.ofMillis(intervalMillis), this::sendHeartbeat);
   }
 
-  /** Stands for an append. Any thread may call it. */
-  void recordLength(long blobId, long length) {
-    client
-        .getLoop()
-        .execute(
-            () -> {
-              lengths.put(blobId, length);
-              changedBlobIds.add(blobId);
-            });
+  private CompletableFuture<Reply> handleRequest(Request request, ByteBuf payload) {
+    payload.release();
+    AppendBlobRequest append = request.getAppendBlob();
+    lengths.merge(append.getBlobId(), append.getOffset(), Math::max);
+    changedBlobIds.add(append.getBlobId());
+    return CompletableFuture.completedFuture(new Reply(Response.getDefaultInstance()));
   }
 
   private Request.Builder createHeartbeat() {

@@ -6,7 +6,6 @@ import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -22,7 +21,7 @@ final class LightWorker {
     identity = WorkerIdentity.newBuilder().setNodeId(nodeId).setIncarnation(1).build();
   }
 
-  void start(Map<String, LightBlobNode> blobNodes, int cutsPerBlob, boolean sinkAvailable) {
+  void start(BlobLengthSender lengthSender, int cutsPerBlob, boolean sinkAvailable) {
     Supplier<Request.Builder> poll =
         () ->
             Request.newBuilder()
@@ -44,7 +43,8 @@ final class LightWorker {
                             writer.getStartPhase().getLogId()
                                 + " "
                                 + writer.getStartPhase().getGeneration())) {
-                          new LightWriter(client, identity, writer, blobNodes, cutsPerBlob).start();
+                          new LightWriter(client, identity, writer, lengthSender, cutsPerBlob)
+                              .start();
                         }
                       }
                       for (ReaderAssignment lane : reply.getPollAssignments().getReadersList()) {

@@ -1,7 +1,5 @@
 package io.epochlog.benchmarks.headroom;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import io.epochlog.rpc.proto.AllocateBlobsRequest;
 import io.epochlog.rpc.proto.BlobConstraint;
@@ -23,7 +21,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -41,7 +38,7 @@ final class LightWriter {
   private final PollingClient client;
   private final WriterAssignment assignment;
   private final WriterId id;
-  private final Map<String, LightBlobNode> blobNodes;
+  private final BlobLengthSender lengthSender;
   private final int cutsPerBlob;
   private final Deque<BlobPlacement> blobs = new ArrayDeque<>();
   private long pollNumber;
@@ -55,11 +52,11 @@ final class LightWriter {
       PollingClient client,
       WorkerIdentity worker,
       WriterAssignment assignment,
-      Map<String, LightBlobNode> blobNodes,
+      BlobLengthSender lengthSender,
       int cutsPerBlob) {
     this.client = client;
     this.assignment = assignment;
-    this.blobNodes = blobNodes;
+    this.lengthSender = lengthSender;
     this.cutsPerBlob = cutsPerBlob;
     id =
         WriterId.newBuilder()
@@ -168,11 +165,7 @@ final class LightWriter {
     blobLength += INDEX_BYTES;
     cut.addExtents(
         BlobExtent.newBuilder().setBlobId(blob.getBlobId()).setLength(blobLength).setIndex(index));
-    blob.getReplicasList()
-        .forEach(
-            replica ->
-                requireNonNull(blobNodes.get(replica.getNodeId()))
-                    .recordLength(blob.getBlobId(), blobLength));
+    lengthSender.recordLength(blob, blobLength);
     if (++blobCutCount == cutsPerBlob) {
       cut.addClosedBlobIds(blobs.remove().getBlobId());
       blobCutCount = 0;

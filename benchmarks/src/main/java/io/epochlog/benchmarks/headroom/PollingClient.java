@@ -20,13 +20,14 @@ final class PollingClient {
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
   private static final LongAdder REQUEST_COUNT = new LongAdder();
 
+  private final Endpoint endpoint;
   private final EventLoop loop;
   private final CoordinatorClient heartbeatClient;
   private final CoordinatorClient writerClient;
   private final CoordinatorClient laneClient;
 
   PollingClient(NodeRuntime runtime, ClusterConfig cluster, String name) {
-    Endpoint endpoint = runtime.createEndpoint(name);
+    endpoint = runtime.createEndpoint(name);
     loop = endpoint.getLoop();
     heartbeatClient = new CoordinatorClient(endpoint, cluster, runtime.createRandom());
     writerClient =
@@ -41,6 +42,10 @@ final class PollingClient {
   /** Returns the number of calls that all clients have made. */
   static long getRequestCount() {
     return REQUEST_COUNT.sum();
+  }
+
+  Endpoint getEndpoint() {
+    return endpoint;
   }
 
   EventLoop getLoop() {

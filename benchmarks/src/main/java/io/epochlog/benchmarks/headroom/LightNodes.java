@@ -1,0 +1,44 @@
+package io.epochlog.benchmarks.headroom;
+
+import io.epochlog.rpc.NodeRuntime;
+import io.epochlog.rpc.config.ClusterConfig;
+import io.epochlog.rpc.netty.NettyRuntime;
+import java.time.Duration;
+
+/** Starts lightweight nodes in this process. Their threads are daemons, and end with it. */
+final class LightNodes {
+  static final String ID_PREFIX = "light-";
+  static final int SECONDS_PER_BLOB = 30;
+
+  /** Fills the checkpoint history too, in the time that it takes to fill a day of blobs. */
+  private static final int CUTS_PER_BACKLOG_BLOB = 4;
+
+  private LightNodes() {}
+
+  /** Starts blob nodes on consecutive ports from {@code firstPort}. */
+  static void startBlobNodes(
+      ClusterConfig credentials, int count, String host, String listenHost, int firstPort) {
+    NodeRuntime runtime = new NettyRuntime(credentials);
+    for (int i = 0; i < count; i++) {
+      String nodeId = ID_PREFIX + "blob-" + host + "-" + i;
+      int port = firstPort + i;
+      new LightBlobNode(new PollingClient(runtime, credentials, nodeId), nodeId, host + ":" + port)
+          .start(listenHost + ":" + port);
+    }
+  }
+
+  /** Starts workers, whose sinks are down if {@code backlog} is positive. */
+  static void startWorkers(ClusterConfig credentials, int count, String host, Duration backlog) {
+    NodeRuntime runtime = new NettyRuntime(credentials);
+    BlobLengthSender lengthSender = new BlobLengthSender(runtime.createEndpoint("blob-lengths"));
+    lengthSender.start();
+    for (int i = 0; i < count; i++) {
+      String nodeId = ID_PREFIX + "worker-" + host + "-" + i;
+      new LightWorker(new PollingClient(runtime, credentials, nodeId), nodeId)
+          .start(
+              lengthSender,
+              backlog.isPositive() ? CUTS_PER_BACKLOG_BLOB : SECONDS_PER_BLOB,
+              backlog.isZero());
+    }
+  }
+}
