@@ -63,15 +63,14 @@ final class LightLane {
       return;
     }
     epoch = throughEpoch;
-    int vnodeCount = assignment.getTruncation().getEpochsCount();
-    long sequence = epoch * LightWriter.ROWS_PER_EPOCH;
     TruncationPoints.Builder points =
-        TruncationPoints.newBuilder()
-            .setVnodes(assignment.getTruncation().getVnodes())
-            .addAllEpochs(Collections.nCopies(vnodeCount, epoch))
-            .addAllNextSequences(Collections.nCopies(vnodeCount, sequence))
-            .addAllStoredBytes(
-                Collections.nCopies(vnodeCount, sequence * LightWriter.BYTES_PER_ROW));
+        TruncationPoints.newBuilder().setVnodes(assignment.getTruncation().getVnodes());
+    for (int vnode = points.getVnodes().getStart(); vnode < points.getVnodes().getEnd(); vnode++) {
+      points
+          .addEpochs(epoch)
+          .addNextSequences(LightLog.computeSequence(vnode, epoch))
+          .addStoredBytes(LightLog.computeStoredBytes(vnode, epoch));
+    }
     sendReport(ReportLaneRequest.newBuilder().setTruncation(points));
   }
 

@@ -16,20 +16,16 @@ import io.epochlog.rpc.proto.SplitOffset;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.rpc.proto.WriterId;
-import java.nio.ByteBuffer;
+import com.google.common.primitives.Longs;
+import io.epochlog.rpc.proto.SplitState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.concurrent.ThreadLocalRandom;
 
-/**
- * Answers each barrier at once, with rows in every vnode and a new offset for every split. After
- * epoch e each vnode ends at sequence {@code e * ROWS_PER_EPOCH}, so lanes need not read an index.
- */
+/** Answers each barrier at once, with rows in every vnode and a new offset for every split. */
 final class LightWriter {
-  static final long ROWS_PER_EPOCH = 500;
-  static final long BYTES_PER_ROW = 72;
   private static final int INDEX_BYTES = 1_000;
 
   /** A real writer replaces its standby this long after the cut. */
@@ -44,7 +40,7 @@ final class LightWriter {
   private long pollNumber;
   private long barrierEpoch;
   private long creditLimitBytes;
-  private long nextSequence;
+  private long lastCutEpoch;
   private long blobLength;
   private int blobCutCount;
 
@@ -64,9 +60,19 @@ final class LightWriter {
             .setGeneration(assignment.getStartPhase().getGeneration())
             .setWorker(worker)
             .build();
-    nextSequence = assignment.getNextSequences(0);
+    lastCutEpoch = findStartEpoch(assignment);
     // As in a real writer, the first blob lasts between half and all of the usual time.
     blobCutCount = ThreadLocalRandom.current().nextInt(cutsPerBlob / 2);
+  }
+
+  /** An aborted epoch's number is not used again, so it may lie before the start phase's. */
+  private static long findStartEpoch(WriterAssignment assignment) {
+    long epoch = assignment.getStartPhase().getEpoch();
+    while (LightLog.computeSequence(assignment.getVnodes().getStart(), epoch)
+        > assignment.getNextSequences(0)) {
+      epoch--;
+    }
+    return epoch;
   }
 
   /** Records an open blob and a standby, and then reports the start phase. */
@@ -123,28 +129,28 @@ final class LightWriter {
 
   private void reportCut(long epoch) {
     CutReport.Builder cut = CutReport.newBuilder().setCutNumber(epoch);
-    long rowCount = epoch * ROWS_PER_EPOCH - nextSequence;
     for (int vnode = assignment.getVnodes().getStart();
         vnode < assignment.getVnodes().getEnd();
         vnode++) {
+      long firstSequence = LightLog.computeSequence(vnode, lastCutEpoch);
+      long storedBytes =
+          LightLog.computeStoredBytes(vnode, epoch)
+              - LightLog.computeStoredBytes(vnode, lastCutEpoch);
       cut.getCountsBuilder()
           .addVnodes(vnode)
-          .addFirstSequences(nextSequence)
-          .addRowCounts(rowCount)
-          .addStoredBytes(rowCount * BYTES_PER_ROW);
-      blobLength += rowCount * BYTES_PER_ROW;
+          .addFirstSequences(firstSequence)
+          .addRowCounts(LightLog.computeSequence(vnode, epoch) - firstSequence)
+          .addStoredBytes(storedBytes);
+      blobLength += storedBytes;
     }
-    nextSequence += rowCount;
-    ByteString offset =
-        ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(0, nextSequence));
-    assignment
-        .getSplitsList()
-        .forEach(
-            split ->
-                cut.addOffsets(
-                    SplitOffset.newBuilder()
-                        .setSplitIndex(split.getSplitIndex())
-                        .setOffset(offset)));
+    lastCutEpoch = epoch;
+    for (SplitState split : assignment.getSplitsList()) {
+      long sequence = LightLog.computeSequence(split.getVnodes().getStart(), epoch);
+      cut.addOffsets(
+          SplitOffset.newBuilder()
+              .setSplitIndex(split.getSplitIndex())
+              .setOffset(ByteString.copyFrom(Longs.toByteArray(sequence))));
+    }
     addExtent(cut);
     sendReport(
         ReportPhaseRequest.newBuilder()
