@@ -1,6 +1,8 @@
 package io.epochlog.benchmarks.headroom;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import io.epochlog.client.writer.RelayClient;
 import io.epochlog.rpc.proto.AllocateBlobsRequest;
 import io.epochlog.rpc.proto.BlobConstraint;
 import io.epochlog.rpc.proto.BlobExtent;
@@ -13,11 +15,10 @@ import io.epochlog.rpc.proto.PollWriterResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.SplitOffset;
+import io.epochlog.rpc.proto.SplitState;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.rpc.proto.WriterId;
-import com.google.common.primitives.Longs;
-import io.epochlog.rpc.proto.SplitState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -37,6 +38,7 @@ final class LightWriter {
   private final BlobLengthSender lengthSender;
   private final int cutsPerBlob;
   private final Deque<BlobPlacement> blobs = new ArrayDeque<>();
+  private final RelayClient relay;
   private long pollNumber;
   private long barrierEpoch;
   private long creditLimitBytes;
@@ -51,6 +53,7 @@ final class LightWriter {
       BlobLengthSender lengthSender,
       int cutsPerBlob) {
     this.client = client;
+    relay = new RelayClient(client.getEndpoint());
     this.assignment = assignment;
     this.lengthSender = lengthSender;
     this.cutsPerBlob = cutsPerBlob;
@@ -116,6 +119,7 @@ final class LightWriter {
   }
 
   private void handlePollResponse(PollWriterResponse poll) {
+    relay.setRelay(poll.getRelay());
     creditLimitBytes = poll.getCreditLimitBytes();
     if (poll.getBarrierEpoch() > barrierEpoch && !blobs.isEmpty()) {
       barrierEpoch = poll.getBarrierEpoch();
@@ -182,6 +186,8 @@ final class LightWriter {
 
   private void sendReport(ReportPhaseRequest.Builder report) {
     report.setWorker(id.getWorker()).addAllActors(assignment.getActorsList());
-    client.sendRequest(() -> Request.newBuilder().setReportPhase(report), _ -> {});
+    relay.sendReport(
+        report.build(),
+        () -> client.sendRequest(() -> Request.newBuilder().setReportPhase(report), _ -> {}));
   }
 }

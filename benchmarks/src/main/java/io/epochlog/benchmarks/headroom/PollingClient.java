@@ -44,6 +44,10 @@ final class PollingClient {
     return REQUEST_COUNT.sum();
   }
 
+  CoordinatorClient getHeartbeatClient() {
+    return heartbeatClient;
+  }
+
   Endpoint getEndpoint() {
     return endpoint;
   }

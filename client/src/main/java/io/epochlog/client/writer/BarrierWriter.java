@@ -62,6 +62,7 @@ public final class BarrierWriter implements AutoCloseable {
   private final GuardedLoop loop;
   private final CutWriter cuts;
   private final EarlyFlushTimer earlyFlush;
+  private final RelayClient relay;
   private long announcedEpoch;
   private long barrierEpoch;
   private long pollNumber;
@@ -83,6 +84,7 @@ public final class BarrierWriter implements AutoCloseable {
             assignment.getNextSequencesList());
     cuts = new CutWriter(context, plan, new CutListener());
     loop = cuts.loop;
+    relay = new RelayClient(context.endpoint);
     Duration interval = Duration.ofMillis(assignment.getJob().getCheckpointIntervalMs());
     earlyFlush = new EarlyFlushTimer(loop, interval, this::startEarlyFlush);
     loop.execute(
@@ -150,6 +152,7 @@ public final class BarrierWriter implements AutoCloseable {
         scheduleBarrier(response);
       }
     }
+    relay.setRelay(response.getRelay());
     cuts.setUnusableNodes(response.getUnusableNodeIdsList());
     listener.setRowRate(response.getRowsPerSecond());
     cuts.setCreditLimit(response.getCreditLimitBytes());
@@ -243,7 +246,9 @@ public final class BarrierWriter implements AutoCloseable {
               .setKind(PhaseKind.CHECKPOINT)
               .setEpoch(report.getCutNumber())
               .build();
-      sendReport(createReport(phase).setCut(report).addAllEndedActorIds(endedActorIds));
+      ReportPhaseRequest.Builder request =
+          createReport(phase).setCut(report).addAllEndedActorIds(endedActorIds);
+      relay.sendReport(request.build(), () -> sendReport(request));
     }
 
     @Override

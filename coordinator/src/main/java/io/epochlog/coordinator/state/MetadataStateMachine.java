@@ -76,7 +76,7 @@ public final class MetadataStateMachine {
     }
     CommandBatch batch;
     try {
-      batch = CommandBatch.parseFrom(bytes);
+      batch = EntryCompression.parseEntry(bytes);
     } catch (InvalidProtocolBufferException malformed) {
       throw new IllegalStateException(
           "a log entry of " + bytes.length + " bytes is malformed", malformed);

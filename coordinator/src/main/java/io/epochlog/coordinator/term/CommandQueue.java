@@ -11,6 +11,7 @@ import io.epochlog.coordinator.proto.CommandBatch;
 import io.epochlog.coordinator.proto.CommandResult;
 import io.epochlog.coordinator.proto.CommandResults;
 import io.epochlog.coordinator.proto.CommitCheckpoint;
+import io.epochlog.coordinator.state.EntryCompression;
 import io.epochlog.coordinator.state.MetadataStateMachine;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -111,7 +112,7 @@ public final class CommandQueue {
       batch.add(next);
       encoded = encoded.concat(encodeField(CommandBatch.COMMANDS_FIELD_NUMBER, next.encoded()));
     }
-    byte[] entry = encoded.toByteArray();
+    byte[] entry = EntryCompression.compressBatch(encoded.toByteArray());
     flushRequested = !waiting.isEmpty();
     entryInFlight = true;
     CompletableFuture<byte[]> applied =

@@ -50,6 +50,10 @@ final class WriterSessions {
               .build();
     }
 
+    int getIndex() {
+      return index;
+    }
+
     WriterAssignment getAssignment() {
       return assignment;
     }
