@@ -8,10 +8,10 @@ import io.epochlog.client.connector.Split;
 import io.epochlog.client.connector.SplitError;
 import io.epochlog.client.writer.ActorWriter;
 import io.epochlog.client.writer.InvalidRowException;
+import io.epochlog.client.writer.SplitOffset;
 import io.epochlog.core.row.InvalidValueException;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.rpc.VnodeRanges;
-import io.epochlog.rpc.proto.SplitOffset;
 import io.epochlog.rpc.proto.SplitState;
 import java.util.ArrayList;
 import java.util.List;
@@ -137,11 +137,7 @@ final class SourceActor {
       for (int index = 0; index < splits.size(); index++) {
         Split split = splits.get(index);
         if (!split.offset().equals(reportedOffsets.set(index, split.offset()))) {
-          changedOffsets.add(
-              SplitOffset.newBuilder()
-                  .setSplitIndex(splitIndexes[index])
-                  .setOffset(split.offset())
-                  .build());
+          changedOffsets.add(new SplitOffset(splitIndexes[index], split.offset()));
         }
       }
       writer.endCut(changedOffsets, ended);

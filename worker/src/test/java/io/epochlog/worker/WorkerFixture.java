@@ -15,8 +15,8 @@ import io.epochlog.fake.write.MemoryBlobNodes;
 import io.epochlog.fake.write.ScriptedCoordinator;
 import io.epochlog.fake.write.WriterAssignments;
 import io.epochlog.rpc.config.NodeConfig;
+import io.epochlog.rpc.proto.OffsetList;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
-import io.epochlog.rpc.proto.SplitOffset;
 import io.epochlog.rpc.proto.SplitState;
 import io.epochlog.rpc.proto.VnodeCounts;
 import io.epochlog.rpc.proto.WriterAssignment;
@@ -100,9 +100,14 @@ final class WorkerFixture {
       long rowCount = savedRowCounts.merge(rows.getVnode(row), 1L, Long::sum);
       assertThat(rows.getColumn(0).getLong(row)).isEqualTo(rowCount - 1);
     }
-    for (SplitOffset offset : report.getCut().getOffsetsList()) {
-      assertThat(savedOffsets.put("split-" + offset.getSplitIndex(), offset.getOffset()))
-          .isNotEqualTo(offset.getOffset());
+    OffsetList offsets = report.getCut().getOffsets();
+    int position = 0;
+    for (int index = 0; index < offsets.getSplitIndexesCount(); index++) {
+      ByteString offset =
+          offsets.getData().substring(position, position + offsets.getLengths(index));
+      position += offset.size();
+      assertThat(savedOffsets.put("split-" + offsets.getSplitIndexes(index), offset))
+          .isNotEqualTo(offset);
     }
     Map<String, ByteString> expectedOffsets = new TreeMap<>();
     savedRowCounts.forEach(

@@ -1,8 +1,10 @@
 package io.epochlog.benchmarks.headroom;
 
+import io.epochlog.rpc.proto.PhaseId;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.writer.RelayClient;
+import io.epochlog.client.writer.SplitOffset;
 import io.epochlog.rpc.proto.AllocateBlobsRequest;
 import io.epochlog.rpc.proto.BlobConstraint;
 import io.epochlog.rpc.proto.BlobExtent;
@@ -14,7 +16,6 @@ import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.PollWriterResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
-import io.epochlog.rpc.proto.SplitOffset;
 import io.epochlog.rpc.proto.SplitState;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
@@ -29,8 +30,8 @@ import java.util.concurrent.ThreadLocalRandom;
 final class LightWriter {
   private static final int INDEX_BYTES = 1_000;
 
-  /** A real writer replaces its standby this long after the cut. */
-  private static final Duration ROTATION_DELAY = Duration.ofMillis(100);
+  /** From a barrier's announcement. A real writer replaces its standby 100 ms after the cut. */
+  private static final Duration ROTATION_DELAY = Duration.ofMillis(200);
 
   private final PollingClient client;
   private final WriterAssignment assignment;
@@ -83,7 +84,7 @@ final class LightWriter {
     allocateBlobs(
         2,
         () -> {
-          sendReport(ReportPhaseRequest.newBuilder().setPhase(assignment.getStartPhase()));
+          sendReport(createReport(assignment.getStartPhase()).build());
           client.repeatPoll(this::createPoll, reply -> handlePollResponse(reply.getPollWriter()));
         });
   }
@@ -123,15 +124,14 @@ final class LightWriter {
     creditLimitBytes = poll.getCreditLimitBytes();
     if (poll.getBarrierEpoch() > barrierEpoch && !blobs.isEmpty()) {
       barrierEpoch = poll.getBarrierEpoch();
-      client
-          .getLoop()
-          .schedule(
-              Duration.ofNanos(poll.getBarrierDelayUs() * 1_000),
-              () -> reportCut(poll.getBarrierEpoch()));
+      long dueNanos = client.getLoop().getNanoTime() + poll.getBarrierDelayUs() * 1_000;
+      // Built ahead, or the writers of one machine would queue for its processors at the cut.
+      ReportPhaseRequest report = createCutReport(barrierEpoch);
+      client.getLoop().schedule(Duration.ofNanos(dueNanos - client.getLoop().getNanoTime()), () -> sendReport(report));
     }
   }
 
-  private void reportCut(long epoch) {
+  private ReportPhaseRequest createCutReport(long epoch) {
     CutReport.Builder cut = CutReport.newBuilder().setCutNumber(epoch);
     for (int vnode = assignment.getVnodes().getStart();
         vnode < assignment.getVnodes().getEnd();
@@ -148,21 +148,14 @@ final class LightWriter {
       blobLength += storedBytes;
     }
     lastCutEpoch = epoch;
-    for (SplitState split : assignment.getSplitsList()) {
-      long sequence = LightLog.computeSequence(split.getVnodes().getStart(), epoch);
-      cut.addOffsets(
-          SplitOffset.newBuilder()
-              .setSplitIndex(split.getSplitIndex())
-              .setOffset(ByteString.copyFrom(Longs.toByteArray(sequence))));
-    }
+    cut.setOffsets(SplitOffset.packOffsets(assignment.getSplitsList().stream().map(split -> createOffset(split, epoch)).toList()));
     addExtent(cut);
-    sendReport(
-        ReportPhaseRequest.newBuilder()
-            .setPhase(
-                assignment.getStartPhase().toBuilder()
-                    .setKind(PhaseKind.CHECKPOINT)
-                    .setEpoch(epoch))
-            .setCut(cut));
+    return createReport(assignment.getStartPhase().toBuilder().setKind(PhaseKind.CHECKPOINT).setEpoch(epoch).build()).setCut(cut).build();
+  }
+
+  private static SplitOffset createOffset(SplitState split, long epoch) {
+    long sequence = LightLog.computeSequence(split.getVnodes().getStart(), epoch);
+    return new SplitOffset(split.getSplitIndex(), ByteString.copyFrom(Longs.toByteArray(sequence)));
   }
 
   private void addExtent(CutReport.Builder cut) {
@@ -184,10 +177,12 @@ final class LightWriter {
     }
   }
 
-  private void sendReport(ReportPhaseRequest.Builder report) {
-    report.setWorker(id.getWorker()).addAllActors(assignment.getActorsList());
-    relay.sendReport(
-        report.build(),
+  private ReportPhaseRequest.Builder createReport(PhaseId phase) {
+    return ReportPhaseRequest.newBuilder().setPhase(phase).setWorker(id.getWorker()).addAllActors(assignment.getActorsList());
+  }
+
+  private void sendReport(ReportPhaseRequest report) {
+    relay.sendReport(report,
         () -> client.sendRequest(() -> Request.newBuilder().setReportPhase(report), _ -> {}));
   }
 }

@@ -4,7 +4,6 @@ import io.epochlog.core.block.BlockTag;
 import io.epochlog.core.id.ActorId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
-import io.epochlog.rpc.proto.SplitOffset;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

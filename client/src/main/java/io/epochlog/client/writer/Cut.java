@@ -5,7 +5,6 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.BlobExtent;
 import io.epochlog.rpc.proto.CutIndex;
 import io.epochlog.rpc.proto.CutReport;
-import io.epochlog.rpc.proto.SplitOffset;
 import io.epochlog.rpc.proto.VnodeCounts;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -19,6 +18,7 @@ final class Cut {
   final List<Integer> endedActorIds = new ArrayList<>();
   private final VnodeRange vnodes;
   private final List<BlockFrame> blocks = new ArrayList<>();
+  private final List<SplitOffset> changedOffsets = new ArrayList<>();
   private final CutReport.Builder report = CutReport.newBuilder();
   private long[] rowCounts = new long[0];
   private long[] storedBytes = new long[0];
@@ -62,7 +62,7 @@ final class Cut {
 
   void addActorCut(int actorId, List<SplitOffset> offsets, boolean inputEnded) {
     cutActorCount++;
-    report.addAllOffsets(offsets);
+    changedOffsets.addAll(offsets);
     if (inputEnded) {
       endedActorIds.add(actorId);
     }
@@ -86,7 +86,7 @@ final class Cut {
         nextSequences[vnodeIndex] += rowCounts[vnodeIndex];
       }
     }
-    report.setCounts(counts);
+    report.setCounts(counts).setOffsets(SplitOffset.packOffsets(changedOffsets));
     if (!blocks.isEmpty()) {
       CutIndex summary =
           identity.toBuilder().setCutNumber(number).setCounts(report.getCounts()).build();

@@ -9,7 +9,6 @@ import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.Actor;
 import io.epochlog.rpc.proto.CutIndex;
 import io.epochlog.rpc.proto.CutReport;
-import io.epochlog.rpc.proto.SplitOffset;
 import io.epochlog.rpc.proto.WriterId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -125,8 +125,9 @@ final class RatisStateMachine extends BaseStateMachine {
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
     TermIndex position = TermIndex.valueOf(entry);
-    stopSignal.runStep(() -> directory.getCommitMarker().advanceTo(position));
     stopSignal.submitStep(loop, () -> listener.applyCommand(entry));
+    // Second, because a write can wait for the file system's journal.
+    stopSignal.runStep(() -> directory.getCommitMarker().advanceTo(position));
     updateLastAppliedTermIndex(position);
     // The result goes from the loop to the caller, so Ratis's retry cache does not retain it.
     return CompletableFuture.completedFuture(Message.EMPTY);

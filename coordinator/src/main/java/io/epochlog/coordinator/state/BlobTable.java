@@ -143,7 +143,13 @@ public final class BlobTable {
 
   /** Adds the frames of one cut to the committed part of an open blob. */
   void commitExtent(BlobExtent extent, long cutNumber, CheckpointRecord checkpoint) {
-    BlobRecord previous = requireNonNull(blobs.get(extent.getBlobId()));
+    replaceGrownBlob(
+        growBlob(requireNonNull(blobs.get(extent.getBlobId())), extent, cutNumber, checkpoint));
+  }
+
+  /** Returns {@code previous} with the frames of one more cut. */
+  static BlobRecord growBlob(
+      BlobRecord previous, BlobExtent extent, long cutNumber, CheckpointRecord checkpoint) {
     BlobRecord.Builder blob = previous.toBuilder();
     if (blob.getFirstEpoch() == 0) {
       blob.setFirstEpoch(checkpoint.getEpoch()).setFirstDueAtMs(checkpoint.getDueAtMs());
@@ -166,9 +172,12 @@ public final class BlobTable {
               .setLastCut(cutNumber)
               .setFirstEpoch(checkpoint.getEpoch()));
     }
-    // Unlike putBlob, this skips the counts of replicas and open blobs, which do not change.
-    BlobRecord grown = blob.build();
-    blobs.put(grown.getBlobId(), grown);
+    return blob.build();
+  }
+
+  /** Unlike {@link #putBlob}, skips the counts of replicas and open blobs, which do not change. */
+  void replaceGrownBlob(BlobRecord grown) {
+    BlobRecord previous = requireNonNull(blobs.put(grown.getBlobId(), grown));
     requireNonNull(blobsByLogId.get(grown.getLogId())).replaceBlob(previous, grown);
   }
 

@@ -1,5 +1,11 @@
 package io.epochlog.coordinator.state;
 
+import static java.util.Objects.requireNonNull;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import io.epochlog.rpc.proto.VnodeCounts;
+import io.epochlog.rpc.proto.BlobExtent;
+import io.epochlog.coordinator.proto.BlobRecord;
 import static io.epochlog.coordinator.state.Refusals.require;
 
 import io.epochlog.coordinator.phase.PhaseTracker;
@@ -20,24 +26,29 @@ final class CheckpointCommitter {
   private final BlobTable blobs;
   private final CommitCheckpoint command;
   private final boolean inputEnded;
+ private final CheckpointRecord checkpoint;
 
-  /** Checks {@code command}. The state must not change until {@link #commitCheckpoint}. */
+/** In id order, in which the blob table is fastest to update. */
+ private final SortedMap<Long, BlobRecord> grownBlobs = new TreeMap<>();
+
+  /** Checks {@code command}, and computes its records. The state must not change until {@link #commitCheckpoint}. */
   CheckpointCommitter(LogState log, BlobTable blobs, CommitCheckpoint command) {
     this.log = log;
     this.blobs = blobs;
     this.command = command;
     checkCommand();
     inputEnded = hasInputEnded();
+ checkpoint = createRecord();
+ command.getReportsList().forEach(report -> growBlobs(report.getCut()));
   }
 
   void commitCheckpoint() {
-    CheckpointRecord checkpoint = addCounts();
+    grownBlobs.values().forEach(blobs::replaceGrownBlob);
     for (ReportPhaseRequest report : command.getReportsList()) {
       CutReport cut = report.getCut();
-      cut.getExtentsList()
-          .forEach(extent -> blobs.commitExtent(extent, cut.getCutNumber(), checkpoint));
+      log.getSaved().addCounts(cut.getCounts(), 0);
       cut.getClosedBlobIdsList().forEach(blobs::closeBlob);
-      cut.getOffsetsList().forEach(log.getSplits()::setOffset);
+      log.getSplits().setOffsets(cut.getOffsets());
     }
     log.recordCheckpoint(checkpoint, command.getNextDueAtMs(), inputEnded);
     if (log.hasInputEnded()) {
@@ -76,19 +87,29 @@ final class CheckpointCommitter {
         tracker.getMissingActors().keySet());
   }
 
-  private CheckpointRecord addCounts() {
-    VnodeCounters saved = log.getSaved();
-    long previousRows = saved.getTotalRows();
-    long previousBytes = saved.getTotalBytes();
+  private void growBlobs(CutReport cut) {
+    for (BlobExtent extent : cut.getExtentsList()) {
+      BlobRecord previous = grownBlobs.getOrDefault(extent.getBlobId(), requireNonNull(blobs.findBlob(extent.getBlobId())));
+      grownBlobs.put(extent.getBlobId(), BlobTable.growBlob(previous, extent, cut.getCutNumber(), checkpoint));
+    }
+  }
+
+  private CheckpointRecord createRecord() {
+    long rowCount = 0;
+    long storedBytes = 0;
     for (ReportPhaseRequest report : command.getReportsList()) {
-      saved.addCounts(report.getCut().getCounts(), 0);
+      VnodeCounts counts = report.getCut().getCounts();
+      for (int i = 0; i < counts.getVnodesCount(); i++) {
+        rowCount += counts.getRowCounts(i);
+        storedBytes += counts.getStoredBytes(i);
+      }
     }
     return CheckpointRecord.newBuilder()
         .setEpoch(command.getPhase().getEpoch())
         .setGeneration(command.getPhase().getGeneration())
         .setDueAtMs(command.getDueAtMs())
-        .setRowCount(saved.getTotalRows() - previousRows)
-        .setStoredBytes(saved.getTotalBytes() - previousBytes)
+        .setRowCount(rowCount)
+        .setStoredBytes(storedBytes)
         .build();
   }
 

@@ -8,8 +8,8 @@ import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.BlobExtent;
 import io.epochlog.rpc.proto.CutReport;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.OffsetList;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
-import io.epochlog.rpc.proto.SplitOffset;
 import io.epochlog.rpc.proto.VnodeCounts;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
@@ -60,14 +60,7 @@ final class CutValidator {
     }
     checkCounts(cut.getCounts());
     checkExtents(cut);
-    for (SplitOffset offset : cut.getOffsetsList()) {
-      int index = offset.getSplitIndex();
-      if (index < 0
-          || index >= log.getSplits().getSplitCount()
-          || !ownsVnode(log.getSplits().getVnodes(index).start())) {
-        throw createRefusal("it does not own split " + index);
-      }
-    }
+    checkOffsets(cut.getOffsets());
     for (long blobId : cut.getClosedBlobIdsList()) {
       BlobRecord blob = blobs.findBlob(blobId);
       if (blob != null && !ownsBlob(blob)) {
@@ -107,6 +100,26 @@ final class CutValidator {
                 + counts.getStoredBytes(i)
                 + " bytes");
       }
+    }
+  }
+
+  private void checkOffsets(OffsetList offsets) {
+    if (offsets.getLengthsCount() != offsets.getSplitIndexesCount()) {
+      throw createRefusal("its offset lists differ in length");
+    }
+    long totalBytes = 0;
+    for (int i = 0; i < offsets.getSplitIndexesCount(); i++) {
+      int index = offsets.getSplitIndexes(i);
+      if (index < 0
+          || index >= log.getSplits().getSplitCount()
+          || !ownsVnode(log.getSplits().getVnodes(index).start())) {
+        throw createRefusal("it does not own split " + index);
+      }
+      totalBytes += Integer.toUnsignedLong(offsets.getLengths(i));
+    }
+    if (totalBytes != offsets.getData().size()) {
+      throw createRefusal(
+          "its offsets have " + offsets.getData().size() + " bytes and not " + totalBytes);
     }
   }
 

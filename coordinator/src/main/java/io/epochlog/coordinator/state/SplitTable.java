@@ -3,8 +3,9 @@ package io.epochlog.coordinator.state;
 import com.google.protobuf.ByteString;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
-import io.epochlog.rpc.proto.SplitOffset;
+import io.epochlog.rpc.proto.OffsetList;
 import io.epochlog.rpc.proto.SplitState;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,7 +14,10 @@ import java.util.Set;
 /** A source's splits, each bound for good to one of a fixed number of equal vnode ranges. */
 public final class SplitTable {
   private final Set<String> ids = new LinkedHashSet<>();
-  private final List<ByteString> offsets = new ArrayList<>();
+
+  /** Overwritten in place, so that a checkpoint leaves the collector nothing to copy. */
+  private final List<byte[]> offsets = new ArrayList<>();
+
   private final VnodeRange allVnodes;
   private final int rangeCount;
 
@@ -22,7 +26,7 @@ public final class SplitTable {
     this.rangeCount = rangeCount;
     for (SplitState split : stored) {
       ids.add(split.getSplitId());
-      offsets.add(split.getOffset());
+      offsets.add(split.getOffset().toByteArray());
     }
   }
 
@@ -44,7 +48,7 @@ public final class SplitTable {
               .setSplitId(id)
               .setSplitIndex(index)
               .setVnodes(VnodeRanges.toMessage(getVnodes(index)))
-              .setOffset(offsets.get(index))
+              .setOffset(ByteString.copyFrom(offsets.get(index)))
               .build());
     }
     return splits;
@@ -62,12 +66,19 @@ public final class SplitTable {
   void addSplits(List<String> newIds) {
     for (String id : newIds) {
       if (ids.add(id)) {
-        offsets.add(ByteString.EMPTY);
+        offsets.add(new byte[0]);
       }
     }
   }
 
-  void setOffset(SplitOffset offset) {
-    offsets.set(offset.getSplitIndex(), offset.getOffset());
+  void setOffsets(OffsetList changed) {
+    ByteBuffer data = changed.getData().asReadOnlyByteBuffer();
+    for (int i = 0; i < changed.getSplitIndexesCount(); i++) {
+      int splitIndex = changed.getSplitIndexes(i);
+      if (offsets.get(splitIndex).length != changed.getLengths(i)) {
+        offsets.set(splitIndex, new byte[changed.getLengths(i)]);
+      }
+      data.get(offsets.get(splitIndex));
+    }
   }
 }

@@ -356,14 +356,14 @@ public final class WriterController {
   }
 
   private void completeCheckpoint(WriterGeneration current) {
-    current.closeCheckpoint();
-    schedule.recordCheckpoint();
     lastCompletion =
         RecordCompletion.newBuilder()
             .setLogId(log.getId().toString())
             .setEpoch(current.getBarrierEpoch())
             .setCompletedAtMs(term.getLoop().getWallTimeMillis())
             .build();
+    current.closeCheckpoint();
+    schedule.recordCheckpoint();
     backgroundCommands.deferCommand(Command.newBuilder().setRecordCompletion(lastCompletion));
     listener.recordCheckpoint(
         log, Duration.ofNanos(term.getLoop().getNanoTime() - barrierCutNanos));
