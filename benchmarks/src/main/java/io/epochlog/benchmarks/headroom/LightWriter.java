@@ -1,6 +1,5 @@
 package io.epochlog.benchmarks.headroom;
 
-import io.epochlog.rpc.proto.PhaseId;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.writer.RelayClient;
@@ -11,6 +10,7 @@ import io.epochlog.rpc.proto.BlobExtent;
 import io.epochlog.rpc.proto.BlobPlacement;
 import io.epochlog.rpc.proto.CutReport;
 import io.epochlog.rpc.proto.IndexLocation;
+import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.PollWriterResponse;
@@ -127,7 +127,11 @@ final class LightWriter {
       long dueNanos = client.getLoop().getNanoTime() + poll.getBarrierDelayUs() * 1_000;
       // Built ahead, or the writers of one machine would queue for its processors at the cut.
       ReportPhaseRequest report = createCutReport(barrierEpoch);
-      client.getLoop().schedule(Duration.ofNanos(dueNanos - client.getLoop().getNanoTime()), () -> sendReport(report));
+      client
+          .getLoop()
+          .schedule(
+              Duration.ofNanos(dueNanos - client.getLoop().getNanoTime()),
+              () -> sendReport(report));
     }
   }
 
@@ -148,9 +152,17 @@ final class LightWriter {
       blobLength += storedBytes;
     }
     lastCutEpoch = epoch;
-    cut.setOffsets(SplitOffset.packOffsets(assignment.getSplitsList().stream().map(split -> createOffset(split, epoch)).toList()));
+    cut.setOffsets(
+        SplitOffset.packOffsets(
+            assignment.getSplitsList().stream().map(split -> createOffset(split, epoch)).toList()));
     addExtent(cut);
-    return createReport(assignment.getStartPhase().toBuilder().setKind(PhaseKind.CHECKPOINT).setEpoch(epoch).build()).setCut(cut).build();
+    return createReport(
+            assignment.getStartPhase().toBuilder()
+                .setKind(PhaseKind.CHECKPOINT)
+                .setEpoch(epoch)
+                .build())
+        .setCut(cut)
+        .build();
   }
 
   private static SplitOffset createOffset(SplitState split, long epoch) {
@@ -178,11 +190,15 @@ final class LightWriter {
   }
 
   private ReportPhaseRequest.Builder createReport(PhaseId phase) {
-    return ReportPhaseRequest.newBuilder().setPhase(phase).setWorker(id.getWorker()).addAllActors(assignment.getActorsList());
+    return ReportPhaseRequest.newBuilder()
+        .setPhase(phase)
+        .setWorker(id.getWorker())
+        .addAllActors(assignment.getActorsList());
   }
 
   private void sendReport(ReportPhaseRequest report) {
-    relay.sendReport(report,
+    relay.sendReport(
+        report,
         () -> client.sendRequest(() -> Request.newBuilder().setReportPhase(report), _ -> {}));
   }
 }

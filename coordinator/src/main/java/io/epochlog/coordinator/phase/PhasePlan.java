@@ -20,7 +20,6 @@ public final class PhasePlan {
   public record PlannedActor(WorkerIdentity worker, VnodeRangeMessage vnodes) {}
 
   private final List<PlannedActor> actors = new ArrayList<>();
-  private final int[] ownerByVnode;
 
   /**
    * Indexes {@code plan}.
@@ -29,7 +28,6 @@ public final class PhasePlan {
    *     and cover {@code vnodeCount} vnodes
    */
   public PhasePlan(Plan plan, int vnodeCount) {
-    ownerByVnode = new int[vnodeCount];
     int nextVnode = 0;
     for (ActorGroup group : plan.getGroupsList()) {
       checkArgument(
@@ -45,7 +43,6 @@ public final class PhasePlan {
             range,
             actors.size(),
             nextVnode);
-        Arrays.fill(ownerByVnode, range.start(), range.end(), actor.getActorId());
         actors.add(new PlannedActor(group.getWorker(), actor.getVnodes()));
         nextVnode = range.end();
       }
@@ -69,10 +66,5 @@ public final class PhasePlan {
   /** Returns a planned actor. */
   public PlannedActor getActor(ActorId id) {
     return actors.get(id.value());
-  }
-
-  /** Returns the id of the actor that owns {@code vnode}, or -1 if the log has no such vnode. */
-  public int findOwner(int vnode) {
-    return vnode >= 0 && vnode < ownerByVnode.length ? ownerByVnode[vnode] : -1;
   }
 }

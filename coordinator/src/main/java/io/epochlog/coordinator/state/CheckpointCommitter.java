@@ -1,24 +1,24 @@
 package io.epochlog.coordinator.state;
 
-import static java.util.Objects.requireNonNull;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import io.epochlog.rpc.proto.VnodeCounts;
-import io.epochlog.rpc.proto.BlobExtent;
-import io.epochlog.coordinator.proto.BlobRecord;
 import static io.epochlog.coordinator.state.Refusals.require;
+import static java.util.Objects.requireNonNull;
 
 import io.epochlog.coordinator.phase.PhaseTracker;
 import io.epochlog.coordinator.phase.ReportResult;
+import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.proto.CommitCheckpoint;
+import io.epochlog.rpc.proto.BlobExtent;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.CutReport;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.VnodeCounts;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** Applies a checkpoint, after checking all of it against the previous one and the plan. */
 final class CheckpointCommitter {
@@ -26,20 +26,23 @@ final class CheckpointCommitter {
   private final BlobTable blobs;
   private final CommitCheckpoint command;
   private final boolean inputEnded;
- private final CheckpointRecord checkpoint;
+  private final CheckpointRecord checkpoint;
 
-/** In id order, in which the blob table is fastest to update. */
- private final SortedMap<Long, BlobRecord> grownBlobs = new TreeMap<>();
+  /** In id order, in which the blob table is fastest to update. */
+  private final SortedMap<Long, BlobRecord> grownBlobs = new TreeMap<>();
 
-  /** Checks {@code command}, and computes its records. The state must not change until {@link #commitCheckpoint}. */
+  /**
+   * Checks {@code command}, and computes its records. The state must not change until {@link
+   * #commitCheckpoint}.
+   */
   CheckpointCommitter(LogState log, BlobTable blobs, CommitCheckpoint command) {
     this.log = log;
     this.blobs = blobs;
     this.command = command;
     checkCommand();
     inputEnded = hasInputEnded();
- checkpoint = createRecord();
- command.getReportsList().forEach(report -> growBlobs(report.getCut()));
+    checkpoint = createRecord();
+    command.getReportsList().forEach(report -> growBlobs(report.getCut()));
   }
 
   void commitCheckpoint() {
@@ -89,8 +92,11 @@ final class CheckpointCommitter {
 
   private void growBlobs(CutReport cut) {
     for (BlobExtent extent : cut.getExtentsList()) {
-      BlobRecord previous = grownBlobs.getOrDefault(extent.getBlobId(), requireNonNull(blobs.findBlob(extent.getBlobId())));
-      grownBlobs.put(extent.getBlobId(), BlobTable.growBlob(previous, extent, cut.getCutNumber(), checkpoint));
+      BlobRecord previous =
+          grownBlobs.getOrDefault(
+              extent.getBlobId(), requireNonNull(blobs.findBlob(extent.getBlobId())));
+      grownBlobs.put(
+          extent.getBlobId(), BlobTable.growBlob(previous, extent, cut.getCutNumber(), checkpoint));
     }
   }
 

@@ -1,18 +1,18 @@
 package io.epochlog.coordinator.state;
 
 import static io.epochlog.coordinator.state.Refusals.createError;
+import static io.epochlog.coordinator.state.Refusals.require;
 
-import io.epochlog.coordinator.phase.PhasePlan;
 import io.epochlog.coordinator.proto.BlobRecord;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.Actor;
 import io.epochlog.rpc.proto.BlobExtent;
 import io.epochlog.rpc.proto.CutReport;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.OffsetList;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.VnodeCounts;
-import java.util.BitSet;
-import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 
 /** Checks that a cut continues the log and touches only what its reporting actors own. */
@@ -21,24 +21,19 @@ final class CutValidator {
   private final BlobTable blobs;
   private final ReportPhaseRequest report;
 
-  private final IntPredicate ownedVnodes;
+  private final VnodeRange ownedVnodes;
   private final IntToLongFunction nextSequences;
 
   /** Checks a cut of the current generation against its plan and the last checkpoint. */
   CutValidator(LogState log, BlobTable blobs, ReportPhaseRequest report) {
-    this(
-        log,
-        blobs,
-        report,
-        findOwnedVnodes(log.getWriters().getPhasePlan(), report),
-        log.getSaved()::getSequence);
+    this(log, blobs, report, findOwnedVnodes(report), log.getSaved()::getSequence);
   }
 
   CutValidator(
       LogState log,
       BlobTable blobs,
       ReportPhaseRequest report,
-      IntPredicate ownedVnodes,
+      VnodeRange ownedVnodes,
       IntToLongFunction nextSequences) {
     this.log = log;
     this.blobs = blobs;
@@ -47,10 +42,22 @@ final class CutValidator {
     this.nextSequences = nextSequences;
   }
 
-  private static IntPredicate findOwnedVnodes(PhasePlan plan, ReportPhaseRequest report) {
-    BitSet actorIds = new BitSet();
-    report.getActorsList().forEach(actor -> actorIds.set(actor.getActorId()));
-    return vnode -> plan.findOwner(vnode) >= 0 && actorIds.get(plan.findOwner(vnode));
+  /** The actors have been checked against the plan, so they are distinct and do not overlap. */
+  private static VnodeRange findOwnedVnodes(ReportPhaseRequest report) {
+    int start = Integer.MAX_VALUE;
+    int end = 0;
+    int vnodeCount = 0;
+    for (Actor actor : report.getActorsList()) {
+      start = Math.min(start, actor.getVnodes().getStart());
+      end = Math.max(end, actor.getVnodes().getEnd());
+      vnodeCount += actor.getVnodes().getEnd() - actor.getVnodes().getStart();
+    }
+    require(
+        vnodeCount == end - start,
+        ErrorCode.INVALID_ARGUMENT,
+        "the report of %s has actors that are not adjacent",
+        report.getWorker().getNodeId());
+    return new VnodeRange(start, end);
   }
 
   void checkCut() {
@@ -78,7 +85,7 @@ final class CutValidator {
     }
     for (int i = 0; i < size; i++) {
       int vnode = counts.getVnodes(i);
-      if (!ownsVnode(vnode) || (i > 0 && vnode <= counts.getVnodes(i - 1))) {
+      if (!ownedVnodes.contains(vnode) || (i > 0 && vnode <= counts.getVnodes(i - 1))) {
         throw createRefusal("vnode " + vnode + " is out of order or belongs to another actor");
       }
       if (counts.getFirstSequences(i) != nextSequences.applyAsLong(vnode)) {
@@ -112,7 +119,7 @@ final class CutValidator {
       int index = offsets.getSplitIndexes(i);
       if (index < 0
           || index >= log.getSplits().getSplitCount()
-          || !ownsVnode(log.getSplits().getVnodes(index).start())) {
+          || !ownedVnodes.contains(log.getSplits().getVnodes(index).start())) {
         throw createRefusal("it does not own split " + index);
       }
       totalBytes += Integer.toUnsignedLong(offsets.getLengths(i));
@@ -145,14 +152,10 @@ final class CutValidator {
     }
   }
 
-  private boolean ownsVnode(int vnode) {
-    return ownedVnodes.test(vnode);
-  }
-
   private boolean ownsBlob(BlobRecord blob) {
     return blob.getLogId().equals(report.getPhase().getLogId())
         && blob.getGeneration() == report.getPhase().getGeneration()
-        && ownsVnode(blob.getVnodes().getStart());
+        && ownedVnodes.contains(blob.getVnodes().getStart());
   }
 
   private RpcException createRefusal(String cause) {

@@ -141,8 +141,7 @@ public final class ExternalLog {
         cut.getCutNumber(),
         number,
         attempt.getLastStagedCut());
-    new CutValidator(log, blobs, report, attempt.getVnodes()::contains, attempt::getNextSequence)
-        .checkCut();
+    new CutValidator(log, blobs, report, attempt.getVnodes(), attempt::getNextSequence).checkCut();
     attempt.stageCut(cut);
     cut.getExtentsList().forEach(blobs::stageExtent);
     cut.getClosedBlobIdsList().forEach(blobs::closeBlob);
