@@ -43,7 +43,6 @@ public final class BlobServer {
   private final ReadService reads;
   private final Verifier verifier;
   private final HeartbeatSender heartbeats;
-  private final ReportRelay relay;
   private boolean stopping;
 
   private BlobServer(
@@ -78,13 +77,10 @@ public final class BlobServer {
             runtime.createAllocator(),
             scheduler);
     verifier = new Verifier(context, reads);
-    CoordinatorClient coordinator =
-        new CoordinatorClient(endpoint, config.cluster(), runtime.createRandom());
-    relay = new ReportRelay(context.loop(), coordinator);
     heartbeats =
         new HeartbeatSender(
             context,
-            coordinator,
+            new CoordinatorClient(endpoint, config.cluster(), runtime.createRandom()),
             statusExecutor,
             new ReplicaMaintainer(
                 context, runtime, appends, reads, monitor, new BlobClient(endpoint)),
@@ -150,7 +146,6 @@ public final class BlobServer {
           verifier.requestVerification(new BlobId(request.getVerifyBlob().getBlobId()));
           yield CompletableFuture.completedFuture(new Reply(EMPTY_RESPONSE));
         }
-        case RELAY_REPORT -> relay.relayReport(request.getRelayReport());
         case CHECK_REPLICA -> handleCheck(request.getCheckReplica());
         case GET_BLOB_COUNTERS ->
             CompletableFuture.completedFuture(

@@ -1,6 +1,5 @@
 package io.epochlog.benchmarks.headroom;
 
-import io.epochlog.blob.ReportRelay;
 import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.proto.AppendBlobRequest;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
@@ -22,7 +21,6 @@ final class LightBlobNode {
   private static final long HEARTBEAT_INTERVAL_MILLIS = 250;
 
   private final PollingClient client;
-  private final ReportRelay relay;
   private final BlobHeartbeatRequest.Builder heartbeat;
   private final Map<Long, Long> lengths = new HashMap<>();
   private final Set<Long> changedBlobIds = new HashSet<>();
@@ -30,7 +28,6 @@ final class LightBlobNode {
 
   LightBlobNode(PollingClient client, String nodeId, String address) {
     this.client = client;
-    relay = new ReportRelay(client.getLoop(), client.getHeartbeatClient());
     heartbeat =
         BlobHeartbeatRequest.newBuilder()
             .setNode(Replica.newBuilder().setNodeId(nodeId).setAddress(address))
@@ -57,9 +54,6 @@ final class LightBlobNode {
 
   private CompletableFuture<Reply> handleRequest(Request request, ByteBuf payload) {
     payload.release();
-    if (request.hasRelayReport()) {
-      return relay.relayReport(request.getRelayReport());
-    }
     AppendBlobRequest append = request.getAppendBlob();
     lengths.merge(append.getBlobId(), append.getOffset(), Math::max);
     changedBlobIds.add(append.getBlobId());

@@ -2,7 +2,6 @@ package io.epochlog.benchmarks.headroom;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import io.epochlog.client.writer.RelayClient;
 import io.epochlog.client.writer.SplitOffset;
 import io.epochlog.rpc.proto.AllocateBlobsRequest;
 import io.epochlog.rpc.proto.BlobConstraint;
@@ -39,7 +38,6 @@ final class LightWriter {
   private final BlobLengthSender lengthSender;
   private final int cutsPerBlob;
   private final Deque<BlobPlacement> blobs = new ArrayDeque<>();
-  private final RelayClient relay;
   private long pollNumber;
   private long barrierEpoch;
   private long creditLimitBytes;
@@ -54,7 +52,6 @@ final class LightWriter {
       BlobLengthSender lengthSender,
       int cutsPerBlob) {
     this.client = client;
-    relay = new RelayClient(client.getEndpoint());
     this.assignment = assignment;
     this.lengthSender = lengthSender;
     this.cutsPerBlob = cutsPerBlob;
@@ -120,7 +117,6 @@ final class LightWriter {
   }
 
   private void handlePollResponse(PollWriterResponse poll) {
-    relay.setRelay(poll.getRelay());
     creditLimitBytes = poll.getCreditLimitBytes();
     if (poll.getBarrierEpoch() > barrierEpoch && !blobs.isEmpty()) {
       barrierEpoch = poll.getBarrierEpoch();
@@ -197,8 +193,6 @@ final class LightWriter {
   }
 
   private void sendReport(ReportPhaseRequest report) {
-    relay.sendReport(
-        report,
-        () -> client.sendRequest(() -> Request.newBuilder().setReportPhase(report), _ -> {}));
+    client.sendRequest(() -> Request.newBuilder().setReportPhase(report), _ -> {});
   }
 }

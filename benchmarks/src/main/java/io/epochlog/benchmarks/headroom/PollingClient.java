@@ -44,10 +44,6 @@ final class PollingClient {
     return REQUEST_COUNT.sum();
   }
 
-  CoordinatorClient getHeartbeatClient() {
-    return heartbeatClient;
-  }
-
   Endpoint getEndpoint() {
     return endpoint;
   }

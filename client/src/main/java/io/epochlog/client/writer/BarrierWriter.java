@@ -62,7 +62,6 @@ public final class BarrierWriter implements AutoCloseable {
   private final GuardedLoop loop;
   private final CutWriter cuts;
   private final EarlyFlushTimer earlyFlush;
-  private final RelayClient relay;
   private long announcedEpoch;
   private long barrierEpoch;
   private long pollNumber;
@@ -84,7 +83,6 @@ public final class BarrierWriter implements AutoCloseable {
             assignment.getNextSequencesList());
     cuts = new CutWriter(context, plan, new CutListener());
     loop = cuts.loop;
-    relay = new RelayClient(context.endpoint);
     Duration interval = Duration.ofMillis(assignment.getJob().getCheckpointIntervalMs());
     earlyFlush = new EarlyFlushTimer(loop, interval, this::startEarlyFlush);
     loop.execute(
@@ -152,7 +150,6 @@ public final class BarrierWriter implements AutoCloseable {
         scheduleBarrier(response);
       }
     }
-    relay.setRelay(response.getRelay());
     cuts.setUnusableNodes(response.getUnusableNodeIdsList());
     listener.setRowRate(response.getRowsPerSecond());
     cuts.setCreditLimit(response.getCreditLimitBytes());
@@ -246,9 +243,7 @@ public final class BarrierWriter implements AutoCloseable {
               .setKind(PhaseKind.CHECKPOINT)
               .setEpoch(report.getCutNumber())
               .build();
-      ReportPhaseRequest.Builder request =
-          createReport(phase).setCut(report).addAllEndedActorIds(endedActorIds);
-      relay.sendReport(request.build(), () -> sendReport(request));
+      sendReport(createReport(phase).setCut(report).addAllEndedActorIds(endedActorIds));
     }
 
     @Override

@@ -213,18 +213,6 @@ public final class BlobNodeRegistry {
     return requireNonNull(term.getState().getBlobNodes().get(nodeId)).getNode();
   }
 
-  public int getPlaceableNodeCount() {
-    return placeableNodes.size();
-  }
-
-  /** Returns the address of the node at {@code index} among those that can take a new blob. */
-  public String getPlaceableAddress(int index) {
-    return requireNonNull(sessions.get(placeableNodes.get(index).nodeId()))
-        .getLastHeartbeat()
-        .getNode()
-        .getAddress();
-  }
-
   List<StorageNode> getPlaceableNodes() {
     return placeableNodes;
   }

@@ -37,8 +37,6 @@ import io.epochlog.rpc.proto.PollLogResponse;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.PollWriterResponse;
 import io.epochlog.rpc.proto.RemoveNodeRequest;
-import io.epochlog.rpc.proto.ReportBatch;
-import io.epochlog.rpc.proto.ReportBatchResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.ReportPhaseResponse;
 import io.epochlog.rpc.proto.Request;
@@ -102,8 +100,6 @@ public final class Leader {
           allocateBlobs(request.getAllocateBlobs()).thenApply(response::setAllocateBlobs);
       case REPORT_PHASE ->
           reportPhase(request.getReportPhase()).thenApply(response::setReportPhase);
-      case REPORT_BATCH ->
-          completedFuture(response.setReportBatch(recordReports(request.getReportBatch())));
       case ADD_SPLITS -> addSplits(request.getAddSplits());
       case POLL_LOG -> pollLog(request.getPollLog()).thenApply(response::setPollLog);
       case ACQUIRE_READ_BUDGET ->
@@ -216,18 +212,6 @@ public final class Leader {
 
   private ExternalController getExternalWriters(String logId) {
     return cluster.getJob(logId).getExternalWriters();
-  }
-
-  private ReportBatchResponse.Builder recordReports(ReportBatch batch) {
-    ReportBatchResponse.Builder response = ReportBatchResponse.newBuilder();
-    // The answer to an accepted report may be held, and is then the default one.
-    batch
-        .getReportsList()
-        .forEach(
-            report ->
-                response.addResponses(
-                    reportPhase(report).getNow(ReportPhaseResponse.getDefaultInstance())));
-    return response;
   }
 
   private CompletableFuture<ReportPhaseResponse> reportPhase(ReportPhaseRequest report) {

@@ -11,7 +11,6 @@ import io.epochlog.rpc.proto.Actor;
 import io.epochlog.rpc.proto.VnodeRangeMessage;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** The actors of one generation, whose ranges are disjoint and cover every vnode. Immutable. */

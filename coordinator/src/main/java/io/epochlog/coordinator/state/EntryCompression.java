@@ -7,8 +7,8 @@ import io.epochlog.coordinator.proto.CommandBatch;
 
 /** Compresses large log entries, whose commit time is mostly their transfer to the followers. */
 public final class EntryCompression {
-  private static final int MIN_COMPRESSED_BYTES = Integer.getInteger("zstd.min", 64 << 10);
-  private static final int LEVEL = Integer.getInteger("zstd.level", 1);
+  private static final int MIN_COMPRESSED_BYTES = 64 << 10;
+  private static final int LEVEL = 1;
 
   private EntryCompression() {}
 

@@ -35,14 +35,11 @@ public final class PlanState {
 
   /** Opens a phase that waits for the actors of this generation, which must have some. */
   public PhaseTracker createTracker(PhaseId phase) {
-    return new PhaseTracker(phase, getPhasePlan());
-  }
 
-  PhasePlan getPhasePlan() {
     if (phasePlan == null) {
       throw createError(ErrorCode.FENCED, "generation %d has no actors", generation);
     }
-    return phasePlan;
+    return new PhaseTracker(phase, phasePlan);
   }
 
   void requireCurrent(long claimed) {

@@ -224,7 +224,6 @@ public final class WriterController {
             Math.max(0, Math.ceilDiv(barrierCutNanos - term.getLoop().getNanoTime(), 1_000)))
         .setNextBarrierInMs(Math.max(0, TimeUnit.NANOSECONDS.toMillis(schedule.getNanosUntilDue())))
         .setCreditLimitBytes(current.getSessions().grantCredit(session, getAvailableBytes()))
-        .setRelay(polls.chooseRelay(session))
         .addAllUnusableNodeIds(blobNodes.getUnusableNodeIds())
         .setRowsPerSecond(
             log.getSpec().getSource().getRowsPerSecond()

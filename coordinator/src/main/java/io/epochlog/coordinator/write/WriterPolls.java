@@ -6,7 +6,6 @@ import io.epochlog.coordinator.term.LongPolls;
 import io.epochlog.coordinator.term.PollTimeouts;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.rpc.proto.PollWriterResponse;
-import io.epochlog.rpc.proto.Relay;
 import io.epochlog.rpc.proto.ReportPhaseResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,13 +42,6 @@ final class WriterPolls {
     return reportReplies.answerPoll(
         !timeouts.shouldHoldReportReplies(getWriterCount()),
         ReportPhaseResponse::getDefaultInstance);
-  }
-
-  /** Returns the relay of {@code session}, with no address unless the job is large. */
-  Relay chooseRelay(WriterSessions.Session session) {
-    return Boolean.getBoolean("relays") && timeouts.shouldHoldReportReplies(getWriterCount())
-        ? RelayChooser.chooseRelay(blobNodes, session.getIndex(), getWriterCount())
-        : Relay.getDefaultInstance();
   }
 
   void releaseReportReplies() {

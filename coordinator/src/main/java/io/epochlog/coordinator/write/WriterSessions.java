@@ -50,10 +50,6 @@ final class WriterSessions {
               .build();
     }
 
-    int getIndex() {
-      return index;
-    }
-
     WriterAssignment getAssignment() {
       return assignment;
     }

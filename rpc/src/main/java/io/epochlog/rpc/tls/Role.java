@@ -36,13 +36,8 @@ public enum Role {
       case DESCRIBE_LOG, OPEN_WRITER, STAGE_CUT, CLOSE_WRITER, COMMIT_CUTS, VERIFY_RESTORE ->
           this == WRITER;
       case RAFT -> this == COORDINATOR;
-      case BLOB_HEARTBEAT, REPORT_BATCH -> this == BLOB;
-      case RELAY_REPORT,
-          POLL_ASSIGNMENTS,
-          POLL_LOG,
-          ACQUIRE_READ_BUDGET,
-          REPORT_LANE,
-          POLL_COMMIT_TASK ->
+      case BLOB_HEARTBEAT -> this == BLOB;
+      case POLL_ASSIGNMENTS, POLL_LOG, ACQUIRE_READ_BUDGET, REPORT_LANE, POLL_COMMIT_TASK ->
           this == WORKER;
       case SUBMIT_JOB, UPDATE_JOB, UPDATE_SINK, ADD_SINK, REMOVE_SINK, DROP_JOB ->
           this == ADMINISTRATOR;
@@ -56,13 +51,7 @@ public enum Role {
   /** Returns whether a server with this role may receive {@code request}. */
   public boolean mayServe(Request.BodyCase request) {
     return switch (request) {
-      case APPEND_BLOB,
-          WARM_UP,
-          RELAY_REPORT,
-          READ_BLOB,
-          VERIFY_BLOB,
-          CHECK_REPLICA,
-          GET_BLOB_COUNTERS ->
+      case APPEND_BLOB, WARM_UP, READ_BLOB, VERIFY_BLOB, CHECK_REPLICA, GET_BLOB_COUNTERS ->
           this == BLOB;
       default -> this == COORDINATOR;
     };
