@@ -2,6 +2,7 @@ package io.epochlog.coordinator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.CommandBatch;
@@ -9,8 +10,10 @@ import io.epochlog.coordinator.proto.CommandResults;
 import io.epochlog.coordinator.proto.CommitCheckpoint;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.rpc.proto.AddSplitsRequest;
+import io.epochlog.rpc.proto.SplitState;
 import io.epochlog.rpc.proto.WriterId;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CheckpointCommandsTest extends StateMachineFixture {
@@ -126,14 +129,63 @@ class CheckpointCommandsTest extends StateMachineFixture {
         .hasSize(CheckpointHistory.CAPACITY);
   }
 
+  @Test
+  void keepsEachOffsetWhileItsLengthChanges() {
+    for (String offset : List.of("12", "34", "5678", "9")) {
+      List<SplitState> earlierSplits = getLog().getSplits().getSplits();
+      String earlierOffset = earlierSplits.getFirst().getOffset().toStringUtf8();
+      applyCommand(createOffsetCheckpoint(0, offset.length(), offset));
+
+      assertThat(getLog().getSplits().getSplits().getFirst().getOffset().toStringUtf8())
+          .isEqualTo(offset);
+      assertThat(earlierSplits.getFirst().getOffset().toStringUtf8()).isEqualTo(earlierOffset);
+    }
+  }
+
+  @Test
+  void refusesMalformedOffsets() {
+    assertRefused(createOffsetCheckpoint(1, 2, "12"), "does not own split 1");
+    assertRefused(createOffsetCheckpoint(0, 3, "12"), "its offsets have 2 bytes and not 3");
+    assertRefused(createOffsetCheckpoint(0, -1, ""), "its offsets have 0 bytes");
+    assertThat(getLog().getSaved().getTotalRows()).isZero();
+  }
+
+  @Test
+  void appliesCompressedEntryWithoutPreparation() {
+    String offset = "offset".repeat(20_000);
+    byte[] entry =
+        EntryCompression.compressBatch(
+            serializeBatch(createOffsetCheckpoint(0, offset.length(), offset)));
+    machine.applyBatch(entry);
+
+    assertThat(entry.length).isLessThan(1_000);
+    assertThat(getLog().getSplits().getSplits().getFirst().getOffset().toStringUtf8())
+        .isEqualTo(offset);
+  }
+
+  private Command.Builder createOffsetCheckpoint(int splitIndex, int length, String data) {
+    CommitCheckpoint.Builder checkpoint = createCheckpoint();
+    checkpoint
+        .getReportsBuilder(0)
+        .getCutBuilder()
+        .getOffsetsBuilder()
+        .addSplitIndexes(splitIndex)
+        .addLengths(length)
+        .setData(ByteString.copyFromUtf8(data));
+    return Command.newBuilder().setCommitCheckpoint(checkpoint);
+  }
+
+  private static byte[] serializeBatch(Command.Builder command) {
+    return CommandBatch.newBuilder()
+        .setFormatVersion(MetadataStateMachine.COMMAND_FORMAT_VERSION)
+        .addCommands(command)
+        .build()
+        .toByteArray();
+  }
+
   private byte[] prepareCheckpoint() {
     CommitCheckpoint checkpoint = createCheckpoint().build();
-    byte[] entry =
-        CommandBatch.newBuilder()
-            .setFormatVersion(MetadataStateMachine.COMMAND_FORMAT_VERSION)
-            .addCommands(Command.newBuilder().setCommitCheckpoint(checkpoint))
-            .build()
-            .toByteArray();
+    byte[] entry = serializeBatch(Command.newBuilder().setCommitCheckpoint(checkpoint));
     machine.prepareCheckpoint(entry, checkpoint);
     return entry;
   }
