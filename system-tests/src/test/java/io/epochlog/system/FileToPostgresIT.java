@@ -2,6 +2,8 @@ package io.epochlog.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.testing.PostgresServer;
 import java.io.BufferedWriter;
@@ -15,6 +17,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
@@ -28,8 +31,15 @@ class FileToPostgresIT {
   private static final long ROW_COUNT = (long) FILE_COUNT * ROWS_PER_FILE;
   private static final int CARDS_PER_FILE = 5_000;
 
-  /** This line of each file is invalid until the last kill, so the input cannot end before it. */
-  private static final int HELD_LINE = ROWS_PER_FILE - 10_000;
+  /**
+   * These lines of each file are invalid until the test corrects them, one before each fault. So on
+   * any machine a fault meets a running source, and the input cannot end before the last kill.
+   */
+  private static final List<Integer> HELD_LINES =
+      List.of(20_000, 200_000, 300_000, 400_000, 500_000, 630_000);
+
+  /** For each held line, its byte offset in each file. */
+  private final Table<Integer, Path, Long> heldOffsets = HashBasedTable.create();
 
   @RegisterExtension final TestCluster cluster = new TestCluster();
   @AutoClose private final PostgresServer postgres = PostgresServer.startNew("max_wal_size = 4GB");
@@ -38,10 +48,11 @@ class FileToPostgresIT {
 
   @Test
   void deliversEveryRowOnceAndInOrderThroughAnOutageAndKills() throws Exception {
-    Map<Path, Long> heldOffsets = writeInput();
+    writeInput();
     submitJob();
     cluster.waitForJob("rows in the sink", job -> job.getSinks(0).getCommittedRows() > 0);
 
+    resumeInput(0);
     postgres.stopImmediately();
     long outageMillis = System.currentTimeMillis();
     JobStatus duringOutage = cluster.waitForCheckpoints(8);
@@ -49,19 +60,18 @@ class FileToPostgresIT {
     assertThat(duringOutage.getSinks(0).getState()).isEqualTo("retrying");
     assertThat(duringOutage.getBacklogRows()).isGreaterThan(300_000);
 
+    resumeInput(1);
     cluster.killAndRestartNode("worker-1");
+    resumeInput(2);
     cluster.killAndRestartNode("blob-0");
+    resumeInput(3);
     postgres.start();
     cluster.killAndRestartNode(cluster.getAdmin().getStatus().getLeader());
 
+    resumeInput(4);
     assertThat(cluster.getJob().getSavedRows()).isLessThan(ROW_COUNT);
     cluster.getCluster().killNodes();
-    for (Map.Entry<Path, Long> held : heldOffsets.entrySet()) {
-      try (RandomAccessFile file = new RandomAccessFile(held.getKey().toFile(), "rw")) {
-        file.seek(held.getValue());
-        file.write('{');
-      }
-    }
+    correctLine(HELD_LINES.getLast());
     cluster.getCluster().startNodes();
 
     cluster.runCommand("job", "wait", TestCluster.JOB_NAME, "--timeout", "10m");
@@ -69,20 +79,36 @@ class FileToPostgresIT {
     cluster.waitForEmptyBlobDisks();
   }
 
-  /** Returns the byte offset of each file's {@link #HELD_LINE}. */
-  private Map<Path, Long> writeInput() throws IOException {
+  /** Returns once the source has passed the held line at {@code index}. */
+  private void resumeInput(int index) throws IOException {
+    int line = HELD_LINES.get(index);
+    correctLine(line);
+    cluster.waitForJob(
+        "rows after line " + line, job -> job.getSavedRows() > (long) FILE_COUNT * line);
+  }
+
+  private void correctLine(int line) throws IOException {
+    for (Map.Entry<Path, Long> held : heldOffsets.row(line).entrySet()) {
+      try (RandomAccessFile file = new RandomAccessFile(held.getKey().toFile(), "rw")) {
+        file.seek(held.getValue());
+        file.write('{');
+      }
+    }
+  }
+
+  private void writeInput() throws IOException {
     Path input = Files.createDirectory(cluster.getDirectory().resolve("input"));
-    Map<Path, Long> heldOffsets = new HashMap<>();
     for (int file = 0; file < FILE_COUNT; file++) {
       Path path = input.resolve(file + ".jsonl");
       try (BufferedWriter writer = Files.newBufferedWriter(path)) {
         for (int line = 0; line < ROWS_PER_FILE; line++) {
-          if (line == HELD_LINE) {
+          boolean isHeld = HELD_LINES.contains(line);
+          if (isHeld) {
             writer.flush();
-            heldOffsets.put(path, Files.size(path));
+            heldOffsets.put(line, path, Files.size(path));
           }
           writer.write(
-              (line == HELD_LINE ? "?" : "{")
+              (isHeld ? "?" : "{")
                   + "\"card_id\": \""
                   + createCardId(file, line)
                   + "\", \"file\": "
@@ -93,7 +119,6 @@ class FileToPostgresIT {
         }
       }
     }
-    return heldOffsets;
   }
 
   private void submitJob() throws IOException, SQLException {
