@@ -3,6 +3,7 @@ package io.epochlog.coordinator;
 import io.epochlog.coordinator.consensus.RaftOptions;
 import io.epochlog.coordinator.consensus.RatisLog;
 import io.epochlog.coordinator.term.CoordinatorOptions;
+import io.epochlog.core.block.ZstdLibrary;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.core.storage.DataDirectory;
@@ -64,6 +65,7 @@ public final class CoordinatorNode implements AutoCloseable {
   /** Starts a node, and returns once it listens. It joins the group in the background. */
   public static CoordinatorNode start(
       NodeConfig config, CoordinatorOptions options, RaftOptions raftOptions) throws IOException {
+    ZstdLibrary.loadLibrary();
     DataDirectory directory =
         DataDirectory.open(config.dataDirectory(), config.cluster().clusterId(), config.nodeId());
     NettyRuntime runtime = null;

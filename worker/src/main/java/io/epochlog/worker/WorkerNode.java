@@ -1,10 +1,12 @@
 package io.epochlog.worker;
 
 import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.core.block.ZstdLibrary;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.config.NodeConfig;
 import io.epochlog.rpc.netty.NettyRuntime;
 import io.epochlog.rpc.proto.NodeStatus;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -23,7 +25,8 @@ public final class WorkerNode implements AutoCloseable {
 
   /** Starts a node. It registers with the coordinator in the background. */
   public static WorkerNode start(
-      NodeConfig config, ConnectorRegistry connectors, WorkerOptions options) {
+      NodeConfig config, ConnectorRegistry connectors, WorkerOptions options) throws IOException {
+    ZstdLibrary.loadLibrary();
     NodeRuntime runtime = new NettyRuntime(config.cluster());
     try {
       return new WorkerNode(runtime, Worker.start(runtime, config, connectors, options));
