@@ -299,6 +299,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   public void handleAppendFailure(Append append, int replicaIndex, RpcException failure) {
     String nodeId = append.blob.nodeIds.get(replicaIndex);
     standbys.suspectNodes(List.of(nodeId));
+    standbys.recordFailedNodes(List.of(nodeId));
     standbys.discardStandbysOn(List.of(nodeId));
     switchBlob(
         "an append to blob %s on %s failed: %s"
@@ -310,7 +311,8 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   private void rotateFromSlowReplica(TargetBlob blob, int replicaIndex) {
     List<String> slowNodes = List.of(blob.nodeIds.get(replicaIndex));
     standbys.suspectNodes(slowNodes);
-    TargetBlob standby = blob == openBlob ? standbys.takeWarmStandby(slowNodes) : null;
+    TargetBlob standby =
+        blob == openBlob ? standbys.takeWarmStandby(standbys.listNodesToAvoid(slowNodes)) : null;
     if (standby != null) {
       endOpenBlob();
       openBlob = standby;
@@ -322,9 +324,14 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     Append append = slow.append();
     List<String> slowNodes = slow.nodeIds();
     standbys.suspectNodes(slowNodes);
-    TargetBlob standby = standbys.takeWarmStandby(slowNodes);
+    if (slow.silent()) {
+      standbys.recordFailedNodes(slowNodes);
+    }
+    // A node that failed earlier may be back, so it is a better choice than one that is silent now.
+    List<String> avoidedNodes = slow.silent() ? slowNodes : standbys.listNodesToAvoid(slowNodes);
+    TargetBlob standby = standbys.takeWarmStandby(avoidedNodes);
     if (standby == null) {
-      standbys.requestStandbyAvoiding(slowNodes);
+      standbys.requestStandbyAvoiding(avoidedNodes);
       return;
     }
     long nowNanos = loop.getNanoTime();

@@ -43,6 +43,10 @@ final class StandbyBlobs {
 
   private static final Duration ALLOCATION_TIMEOUT = Duration.ofSeconds(5);
   private static final long SUSPICION_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** Long enough for the coordinator to list a dead node as unusable. */
+  private static final long FAILURE_NANOS = Duration.ofSeconds(2).toNanos();
+
   private static final int MAX_STANDBY_COUNT = 6;
 
   private final WriterContext context;
@@ -54,6 +58,9 @@ final class StandbyBlobs {
 
   /** When each node was last slow or failed, as far as this writer has seen. */
   private final Map<String, Long> suspicionNanosByNode = new TreeMap<>();
+
+  /** When each node last failed an append or was silent. */
+  private final Map<String, Long> failureNanosByNode = new TreeMap<>();
 
   /** The previous generation's sets, so that the first checkpoint waits for no new connection. */
   private final Queue<List<String>> preferredReplicaSets;
@@ -142,6 +149,18 @@ final class StandbyBlobs {
 
   void suspectNodes(Collection<String> nodeIds) {
     nodeIds.forEach(nodeId -> suspicionNanosByNode.put(nodeId, loop.getNanoTime()));
+  }
+
+  void recordFailedNodes(Collection<String> nodeIds) {
+    nodeIds.forEach(nodeId -> failureNanosByNode.put(nodeId, loop.getNanoTime()));
+  }
+
+  /** Returns {@code slowNodes} and the recently failed nodes, which are no alternative to them. */
+  List<String> listNodesToAvoid(List<String> slowNodes) {
+    failureNanosByNode.values().removeIf(time -> loop.getNanoTime() - time > FAILURE_NANOS);
+    return Stream.concat(slowNodes.stream(), failureNanosByNode.keySet().stream())
+        .distinct()
+        .toList();
   }
 
   void setUnusableNodes(List<String> nodeIds) {

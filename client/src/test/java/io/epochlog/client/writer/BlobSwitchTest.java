@@ -70,6 +70,22 @@ class BlobSwitchTest {
   }
 
   @Test
+  void waitsForSlowReplicaWhenEveryStandbyIsOnRecentlyFailedNode() {
+    fixture.appendBlocks(40);
+    fixture.runForMillis(100);
+    fixture.blobNodes.getNode("blob-0").close();
+    fixture.appendBlocks(2);
+    List<Long> blobIds = getBlobIds(fixture.completeCheckpoint());
+    fixture.runForMillis(500);
+    fixture.delayAppendReplies(
+        message -> Duration.ofMillis(message.sender().equals("blob-1") ? 200 : 0));
+    fixture.appendBlocks(2);
+
+    assertThat(getBlobIds(fixture.completeCheckpoint()))
+        .containsExactly(blobIds.get(blobIds.size() - 1));
+  }
+
+  @Test
   void keepsBlobAfterStallOfAllReplicas() {
     List<String> nodeIds = List.of("blob-0", "blob-1", "blob-2");
     nodeIds.forEach(nodeId -> fixture.blobNodes.getNode(nodeId).freeze());
