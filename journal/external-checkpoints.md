@@ -68,6 +68,45 @@ The second thread alone gained nothing. My reading is that stores into a batch t
 
 Two more changes were not timed alone: `writeRow` without a capturing lambda, and staging in the asynchronous part of the checkpoint. Sink V2 has no hook for the latter, but an operator that is chained after the writer can put the staging into its snapshot's futures (`StagingGate`). Unchained, the serializer waits instead, so no path drops the wait. With it a checkpoint takes as long as one without a store; before, it took 30 to 60 ms more. A wait in the assembler would have needed a new long poll, and was not built. The connector's page has the figures with all changes.
 
+## Short jobs
+
+A job of 100,000 rows took 263 to 506 ms, against about 135 without a store. I expected class loading, TLS or a graceful shutdown. A timeline of every call showed none of them, but two groups of jobs: about 170 ms, and 350 to 560 ms. **The first writer to open was granted the whole cap.** The next got nothing until the first had learned of a lower limit and confirmed it, which takes two held polls of 200 ms. That hit about half of all starts. The coordinator now reserves the share of the vnodes that have no writer.
+
+The other changes are small. Their variants alternated job by job in one JVM, on 6 cores with the cluster and on tmpfs, 55 to 102 jobs each; rows of different series do not compare.
+
+| Change | Median job without, ms | With, ms | Kept |
+|---|---|---|---|
+| One client for a job's tasks, the leader handed to each writer, and no delay before a new client's first redirect | Not timed alone | | Yes: one search for the leader in place of six |
+| One committer, chained to the assembler | 167 | 162.5 | Yes |
+| The final checkpoint waits for the last cut, and the task does not | 167 | 164 | Yes, with aligned checkpoints only |
+| Close the writer during the final checkpoint | 167 | 164 | Yes |
+| These three together | 167 | 157 | |
+| Open the attempt on another thread | 159 | 160 | Only for the next row: the first record arrives 2 ms after the task starts |
+| Buffer 1 MiB of rows while it opens | 148 | 146 | Yes |
+| Allocate the batch at its full size | 146 | 146.5 | No; a one-line experiment |
+
+Chaining makes the committer restore before the assembler verifies, so a refused commit now ends the job as a refused restore does. Without the task's wait for the last cut, a failed staging only failed checkpoints, which a job may tolerate; the gate now fails the task at the next barrier.
+
+On tmpfs, after 70 s of warm-up, one series reached 139 ms against 113 (81%). On the shared disk the job reaches 62 to 74%. These are the medians of one traced series there, in ms after the submission:
+
+| Event | epochlog | No store |
+|---|---|---|
+| The tasks start; until then it is Flink's scheduling | 86 | 86 |
+| Connected | 93 | |
+| Attempts open | 112 | |
+| Last row | 140 | 107 |
+| The cuts of Flink's first checkpoint are staged, after the allocation and the append | 150 | |
+| The last cuts are staged | 164 | |
+| The final checkpoint is complete | 180 | 134 |
+| Committed and closed | 191 | |
+| End | 195 | 137 |
+
+What remains is five Raft entries and an append in sequence. The median calls took 11 ms to open, 7 to allocate, 6 to append, 9 for each cut and 9 to commit. A call often waits behind the other writer's entry, because a log has one in flight. 80% allows 34 ms in all. Not built: allocating the first blob in the entry that opens the attempt, and staging a writer's queued cuts in one entry. By the timeline each would save 10 to 15 ms; both change replicated commands.
+
+## Large input, again
+
+With Flink and the cluster on the same 6 cores the job keeps 75 to 80% of its rate without a store. `perf` puts 8% of the task thread in the sink and about 1.5% in copying, and JFR 5% in all. Over half of the samples are on a few instructions of the keyed state update. ParallelGC and a pre-touched heap did not change the rates beyond the noise, and gave 85% and 75% in single runs. With one subtask and the cluster pinned to other cores, the job keeps 94, 77 and 96%. My reading is that the state misses the cache more often when the store shares the cores; no counter confirms it. Nothing was changed for large input.
+
 ## Assumptions, checked against the source of Flink 2.3.0
 
 | Topic | Source | Result |
@@ -76,7 +115,7 @@ Two more changes were not timed alone: `writeRow` without a capturing lambda, an
 | Subsumed and aborted checkpoints | A notice commits every id up to its own. Nothing is dropped on an abort. | Holds |
 | End of input | `SinkWriterOperator` emits once, with the last id plus 1, and never again. Without checkpoints, or in batch mode, `endInput` commits everything. | Holds |
 | Unaligned checkpoints | `SinkTransformationTranslator` disables them on every edge after the writer. | Holds |
-| Restore and rescale | The committer's state is a list, so a pending commit may move to another subtask; it is committed before that task runs. | Holds |
+| Restore and rescale | The committer's state is a list, and a pending commit is committed before its task runs. | Holds |
 | Barriers without alignment | In at-least-once mode a later barrier's cut can reach the assembler first. | The assembler now takes only cuts up to its barrier. No test forces this order. |
 | Batch mode | The adaptive scheduler divides key groups by data volume unless the parallelism counts as configured. | **Fault:** the job failed with "a row of key group 6 reached the subtask of key groups 3 to 5". Fixed, with a test. |
 | Class loading | Not read. `FlinkFailureIT` runs the shaded jar in stock processes, through restarts. | |
@@ -86,7 +125,6 @@ A second reader compared `ExternalLog` with the design, and found no fault in st
 ## Open
 
 - Reads do not pause around an external job's barriers, which the coordinator cannot foresee. The read budget gets the latency of its slowest cut with each commit.
-- A bounded job takes 130 to 370 ms longer than without a store. That time was not broken down.
 - The history holds 10,000 checkpoints. A restore that repeats more commits than that, after as many aborted checkpoints in a row, is refused.
 - An attempt that opens after the rightful one and stages rows keeps them until the next restore.
 - Every barrier commits an epoch, even an empty one, so a savepoint becomes "older" although no row followed it.

@@ -68,6 +68,23 @@ With hundreds of runs, the JIT compiler speeds up both sides and the ratio is lo
 
 So the miss is the second client, which the consumer's API forces because it hides the topic id, and the worker's poll interval. Sharing one admin client can gain no more than the third row does. Describing the topic by id saves one request, but older brokers do not support it. Neither was built, and the check stays: it costs a few milliseconds once, and prevents a silent skip.
 
+### The id from the consumer's own metadata
+
+The paragraph above was wrong that the second client is forced. The consumer holds the id in its `Metadata`, two private fields away. `TopicIdWatcher` reads it in each `onUpdate`, and every id seen is checked before a poll's records are released. This is stricter than before, because it checks the id that the fetch used, and not a later answer of a broker that may be stale. Only metadata without an id, as for a deleted topic, still asks the admin client, which is now created on first use.
+
+| 1,000 records | Source, ms | Bare, ms | Ratio |
+|---|---|---|---|
+| An admin client for each consumer | 9.8 | 6.1 | 63% |
+| The consumer's metadata | 10.2, 15.2, 15.0, 12.8 | 8.7, 13.8, 13.1, 11.0 | 85%, 91%, 87%, 86% |
+
+The machine's load rose between the rows, so only the ratios compare. The price is reflection on `KafkaConsumer.delegate` and `ClassicKafkaConsumer.metadata` of the bundled 4.4.0. If an upgrade renames them, every test of the source fails; the check is never skipped. The worker's 2 ms poll is unchanged.
+
+Each series, before and after, has a run of 213 to 224 ms. The probable cause is a consumer that starts before the reader has opened all its partitions, so that the later ones wait for `fetch.max.wait.ms`. That was not confirmed.
+
+## Buffers of large records
+
+Writing the test for the release of a large record's buffers showed a second reference: the parser's input is a whole chunk, so an idle actor kept its last chunk, outside `buffer_size`. The parser is now also replaced after the last record of a large chunk. `RecordConverterTest` fails 2 of 3 cases without either release, and 1 without the new one.
+
 ## The keyed PostgreSQL sinks
 
 One connection with 256 vnodes, 4 columns, an empty table at the start.
