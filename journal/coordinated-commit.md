@@ -82,3 +82,21 @@ Writing ahead of Iceberg's row count is safe only if row groups end between chun
 Before the advisor, a small commit took about 20 ms until its first rows, 5 for the refresh, 12 to open the file, 100 to write, 18 to close, 8 for the report, 27 to commit and 14 for the truncation and the test's poll. The bare writer has no counterpart to 47 ms of that, so every gain that both sides get lowers the ratio.
 
 The connector's page has the later of two runs of this version. In the earlier one, beside a Kafka benchmark on the same disk, backlogs took 6.8, 5.3 and 4.8 s against 5.0, 5.1 and 4.7 s, or 4.4, 4.2 and 5.4 s without the useless dictionaries. Small commits took about 220 ms against 190 and 130.
+
+### Timeline of a small commit
+
+Against the writer without useless dictionaries, which is tuning that the sink already has, 20,000 rows took 223, 183 and 208 ms against 113, 116 and 100; the last two runs had timers or a profiler. Temporary timestamps in the coordinator and the worker gave these medians. The columns are separate runs on a busy machine.
+
+| Step | Before, ms | After, ms | Change |
+|---|---|---|---|
+| Task, poll, indexes and blocks | 22 | 21 | None. The epoch is one read, so starting at its first block would gain nothing. |
+| Refresh of the table | 4.4 | 0 | The committer loads the new metadata and manifest list right after its commit (2.0). The rest runs during the fetch. |
+| Building the Parquet writer | 11.3 | 0 | Hadoop parsed `core-default.xml` for each file, and `ParquetClassLoader` hides it (6.5). The rest runs during the fetch, in `prepareStaging`. |
+| Decoding, writing and closing | 87 | 78 | None; a longer run is warmer |
+| Report | 5.7 | 2.3 | It no longer waits until the task is offered again |
+| Commit task and first check | 5.3 | 4.2 | The early check uses cached metadata. The check that decides still refreshes. |
+| Manifests | 14.7 | 11.2 | The prefetched manifest list |
+| Catalog commit | 6.4 | 6.5 | |
+| Truncation and the test's poll | 13 | 13 | |
+
+The run with the timers took 149 ms against 112, or 75%, and its second half 140 against 119, or 85%. The benchmark now makes 60 commits instead of 30, for both sides, which by itself favours the sink: its worker is still compiling in the first half. Runs in which other processes load the disk swing either way, from 53% (before `prepareStaging`) to 121%. Encoding a lane's columns in several threads was not built: more lanes do the same, and the bare writer has one thread.

@@ -46,3 +46,35 @@ Tables with triggers, foreign keys or partitions keep the general statement and 
 | Before | | 54% |
 | One progress row | 75%, 83% | 91%, 94% |
 | Statements stay prepared, and the table is described only when `schema_version` changes | 95% | 107% |
+
+## A second pass
+
+On six cores of a machine at a load average of 17 to 65, appends began at 73%, 76% and 66% for 100,000, 2,000 and 500 rows. A trace of the server's system calls showed four round trips, as for plain `COPY`; I had wrongly suspected a hidden `Sync` before the column check. Whole runs are too noisy for small changes, so variants took turns commit by commit, in temporary patches. These are medians of the first round trip.
+
+| Variant | Effect | Verdict |
+|---|---|---|
+| No savepoint and no `SET CONSTRAINTS`, repeating the transaction after a row error | 388 to 372 µs | Not built |
+| The column check in the update's `RETURNING` | 431 µs | Slower |
+| Only the update, without lock or check | 305 µs | Unsafe; a bound |
+| A `SELECT` of the same parameters, without a table | 209 µs, against 278 for the update | The floor of a round trip |
+| `force_generic_plan` | 284 against 278 µs | No gain |
+| The `PreparedStatement` is kept | 373 to 352 µs | Kept |
+| `BEGIN` in the same statement, which saves a reply | 616 to 559 µs, and 451 to 408 | Kept |
+
+Two more changes lie outside that round trip. Log positions are copied in bulk: 88 to 38 µs for 2,000 rows, in separate runs. And the test driver's boxed maps, which a real reader does not have, were timed as the sink's: 86 µs a commit, now 5. That one corrects the benchmark and makes no user faster.
+
+Fewer round trips need the progress in the `COPY`'s message, and the driver's `copyIn` is for one statement. `COMMIT AND CHAIN` would save one, but `DEFAULT now()` would become the time of the previous commit. Neither was built.
+
+Before the `BEGIN` change, three runs gave 82%, 56% and 77% for appends of 500 rows, and one gave 76% for increments of 100,000. I found no cause for the 56%. The connector's page has the runs after it. That change is worth 2%, so most of the difference is noise: small appends are at about 80%, and not safely above it.
+
+For large increments I tried to avoid the sort that `array_agg(... ORDER BY)` starts for each key. With 100,000 staged rows, three runs each:
+
+| Query | ms |
+|---|---|
+| The bare client's, with one sort column | 312, 215, 229 |
+| The sink's | 261, 266, 267 |
+| An unordered aggregate over a sorted subquery, whose order PostgreSQL does not guarantee | 252, 243, 275 |
+| `array_position` of the highest log position | 406, 539, 587 |
+| The same with `row_number()` | 339, 329, 387 |
+
+The query is unchanged.
