@@ -23,7 +23,8 @@ public final class EntryCompression {
             .toByteArray();
   }
 
-  static CommandBatch parseEntry(byte[] entry) throws InvalidProtocolBufferException {
+  /** Returns the commands of an entry, whether it is compressed or not. */
+  public static CommandBatch parseEntry(byte[] entry) throws InvalidProtocolBufferException {
     CommandBatch batch = CommandBatch.parseFrom(entry);
     return batch.getCompressedBatch().isEmpty()
         ? batch

@@ -3,8 +3,8 @@ package io.epochlog.simulation.model;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.epochlog.coordinator.consensus.ReplicatedStateMachine;
 import io.epochlog.coordinator.proto.Command;
-import io.epochlog.coordinator.proto.CommandBatch;
 import io.epochlog.coordinator.proto.CommandResult;
+import io.epochlog.coordinator.state.EntryCompression;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.fake.FakeNode;
@@ -161,7 +161,7 @@ public final class ConsensusGroup {
   private void commitEntry(Entry entry) {
     committedEntries.add(entry);
     try {
-      CommandBatch.parseFrom(entry.batch).getCommandsList().forEach(this::applyToReference);
+      EntryCompression.parseEntry(entry.batch).getCommandsList().forEach(this::applyToReference);
     } catch (InvalidProtocolBufferException failure) {
       throw new UncheckedIOException(failure);
     }
