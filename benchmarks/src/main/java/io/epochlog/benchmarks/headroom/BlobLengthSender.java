@@ -1,5 +1,7 @@
 package io.epochlog.benchmarks.headroom;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.proto.AppendBlobRequest;
 import io.epochlog.rpc.proto.BlobPlacement;
@@ -35,7 +37,9 @@ final class BlobLengthSender {
   }
 
   private void sendLengths() {
-    unsentLengths.keySet().forEach(blob -> sendLength(blob, unsentLengths.remove(blob)));
+    unsentLengths
+        .keySet()
+        .forEach(blob -> sendLength(blob, requireNonNull(unsentLengths.remove(blob))));
     endpoint.getLoop().schedule(SEND_INTERVAL, this::sendLengths);
   }
 
