@@ -173,4 +173,4 @@ All but the last were found by reading. The last appeared when the test JVM was 
 `RollingRestartIT` failed once at 40c9695 with a checkpoint of 4,076 ms, while two whole test suites shared 32 cores (a load of about 50, and a median
 checkpoint of 136 ms). After the leader's stop, the transfer took 1.0 s, the nodes needed 1.6 s more to reach the new leader, and the new generation
 started 0.3 s later. No single step was stuck, so a shortage of processor time is the likely cause. The same test in the other suite had a maximum of 794 ms.
-**This is not fixed**, and the test is unchanged. The largest step is the nodes' return to the new leader.
+The largest step turned out to be class loading on the new leader; see [failover-under-load.md](failover-under-load.md). The test is unchanged.
