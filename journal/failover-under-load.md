@@ -48,7 +48,12 @@ further switches all fell in a job's first seconds. No run had separate machines
 **The cost.** A node that gets no processor for 100 ms is frozen as far as a writer can tell. With ten JVMs and busy loops on two cores, a run had 25 to 55
 switches where the old build had at most 4. Most came with the first acknowledgement after a stall of all three replicas. Two changes followed. The limit
 now follows the lag estimate, which alone changed nothing there (31 and 32 switches). And a silent replica must also lag by half the limit. With ten JVMs on one
-core, that build still had 16 to 22 switches against 3 to 6. The tables above predate both changes.
+core, that build still had 16 to 22 switches against 3 to 6. The table above predates both changes.
+
+**On separate machines that cost is large.** At saturation on 60 workers and 40 blob nodes with one core each, whose blob nodes lost 18% to the hypervisor, `c94a66b` made 888 such
+switches in two runs of 70 s, where the earlier design made 9 in a run. The replicas lagged by 86, 150 and 263 ms at p10, p50 and p90. The rate stayed at 13.1M rows/s; the checkpoint
+p50 was 604 to 626 ms against 464 to 614, and the maximum 1,274 to 2,071 against 1,456. That is one switch for each writer in 10 s, so the backoff, which decays in 2 s, rarely applies.
+**This is open.** The next candidate is to back off for longer only when the node that was left answers again within a second. It is not built.
 
 ## A change of leader
 
