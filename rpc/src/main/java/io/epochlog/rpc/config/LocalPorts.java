@@ -1,12 +1,16 @@
 package io.epochlog.rpc.config;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Scanner;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -14,15 +18,17 @@ import java.util.stream.IntStream;
 public final class LocalPorts {
   public static final String HOST = "127.0.0.1";
 
-  // Below the ephemeral range, so that no outgoing connection takes a stopped node's port.
-  private static final int MIN_PORT = 20_000;
-  private static final int MAX_PORT = 32_000;
+  private static final int PORT_COUNT = 12_000;
+  private static final int PREFERRED_MIN_PORT = 20_000;
+  private static final int MIN_UNPRIVILEGED_PORT = 1024;
+  private static final int MIN_PORT = chooseMinPort(readFirstEphemeralPort());
+  private static final int MAX_PORT = MIN_PORT + PORT_COUNT;
   private static final int MAX_ATTEMPT_COUNT = 100;
 
   private static final int PORTS_PER_SLOT = 32;
 
   /** The lowest ports stand for the slots, which follow them. */
-  private static final int SLOT_COUNT = (MAX_PORT - MIN_PORT) / (PORTS_PER_SLOT + 1);
+  private static final int SLOT_COUNT = PORT_COUNT / (PORTS_PER_SLOT + 1);
 
   /**
    * Bound and never listening. Each reserves its slot against other processes until this one exits.
@@ -64,6 +70,23 @@ public final class LocalPorts {
     return IntStream.range(firstPort, firstPort + portCount)
         .filter(port -> !canBind(port))
         .findFirst();
+  }
+
+  /**
+   * Places the ports below the ephemeral range if they fit there, so that no outgoing connection
+   * takes a stopped node's port.
+   */
+  static int chooseMinPort(int firstEphemeralPort) {
+    int minPort = Math.min(PREFERRED_MIN_PORT, firstEphemeralPort - PORT_COUNT);
+    return minPort < MIN_UNPRIVILEGED_PORT ? PREFERRED_MIN_PORT : minPort;
+  }
+
+  private static int readFirstEphemeralPort() {
+    try (Scanner range = new Scanner(Path.of("/proc/sys/net/ipv4/ip_local_port_range"), US_ASCII)) {
+      return range.nextInt();
+    } catch (IOException e) {
+      return PREFERRED_MIN_PORT + PORT_COUNT;
+    }
   }
 
   private static boolean reservePorts(int portCount) {
