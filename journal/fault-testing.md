@@ -103,6 +103,61 @@ The audit was repeated by a tester that wrote none of the system. The test gaine
 
 **Reading the changes since 8764103** found no way to lose, double or reorder a row, with one exception that needs an operator's mistake. After `sink update` to a database or a `progress_table` without progress, a lane stops only if its own vnodes have a recorded commit. Any other lane starts from the beginning there, which doubles its first commit if that was made in the same table and not yet reported. The runbook says so; it was not reproduced. The changed tests are as strict as before: `EngineRun` keeps its deadline and its 30 rows a tick, `HistoricalReadsObeyBudget` no longer counts tail grants as budget for historical reads, and the transport and Raft tests have only longer timeouts. The selection of Flink's cuts had no test, and now has `CutCollectorTest`.
 
+## Second audit, at 75b2e24
+
+Run by a third tester, a model that wrote none of the system or the fault test, with new seeds. `docs/guarantees.md` gained seven promises and limits that only other pages stated.
+
+**Reading the changes since 4760f26** found no way to lose, double, reorder or leak a row. It covered the recorded claims, packed offsets, compressed entries, keepalives, held probes, the Flink sink's overlapped opening and closing, the Kafka topic id, PostgreSQL's `BEGIN` and Iceberg's prepared writer. These assumptions agree with the source or bytecode of the bundled versions:
+
+- Kafka's `Metadata` replaces its snapshot before it calls a listener.
+- Iceberg's `SnapshotProducer.apply` refreshes, so the check that decides a commit never uses prefetched metadata.
+- Flink calls `prepareCommit` no more after the end of the input, disables unaligned checkpoints inside a sink, and reports checkpointing as disabled in batch mode.
+- The PostgreSQL driver commits by the server's transaction state, so it also ends a transaction that the sink's own `BEGIN` opened.
+
+The changes add no assumption about Ratis, Netty or SQLite that seemed to need their source, which was not reread. Three faults were found and fixed:
+
+| Fault | Found by | Fix and test |
+|---|---|---|
+| E. zstd extracts its native library to the temporary directory on first use, which for a coordinator is its first entry of 64 KiB. A failed class initialization is permanent, so a disk that was full at that moment would have disabled a running node until its restart. | Reading; not reproduced | Coordinators and workers load it at their start (9dcebc6, `NativeLibraryIT`) |
+| F. The simulator's reference state took a compressed entry for an empty batch. No seed makes an entry that large, so compression was never simulated. | Seeds from 1,100,001 failed in a build that compresses every entry | It decompresses (34ea2b3); the same 3,000 seeds pass |
+| G. `LocalPorts` chose ports from 20,000 to 32,000 and assumed that ephemeral ports start above. On machines where they start at 16,384, a restarted node found its port in use, presumably by an outgoing connection. | The first attempt of every seed below | It reads the kernel's range (b9abe6c, `LocalPortsTest`) |
+
+**On one machine** of 8 cores, for 420 s each, at most two at a time. "All entries" is the build that compresses every Raft entry; the workload's own entries are estimated to stay below the threshold. The second attempts ran with the fix of G.
+
+| Seed | Source | Added sinks | Coordinators | Interval | First attempt | Faults | Rows | Result |
+|---|---|---|---|---|---|---|---|---|
+| 12001 | chained | all | 5 | 1 s | **G** after 61 faults | 138 | 1,581,854 | passed |
+| 12002 | external | all | 3 | 200 ms | **G** after 55 | 145 | 1,583,069 | passed |
+| 12003 | Kafka | upsert, sharded increment, Iceberg | 3 | 100 ms | **G** after 12 | 120 | 1,648,515 | passed |
+| 12004, all entries | chained | digest | 3 | 50 ms | **G** after 34 | 138 | 2,972,436 | passed |
+| 12005 | file | sharded, SQLite, Iceberg, increment | 3 | 250 ms | **G** after 26 | 149 | 1,470,112 | passed |
+| 12006, all entries | Kafka | SQLite, digest, sharded | 5 | 1 s | **G** after 45 | 105 | 1,625,488 | passed |
+
+That is 795 injections, at least 17 of each of the 28 kinds. Two earlier runs passed too: 11001 at c94a66b (79 faults) and 11002 at 8f71a8b (36).
+
+**On 15 machines**, with the layout and the six sinks of the first audit. The machines of this audit took 18 core-hours.
+
+| Source | Faults | Result |
+|---|---|---|
+| Chained, 15,000 rows/s | 6 partitions (2 one-way, 1 three-way), 2 freezes, 30 s of lost, repeated and reordered packets, a stopped coordinator, a replaced blob machine and a replaced coordinator machine. Power losses of PostgreSQL, a worker, all coordinators, all blob nodes and all 14 servers, the last two with a backlog. | passed; 5,770,084 rows |
+| External, 8,000 rows/s | 5 partitions (3 one-way; one cut the writers off for 35 s), a freeze. Power losses of PostgreSQL, all coordinators, all blob nodes, and twice of all 14 servers: 2 s after the job's submission, and with a backlog. | passed; 1,450,436 rows |
+
+A seventh partition of the first run came after its recording had ended, and is not counted.
+
+**Generator.** `fault-test failover --rate 100000 --repeats 3` on 8 cores verified 25,142,307 rows. The longest checkpoint took 48 and 149 ms for a killed and a frozen blob node, 1,222 and 1,195 ms for a worker, and 746 and 798 ms for the leader.
+
+**Simulator.** No seed failed in 1,200,001 to 1,230,000 and -1,230,000 to -1,200,001, or in 1,300,001 to 1,305,000 with all entries compressed. All 24 planted faults were caught at 34ea2b3 and at b9abe6c.
+
+**Fixed sequences**, once each at b9abe6c, all passed: `FlinkFailureIT`, `CheckpointProtocolIT`, `SeededFaultsIT`, `SeveralSinksIT`, `DiskLossIT`, `RollingRestartIT`, `MoveSinkIT` and the three below. Flink, SQLite, Iceberg and the file and Kafka sources met no power loss.
+
+**The three tests that 3d02d8d rewrote.**
+
+| Test | Verdict |
+|---|---|
+| `FileToPostgresIT` | Less strict. Its check of unsaved rows had become always true, so on a slow machine the source could wait at the invalid line while the kills hit idle writers. Each file now has one invalid line for each fault, and the test waits until the source has passed it (1e2e6d4). Nobody else has checked this change. |
+| `RescaleIT` | As strict. The refused login ends before the successors are expected, and they must still end the frozen sessions themselves. |
+| `StaleReportsIT` | As strict for its promise: the reports and assertions are the same, and the leader rejects a report before it replicates anything. It no longer uses TLS or followers, on which it asserted nothing. |
+
 ## Does the test notice a broken system?
 
 | Planted fault | Result |
@@ -163,7 +218,7 @@ All but the last were found by reading. The last appeared when the test JVM was 
 | `AddColumnIT` had to act within two windows of 6.7 s | A sink rate and an invalid last row hold the state |
 | Transport tests declared a peer silent after 600 ms | The production tick |
 | A count of requests included an earlier call's abandoned attempt; a directory walk met a renamed snapshot | A distinct request; a walk that tolerates it |
-| `FileToPostgresIT` had to finish its faults within 51 s of input | A line near the end of each file is invalid until the last kill |
+| `FileToPostgresIT` had to finish its faults within 51 s of input | Lines of each file are invalid until the test corrects them, one for each fault |
 | `RescaleIT` had to see a frozen worker's sessions before their successors ended them | The role cannot log in until they have been seen |
 | `StaleReportsIT` lost its generation after a stall of 1.2 s | One coordinator in the test's process, with timeouts of 5 minutes. Its assertions are unchanged. |
 | The corrupt snapshot test timed out, presumably after an election | An election timeout of 2 s, and no other candidate |
