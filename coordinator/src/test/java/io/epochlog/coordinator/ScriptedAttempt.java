@@ -3,11 +3,10 @@ package io.epochlog.coordinator;
 import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
-import io.epochlog.rpc.proto.AllocateBlobsRequest;
-import io.epochlog.rpc.proto.BlobConstraint;
 import io.epochlog.rpc.proto.BlobPlacement;
 import io.epochlog.rpc.proto.CutReport;
 import io.epochlog.rpc.proto.OpenWriterRequest;
+import io.epochlog.rpc.proto.OpenWriterResponse;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
@@ -38,25 +37,15 @@ final class ScriptedAttempt {
             .setWorker(ScriptedCoordinator.getWorker(name))
             .setVnodes(vnodes)
             .build();
+    OpenWriterResponse opened =
+        coordinator.call(Request.newBuilder().setOpenWriter(open)).getOpenWriter();
     id =
         WriterId.newBuilder()
             .setLogId(open.getLogId())
             .setWorker(open.getWorker())
-            .setGeneration(
-                coordinator
-                    .call(Request.newBuilder().setOpenWriter(open))
-                    .getOpenWriter()
-                    .getAttempt())
+            .setGeneration(opened.getAttempt())
             .build();
-    AllocateBlobsRequest.Builder allocate =
-        AllocateBlobsRequest.newBuilder()
-            .setWriter(id)
-            .addConstraints(BlobConstraint.getDefaultInstance());
-    blob =
-        coordinator
-            .call(Request.newBuilder().setAllocateBlobs(allocate))
-            .getAllocateBlobs()
-            .getBlobs(0);
+    blob = opened.getBlobs(0);
   }
 
   /** Returns the request that stages the next cut, with {@code rows} rows in the first vnode. */

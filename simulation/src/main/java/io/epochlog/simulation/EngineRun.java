@@ -9,7 +9,6 @@ import io.epochlog.client.connector.Split;
 import io.epochlog.client.embedded.StagedCut;
 import io.epochlog.client.writer.StagingWriter;
 import io.epochlog.client.writer.WriterContext;
-import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
@@ -147,7 +146,7 @@ final class EngineRun implements StagingWriter.Listener {
               new StagingWriter(
                   context,
                   LogId.parse(host.job.getLogId()),
-                  new Generation(response.getOpenWriter().getAttempt()),
+                  response.getOpenWriter(),
                   schema,
                   vnodes,
                   this);

@@ -17,10 +17,10 @@ import io.epochlog.rpc.proto.DescribeLogResponse;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ExternalCheckpoint;
 import io.epochlog.rpc.proto.OpenWriterRequest;
+import io.epochlog.rpc.proto.OpenWriterResponse;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.WorkerIdentity;
-import io.epochlog.rpc.proto.WriterId;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -130,16 +130,15 @@ public final class LogClient implements AutoCloseable {
           new CoordinatorClient(writerEndpoint, cluster, runtime.createRandom());
       // The writer then connects while its attempt is replicated.
       endpoint.getLoop().execute(() -> coordinator.shareLeader(writerCoordinator));
-      long attempt =
-          sendRequest(Request.newBuilder().setOpenWriter(request)).getOpenWriter().getAttempt();
-      WriterId id =
-          WriterId.newBuilder()
-              .setLogId(log.getLogId())
-              .setGeneration(attempt)
-              .setWorker(identity)
-              .build();
+      OpenWriterResponse opened =
+          sendRequest(Request.newBuilder().setOpenWriter(request)).getOpenWriter();
       return new LogWriter(
-          writerEndpoint, writerCoordinator, runtime.createRandom(), id, schema, vnodes);
+          writerEndpoint,
+          writerCoordinator,
+          runtime.createRandom(),
+          request.build(),
+          opened,
+          schema);
     } catch (RuntimeException failure) {
       writerEndpoint.close();
       throw failure;

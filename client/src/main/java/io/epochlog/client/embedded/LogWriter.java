@@ -6,7 +6,6 @@ import io.epochlog.client.writer.BufferOptions;
 import io.epochlog.client.writer.StagingWriter;
 import io.epochlog.client.writer.UploadOptions;
 import io.epochlog.client.writer.WriterContext;
-import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.Operation;
@@ -19,9 +18,10 @@ import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.OpenWriterRequest;
+import io.epochlog.rpc.proto.OpenWriterResponse;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.StagedCutMessage;
-import io.epochlog.rpc.proto.WriterId;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -84,19 +84,19 @@ public final class LogWriter implements AutoCloseable {
       Endpoint endpoint,
       CoordinatorClient coordinator,
       RandomGenerator random,
-      WriterId id,
-      Schema schema,
-      VnodeRange vnodes) {
+      OpenWriterRequest request,
+      OpenWriterResponse opened,
+      Schema schema) {
     this.endpoint = endpoint;
     this.coordinator = coordinator;
-    this.vnodes = vnodes;
+    vnodes = VnodeRanges.fromMessage(request.getVnodes());
     group = new RowBatch(schema);
     rows = new RowBatch(schema);
     previousRows = new RowBatch(schema);
     encoderThread =
         Executors.newSingleThreadExecutor(
             new ThreadFactoryBuilder()
-                .setNameFormat("epochlog-encoder-" + id.getGeneration())
+                .setNameFormat("epochlog-encoder-" + opened.getAttempt())
                 .setDaemon(true)
                 .build());
     WriterEvents listener = new WriterEvents();
@@ -104,7 +104,7 @@ public final class LogWriter implements AutoCloseable {
         new WriterContext(
             endpoint,
             coordinator,
-            id.getWorker(),
+            request.getWorker(),
             random,
             BufferOptions.DEFAULT,
             UploadOptions.DEFAULT,
@@ -113,12 +113,7 @@ public final class LogWriter implements AutoCloseable {
         CompletableFuture.supplyAsync(
                 () ->
                     new StagingWriter(
-                        context,
-                        LogId.parse(id.getLogId()),
-                        new Generation(id.getGeneration()),
-                        schema,
-                        vnodes,
-                        listener),
+                        context, LogId.parse(request.getLogId()), opened, schema, vnodes, listener),
                 endpoint.getLoop())
             .join();
   }

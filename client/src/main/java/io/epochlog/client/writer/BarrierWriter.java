@@ -80,7 +80,8 @@ public final class BarrierWriter implements AutoCloseable {
             VnodeRanges.fromMessage(assignment.getVnodes()),
             assignment.getActorsList(),
             phase.getEpoch(),
-            assignment.getNextSequencesList());
+            assignment.getNextSequencesList(),
+            List.of());
     cuts = new CutWriter(context, plan, new CutListener());
     loop = cuts.loop;
     Duration interval = Duration.ofMillis(assignment.getJob().getCheckpointIntervalMs());

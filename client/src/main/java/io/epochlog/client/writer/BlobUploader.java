@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.BlobPlacement;
 import io.epochlog.rpc.proto.WriterId;
 import io.netty.buffer.CompositeByteBuf;
 import java.time.Duration;
@@ -67,8 +68,9 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     this.hedgeTimer = new HedgeTimer(loop, context, inFlightAppends, this::switchFromSlowReplicas);
   }
 
-  /** Allocates the first blob and its standbys ahead of the first frame. */
-  void prepareBlobs() {
+  /** Allocates the first blob ahead of the first frame, unless {@code recorded} has one. */
+  void prepareBlobs(List<BlobPlacement> recorded) {
+    recorded.forEach(standbys::addStandby);
     standbys.requestStandbys();
   }
 

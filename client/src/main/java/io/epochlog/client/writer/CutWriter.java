@@ -91,7 +91,7 @@ public final class CutWriter implements AutoCloseable {
     uploader = new BlobUploader(context, loop, writerId, new UploadListener());
     context.writerCount.incrementAndGet();
     if (!plan.vnodes().isEmpty()) {
-      uploader.prepareBlobs();
+      uploader.prepareBlobs(plan.firstBlobs());
     }
   }
 

@@ -10,6 +10,7 @@ import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.Actor;
 import io.epochlog.rpc.proto.CutReport;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.OpenWriterResponse;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
@@ -74,7 +75,7 @@ public final class StagingWriter implements AutoCloseable {
   public StagingWriter(
       WriterContext context,
       LogId logId,
-      Generation attempt,
+      OpenWriterResponse opened,
       Schema schema,
       VnodeRange vnodes,
       Listener listener) {
@@ -85,7 +86,15 @@ public final class StagingWriter implements AutoCloseable {
     cuts =
         new CutWriter(
             context,
-            new WriterPlan(logId, attempt, schema, vnodes, actors, 1, List.of()),
+            new WriterPlan(
+                logId,
+                new Generation(opened.getAttempt()),
+                schema,
+                vnodes,
+                actors,
+                1,
+                List.of(),
+                opened.getBlobsList()),
             new CutListener());
     actor = cuts.getActors().get(0);
     lastCutNanos = cuts.loop.getNanoTime();

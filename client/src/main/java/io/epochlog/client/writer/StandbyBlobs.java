@@ -95,6 +95,13 @@ final class StandbyBlobs {
     return allocationError;
   }
 
+  /** Adds an empty blob that the coordinator has recorded. */
+  void addStandby(BlobPlacement placement) {
+    TargetBlob standby = new TargetBlob(placement, context.uploadOptions.maxCutsPerBlob());
+    standbys.add(standby);
+    connectToReplicas(standby);
+  }
+
   /** Removes and returns the least suspected standby. */
   @Nullable TargetBlob takeStandby() {
     return takeBestStandby(standby -> true);
@@ -240,11 +247,7 @@ final class StandbyBlobs {
   }
 
   private void addStandbys(List<BlobPlacement> placements, int constraintCount) {
-    for (BlobPlacement placement : placements) {
-      TargetBlob standby = new TargetBlob(placement, context.uploadOptions.maxCutsPerBlob());
-      standbys.add(standby);
-      connectToReplicas(standby);
-    }
+    placements.forEach(this::addStandby);
     discardStandbysOn(unusableNodeIds);
     while (standbys.size() > MAX_STANDBY_COUNT) {
       listener.handleDiscardedStandby(standbys.remove(0));

@@ -5,6 +5,7 @@ import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.proto.Actor;
+import io.epochlog.rpc.proto.BlobPlacement;
 import java.util.List;
 
 /**
@@ -13,6 +14,7 @@ import java.util.List;
  * @param vnodes the union of the actors' adjacent ranges
  * @param nextSequences each vnode's next sequence in the log, indexed by vnode - vnodes.start(). If
  *     it is empty, sequences count from the start of the generation.
+ * @param firstBlobs empty blobs that the coordinator has already recorded for this writer
  */
 public record WriterPlan(
     LogId logId,
@@ -21,7 +23,8 @@ public record WriterPlan(
     VnodeRange vnodes,
     List<Actor> actors,
     long firstCutNumber,
-    List<Long> nextSequences) {
+    List<Long> nextSequences,
+    List<BlobPlacement> firstBlobs) {
   /** Rejects sequences that do not match the range. */
   public WriterPlan {
     if (!nextSequences.isEmpty() && nextSequences.size() != vnodes.getSize()) {

@@ -3,9 +3,12 @@ package io.epochlog.coordinator.blobs;
 import static io.epochlog.coordinator.state.Refusals.require;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.epochlog.coordinator.proto.AllocateBlobs;
 import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.CommandResult;
 import io.epochlog.coordinator.proto.DeleteBlobs;
+import io.epochlog.coordinator.proto.ReplicaSet;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
@@ -14,6 +17,7 @@ import io.epochlog.rpc.proto.AllocateBlobsResponse;
 import io.epochlog.rpc.proto.BlobConstraint;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.BlobHeartbeatResponse;
+import io.epochlog.rpc.proto.BlobPlacement;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.VnodeRangeMessage;
@@ -78,35 +82,47 @@ public final class BlobService {
         "%d blobs were requested at once; the limit is %d",
         request.getConstraintsCount(),
         MAX_BLOBS_PER_REQUEST);
+    List<ReplicaSet> replicaSets = reserveReplicas(request.getConstraintsList());
+    if (replicaSets.isEmpty()) {
+      return CompletableFuture.completedFuture(AllocateBlobsResponse.getDefaultInstance());
+    }
     AllocateBlobs.Builder command =
         AllocateBlobs.newBuilder()
             .setLogId(request.getWriter().getLogId())
             .setGeneration(request.getWriter().getGeneration())
-            .setVnodes(vnodes);
-    for (BlobConstraint constraint : request.getConstraintsList()) {
-      placer
-          .chooseReplicas(nodes.getPlaceableNodes(), constraint)
-          .ifPresent(command::addReplicaSets);
+            .setVnodes(vnodes)
+            .addAllReplicaSets(replicaSets);
+    return awaitBlobs(
+            replicaSets, allocations.submitCommand(Command.newBuilder().setAllocateBlobs(command)))
+        .thenApply(blobs -> AllocateBlobsResponse.newBuilder().addAllBlobs(blobs).build());
+  }
+
+  /** Chooses a set for each constraint that can be met. {@link #awaitBlobs} must follow. */
+  public List<ReplicaSet> reserveReplicas(List<BlobConstraint> constraints) {
+    List<ReplicaSet> replicaSets = new ArrayList<>();
+    for (BlobConstraint constraint : constraints) {
+      placer.chooseReplicas(nodes.getPlaceableNodes(), constraint).ifPresent(replicaSets::add);
     }
-    if (command.getReplicaSetsCount() == 0) {
-      return CompletableFuture.completedFuture(AllocateBlobsResponse.getDefaultInstance());
-    }
-    return allocations
-        .submitCommand(Command.newBuilder().setAllocateBlobs(command))
-        .whenComplete((_, _) -> command.getReplicaSetsList().forEach(placer::releaseReplicas))
+    return replicaSets;
+  }
+
+  /** Returns the blobs that the command of {@code result} has allocated on {@code replicaSets}. */
+  public CompletableFuture<List<BlobPlacement>> awaitBlobs(
+      List<ReplicaSet> replicaSets, CompletableFuture<CommandResult> result) {
+    return result
+        .whenComplete((_, _) -> replicaSets.forEach(placer::releaseReplicas))
         .thenApply(
-            result -> {
-              AllocateBlobsResponse.Builder response = AllocateBlobsResponse.newBuilder();
-              for (int i = 0; i < result.getBlobIdsCount(); i++) {
-                response
-                    .addBlobsBuilder()
-                    .setBlobId(result.getBlobIds(i))
-                    .addAllReplicas(
-                        Lists.transform(
-                            command.getReplicaSets(i).getNodeIdsList(), nodes::getReplica));
-              }
-              return response.build();
-            });
+            applied ->
+                Streams.zip(
+                        applied.getBlobIdsList().stream(), replicaSets.stream(), this::describeBlob)
+                    .toList());
+  }
+
+  private BlobPlacement describeBlob(long blobId, ReplicaSet replicas) {
+    return BlobPlacement.newBuilder()
+        .setBlobId(blobId)
+        .addAllReplicas(Lists.transform(replicas.getNodeIdsList(), nodes::getReplica))
+        .build();
   }
 
   /** Adds the health of the blobs to {@code status}. */

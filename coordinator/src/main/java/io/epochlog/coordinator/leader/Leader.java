@@ -193,7 +193,7 @@ public final class Leader {
               });
       case OPEN_WRITER ->
           getExternalWriters(request.getOpenWriter().getLogId())
-              .openWriter(request.getOpenWriter())
+              .openWriter(request.getOpenWriter(), cluster.getBlobs())
               .thenApply(response::setOpenWriter);
       case STAGE_CUT ->
           getExternalWriters(request.getStageCut().getPhase().getLogId())

@@ -13,6 +13,7 @@ import io.epochlog.coordinator.proto.CommandResult;
 import io.epochlog.coordinator.proto.CommandResults;
 import io.epochlog.coordinator.proto.CommitCheckpoint;
 import io.epochlog.coordinator.proto.DeleteBlobs;
+import io.epochlog.coordinator.proto.OpenWriter;
 import io.epochlog.coordinator.proto.RecordClaim;
 import io.epochlog.coordinator.proto.ReplaceReplica;
 import io.epochlog.coordinator.proto.ReplicaSet;
@@ -22,6 +23,7 @@ import io.epochlog.coordinator.proto.Truncate;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.AddSplitsRequest;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.OpenWriterRequest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -143,10 +145,7 @@ public final class MetadataStateMachine {
       case ALLOCATE_BLOBS -> result.addAllBlobIds(allocateBlobs(command.getAllocateBlobs()));
       case DELETE_BLOBS -> deleteBlobs(command.getDeleteBlobs());
       case REPLACE_REPLICA -> replaceReplica(command.getReplaceReplica());
-      case OPEN_WRITER ->
-          result.setAttempt(
-              getExternalLog(command.getOpenWriter().getLogId())
-                  .openWriter(command.getOpenWriter()));
+      case OPEN_WRITER -> openWriter(command.getOpenWriter(), result);
       case STAGE_CUT ->
           getExternalLog(command.getStageCut().getPhase().getLogId())
               .stageCut(command.getStageCut());
@@ -193,6 +192,23 @@ public final class MetadataStateMachine {
     getSink(log, command.getSinkId()).applyTruncation(command, log);
   }
 
+  private void openWriter(OpenWriter command, CommandResult.Builder result) {
+    OpenWriterRequest request = command.getRequest();
+    // First, so that the allocation cannot be refused once a new attempt exists.
+    requireBlobNodes(command.getReplicaSetsList());
+    long attempt = getExternalLog(request.getLogId()).openWriter(request);
+    result
+        .addAllBlobIds(
+            allocateBlobs(
+                AllocateBlobs.newBuilder()
+                    .setLogId(request.getLogId())
+                    .setGeneration(attempt)
+                    .setVnodes(request.getVnodes())
+                    .addAllReplicaSets(command.getReplicaSetsList())
+                    .build()))
+        .setAttempt(attempt);
+  }
+
   private List<Long> allocateBlobs(AllocateBlobs command) {
     LogState log = getLog(command.getLogId());
     if (log.getSpec().hasSource()) {
@@ -200,9 +216,7 @@ public final class MetadataStateMachine {
     } else {
       log.getAttempts().getOpenAttempt(command.getGeneration());
     }
-    command
-        .getReplicaSetsList()
-        .forEach(replicas -> replicas.getNodeIdsList().forEach(this::requireBlobNode));
+    requireBlobNodes(command.getReplicaSetsList());
     List<Long> blobIds = new ArrayList<>();
     for (ReplicaSet replicas : command.getReplicaSetsList()) {
       blobIds.add(state.getBlobs().allocateBlob(command, replicas));
@@ -224,6 +238,10 @@ public final class MetadataStateMachine {
   private void replaceReplica(ReplaceReplica command) {
     requireBlobNode(command.getNewNodeId());
     state.getBlobs().replaceReplica(command);
+  }
+
+  private void requireBlobNodes(List<ReplicaSet> replicaSets) {
+    replicaSets.forEach(replicas -> replicas.getNodeIdsList().forEach(this::requireBlobNode));
   }
 
   private void requireBlobNode(String nodeId) {

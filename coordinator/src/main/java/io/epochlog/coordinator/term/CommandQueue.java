@@ -24,8 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replicates commands in order, with one log entry in flight and the waiting commands batched into
- * the next. Separate queues do not wait for each other.
+ * Replicates commands in order, with a limited number of log entries in flight and the waiting
+ * commands batched into the next. Separate queues do not wait for each other.
  */
 public final class CommandQueue {
   private static final int MAX_BATCH_BYTES = 1 << 20;
@@ -42,12 +42,21 @@ public final class CommandQueue {
 
   private final Term term;
   private final Deque<Submission> waiting = new ArrayDeque<>();
-  private boolean entryInFlight;
+  private final int maxInFlightCount;
+  private int inFlightCount;
   private boolean flushRequested;
 
-  /** Creates an empty queue. */
+  /** Creates an empty queue with one entry in flight. */
   public CommandQueue(Term term) {
+    this(term, 1);
+  }
+
+  /**
+   * Creates an empty queue. With several entries in flight, one may succeed after another failed.
+   */
+  public CommandQueue(Term term, int maxInFlightCount) {
     this.term = term;
+    this.maxInFlightCount = maxInFlightCount;
   }
 
   /**
@@ -99,10 +108,10 @@ public final class CommandQueue {
     return !waiting.isEmpty();
   }
 
-  /** Replicates the waiting commands, after the entry in flight if there is one. */
+  /** Replicates the waiting commands, as soon as another entry may be in flight. */
   public void flushCommands() {
     flushRequested = !waiting.isEmpty();
-    if (entryInFlight || waiting.isEmpty()) {
+    if (inFlightCount == maxInFlightCount || waiting.isEmpty()) {
       return;
     }
     List<Submission> batch = new ArrayList<>();
@@ -114,7 +123,7 @@ public final class CommandQueue {
     }
     byte[] entry = EntryCompression.compressBatch(encoded.toByteArray());
     flushRequested = !waiting.isEmpty();
-    entryInFlight = true;
+    inFlightCount++;
     CompletableFuture<byte[]> applied =
         term.isStopped()
             ? CompletableFuture.failedFuture(Term.createNotLeaderError())
@@ -128,7 +137,7 @@ public final class CommandQueue {
   }
 
   private void completeBatch(List<Submission> batch, byte @Nullable [] serializedResults) {
-    entryInFlight = false;
+    inFlightCount--;
     List<CommandResult> results =
         serializedResults == null || term.isStopped() ? null : parseResults(serializedResults);
     for (int i = 0; i < batch.size(); i++) {

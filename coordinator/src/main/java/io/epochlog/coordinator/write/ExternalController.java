@@ -5,8 +5,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import io.epochlog.coordinator.blobs.BlobNodeRegistry;
+import io.epochlog.coordinator.blobs.BlobService;
 import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.CommandResult;
 import io.epochlog.coordinator.proto.CommitCuts;
+import io.epochlog.coordinator.proto.OpenWriter;
+import io.epochlog.coordinator.proto.ReplicaSet;
 import io.epochlog.coordinator.state.Attempt;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.CommandQueue;
@@ -15,6 +19,7 @@ import io.epochlog.coordinator.term.PollTimeouts;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.id.Generation;
 import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.BlobConstraint;
 import io.epochlog.rpc.proto.Empty;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ExternalCheckpoint;
@@ -44,6 +49,9 @@ public final class ExternalController {
   private static final int SILENCE_TIMEOUT_FACTOR = 3;
 
   private static final int NO_CREDIT_INDEX = -1;
+
+  /** Each caller waits for its own command, so no command depends on another that is in flight. */
+  private static final int MAX_IN_FLIGHT_ENTRIES = 4;
 
   /** What the leader knows of an open attempt. */
   private static final class Session {
@@ -88,7 +96,7 @@ public final class ExternalController {
     this.blobNodes = blobNodes;
     this.listener = listener;
     announcedEpoch = log.getCommittedEpoch().value();
-    commands = new CommandQueue(term);
+    commands = new CommandQueue(term, MAX_IN_FLIGHT_ENTRIES);
     polls = new LongPolls(term.getLoop(), PollTimeouts.SHORT_TIMEOUT);
   }
 
@@ -116,12 +124,25 @@ public final class ExternalController {
     polls.failAll();
   }
 
-  /** Starts an attempt. */
-  public CompletableFuture<OpenWriterResponse> openWriter(OpenWriterRequest request) {
-    return commands
-        .submitCommand(Command.newBuilder().setOpenWriter(request))
-        .thenApply(
-            result -> OpenWriterResponse.newBuilder().setAttempt(result.getAttempt()).build());
+  /** Starts an attempt. The same entry records its first blob, which saves the writer a commit. */
+  public CompletableFuture<OpenWriterResponse> openWriter(
+      OpenWriterRequest request, BlobService blobs) {
+    List<ReplicaSet> replicaSets =
+        blobs.reserveReplicas(List.of(BlobConstraint.getDefaultInstance()));
+    CompletableFuture<CommandResult> opened =
+        commands.submitCommand(
+            Command.newBuilder()
+                .setOpenWriter(
+                    OpenWriter.newBuilder().setRequest(request).addAllReplicaSets(replicaSets)));
+    return blobs
+        .awaitBlobs(replicaSets, opened)
+        .thenCombine(
+            opened,
+            (placements, result) ->
+                OpenWriterResponse.newBuilder()
+                    .setAttempt(result.getAttempt())
+                    .addAllBlobs(placements)
+                    .build());
   }
 
   /** Replicates a durable cut. */
