@@ -109,3 +109,37 @@ the next barrier. Every run's rows were exact. The longest checkpoints, in ms:
 nodes every such standby is on the dead one, which the coordinator lists only after 1.5 s. The appends were refused, and one writer went through three more blobs with a backoff between
 the allocations. `8f71a8b` waits for a slow replica instead of switching to a node that failed in the last 2 s. The last two rows are `33f5c79` with that change. They had no refused
 connection, but also a quieter disk: a checkpoint without a fault took up to 23 ms, against 383 in the first two rows. So the difference between the rows is not the gain of the fix.
+
+## A regression check on 119 machines
+
+One run of `b9abe6c` at half the width of the [full-scale run](../docs/performance-at-scale.md), with the same ingest for each machine: 60 workers and 55 blob nodes with one core, three
+coordinators with four, TLS, 200 actors and 1,000,000 rows/s. The only sink was the digest sink, whose PostgreSQL shared a 4-core machine with the recorder. The machines are virtual, and their speed
+differs by up to a factor of 2. The old build did not run on them, so the comparison is across machines and widths.
+
+**All 489,080,645 saved rows were verified** by `verify digests` in 60 parts, without a difference. Ingest was never throttled. **The healthy p99 misses 100 ms, and is worse than at full scale.**
+
+| Phase | Seconds | p50, ms | p99 | Maximum | Over 100 ms | Blob switches | Of these, for a missing keepalive |
+|---|---|---|---|---|---|---|---|
+| Warm-up | 60 | 79 | 811 | 811 | 18 | 85 | 10 |
+| Healthy | 240 | 50 | **245** | 357 | 24 | 135 | 1 |
+| Healthy at full scale, `6fd2367` | 180 | 45 | 129 | 173 | 4 | not counted for this phase | |
+
+Keepalives do not explain the tail: the other 134 switches came from the lag rule, and only 4 of the 24 slow checkpoints overlap any switch. **The tail has a period of 2 s.** Checkpoints in even seconds
+had a median of 75 ms and include 23 of the 24; those in odd seconds had 41 ms. The full-scale run's healthy phase has no such pattern (46 and 44 ms). The hypervisor took a median of 0.2% from workers
+and blob nodes, 16% from the worst worker, and up to 4% from a coordinator. **The cause is open**, and so is whether it is in the code or in these machines.
+
+Faults followed about 20 s apart, at arbitrary offsets from the barrier. A freeze is SIGSTOP, and a kill is SIGKILL. The longest checkpoints in the next 10 s, in ms:
+
+| Fault | After the fault | After the resume or restart | At full scale |
+|---|---|---|---|
+| Three blob nodes, each frozen for 5 s | 179, 132, 176 | 205, 132, 207 | |
+| A blob node loses power, and restarts after 13 s | 80 | 109 | 98 (destroyed) |
+| The leader is killed three times, and restarts after 10 s | **at most 1,127**, 599, 598 | 155, 105, 111 | 2,856 and 2,607 |
+| A worker is frozen for 10 s | 253 | 59 | 1,210 |
+
+- The maxima after the blob nodes' freezes came 3 to 8 s later, and are within the healthy tail. The first checkpoint after each freeze took 54, 38 and 48 ms.
+- A new leader was ready 0.7, 0.8 and 0.6 s after the kills. The longest save delay was 3,103 ms, after the first kill.
+- The first checkpoint after the first kill has no completion time, so it counts until the next completion. Its leader kept running, although `docs/cli.md` gives a leader's stop as the only cause of that.
+- The worker's 253 ms is a best case. The freeze coincided with a barrier whose checkpoint still completed, so presumably it followed the worker's report; the clocks differed by 50 ms or more.
+  The next generation started 1.0 s after the freeze, just as the next barrier was due.
+- The blob node that lost power logged one blob with an invalid tail of 2,317 bytes at its restart. No node logged an error.
