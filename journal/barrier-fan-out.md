@@ -65,7 +65,7 @@ A throwaway patch timed four steps on the leader. Medians in ms, one run each, w
   re-armed the entry barriers of compiled methods, a fifth of the samples on Ratis's threads.
 - **Segments of 16 MiB.** A roll adds fsyncs on all members at one entry. Not measured alone.
 
-**Relays were not built**, although the flat fan-out misses. On 32 cores the median is 36 to 43 ms, and the miss
+**Relays were not built in this pass**, although the flat fan-out missed. On 32 cores the median is 36 to 43 ms, and the miss
 is a tail of 119 to 176 ms that was not broken down. Relays would shorten the wait for reports, but not the
 leader's collections (8 to 17 ms, every few seconds), the commit or the apply step. Measure next with the
 load generator on other machines; its own pauses were 25 to 37 ms with G1.
@@ -79,6 +79,59 @@ On a machine that ran nothing else, with no recovery, one run gave a p50 of 32 m
 - With ZGC in the coordinators it was 150 and 251 ms, so the leader's collections are not the main cause either.
 
 The host kept that machine's processors waiting for 32 to 129 s in these four runs, and the worst run had the longest wait; the run before them had under 5 s. The next step is to time each step of the slow checkpoints themselves.
+
+## Third pass: the slow checkpoints themselves
+
+The same throwaway patch now timed the first, median and last report of every checkpoint, and the benchmark learned to run its
+nodes on other machines (`c586e41`). Medians in ms, one run of 25 to 80 checkpoints each. The coordinators had 8 cores, and 8 machines
+with 4 cores ran the load. The round trip was 3 ms, through tunnels, and the hypervisor took up to 23 core-seconds of a machine in a run.
+
+| Version | Entry, KB | Reports | Build | Raft | Apply | Total |
+|---|---|---|---|---|---|---|
+| Before | 1,029 | 29 | 1.7 | 36 | 8.7 | 76 |
+| Before, with a profiler | 996 | 24 | 1.5 | 40 | 6.2 | 75 |
+| Before, with 4,096 vnodes | 269 | 21 | 1.0 | 13 | 4.9 | 44 |
+| Entries compressed with zstd, and varied values in the reports (`0a8bc92`) | 569 | 23 | 4.9 | 19 | 7.1 | 55 |
+| Offsets packed, and blob records computed during the replication (`abdf0b4`) | 445 | 20 | 4.1 | 20 | 4.4 | 49 |
+| The same again, with more tracing | 445 | 30 | 5.4 | 21 | 6.8 | 67 |
+
+- **The entry's size mattered most**, which the loopback network had hidden. A follower needs 3.5 ms for it; the rest of the Raft step is the transfer.
+- The light writers reported the same count for every vnode, which would have compressed to nothing. They were changed first (`eec811f`).
+- An offset was a message of its own, and stayed on the heap for a second. Offsets are now parallel lists, and are overwritten in place.
+- `abdf0b4` also made the light writers build their reports before the cut, and wrote the commit marker after the apply step is queued. None of its changes was measured alone.
+- Checking a cut against one vnode range, and not each vnode's owner, took the check from 12.5 ms to 7 to 9 (`5eeb36c`). It overlaps with Raft.
+- Not built: coding sequences and offsets against the previous checkpoint, which should give about 170 KB. It makes an entry's meaning depend on the state, and by the table would save under 10 ms.
+
+### Relays
+
+`0a8bc92` has them and `718b4f1` removes them. The leader named a blob node for each 32 writers. It forwarded their reports, each with its own actors, in one request,
+and a writer with no answer after 100 ms sent its report directly.
+
+| Load machines | Flat: first / last report, ms | Relays: first / last report | Checkpoint p50, flat | With relays |
+|---|---|---|---|---|
+| 8, `0a8bc92` | 3 / 23 | 15 / 30 | 59 | 72 |
+| 8, `abdf0b4` | 4 / 20 | 14 / 28 | 49 | 56 |
+| 16 for workers and 4 for blob nodes, `5eeb36c` | 4 / 37 | 21 / 43 | 67 | 78 |
+| The same again | 4 / 35 | 15 / 32 | 65 | 62 |
+
+I expected a gain, since the flat fan-in takes as long for small reports as for large ones: it is bound by packets. But the first batch arrives 10 ms or more later than the first
+direct report, and the batches still take 15 ms, now bound by their 900 KB. With more machines the slowest machine decides, with or without relays. Compression in
+the relays might have made them 5 ms faster than the flat fan-in. That does not pay for 32 more machines on each checkpoint's path, and for letting a blob node report checkpoints.
+
+### The tail was the load generator
+
+On an idle machine, 97 of 100 checkpoints took up to 60 ms, and three took 190 to 552. In those three only the reports were late. The longest coincided with a ZGC pause of
+114 ms in the generator. With a fixed, touched heap and the parallel collector the outliers were gone, and the longest checkpoint, 53 ms, was that collector's one pause of 32 ms. So the other two
+were presumably page faults of a growing heap. ZGC had been chosen to keep the generator's pauses out; I had never read its log. Small TLABs now make the heap last a whole run.
+
+With that generator, alternately, 101 checkpoints each:
+
+| p50 / p99 / maximum, ms | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `eec811f`, whose writers build their reports at the cut | 35 / 58 / 59 | 36 / 54 / 54 | 47 / 72 / 73, on a busy host |
+| `ba67155` | 26 / 40 / 50 | 29 / 42 / 42 | 23 / 42 / 43 |
+
+Noticed and left: after each checkpoint, answering 1,000 lanes occupies the leader's loop for 30 to 70 ms, partly because each answer scans the blobs of all writers. It delays freshness, not the checkpoint.
 
 ## The recoveries
 

@@ -101,7 +101,19 @@ On tmpfs, after 70 s of warm-up, one series reached 139 ms against 113 (81%). On
 | Committed and closed | 191 | |
 | End | 195 | 137 |
 
-What remains is five Raft entries and an append in sequence. The median calls took 11 ms to open, 7 to allocate, 6 to append, 9 for each cut and 9 to commit. A call often waits behind the other writer's entry, because a log has one in flight. 80% allows 34 ms in all. Not built: allocating the first blob in the entry that opens the attempt, and staging a writer's queued cuts in one entry. By the timeline each would save 10 to 15 ms; both change replicated commands.
+What remains is five Raft entries and an append in sequence. The median calls took 11 ms to open, 7 to allocate, 6 to append, 9 for each cut and 9 to commit. A call often waits behind the other writer's entry, because a log has one in flight. 80% allows 34 ms in all.
+
+### One entry fewer, and entries in parallel
+
+On an idle machine the job took 161, 168 and 159 ms against 117, 126 and 122: 73 to 77%. A trace of every call showed ten Raft entries in sequence, of about 4 ms each, because the two writers took turns.
+
+| Change, traced, one series each on a loaded machine | From the first open to the end, ms | Job, ms | No store |
+|---|---|---|---|
+| None | 66 | 151 | 113 |
+| Up to four entries of a log's writers in flight | 62 | 149 | 113 |
+| That, and the first blob in the entry that opens the attempt (`e6e8e13`) | 45 | 130 | 104 |
+
+The second change saves more than its one entry: the first cut is now staged and committed before the last one is ready, so neither waits for the other. Staging queued cuts in one entry was therefore not built.
 
 ## Large input, again
 

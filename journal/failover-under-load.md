@@ -126,7 +126,11 @@ differs by up to a factor of 2. The old build did not run on them, so the compar
 
 Keepalives do not explain the tail: the other 134 switches came from the lag rule, and only 4 of the 24 slow checkpoints overlap any switch. **The tail has a period of 2 s.** Checkpoints in even seconds
 had a median of 75 ms and include 23 of the 24; those in odd seconds had 41 ms. The full-scale run's healthy phase has no such pattern (46 and 44 ms). The hypervisor took a median of 0.2% from workers
-and blob nodes, 16% from the worst worker, and up to 4% from a coordinator. **The cause is open**, and so is whether it is in the code or in these machines.
+and blob nodes, 16% from the worst worker, and up to 4% from a coordinator. The slow parity outlasted three changes of leader and four generations, so it follows the wall clock.
+
+**The machines have that period without epochlog.** On 4 machines of a new cluster of 114, a spinning script lost 45 to 55 ms in every 2 s, all within the same 300 ms on each machine, and at most 4 ms in any other
+100 ms. The platform's own agent and tunnel used the time. A barrier that falls into that burst meets it on every machine at once. That the run above did so is an inference: 221 of its 270 switches
+lie in one tenth of a second of each period, but the script ran on other machines.
 
 Faults followed about 20 s apart, at arbitrary offsets from the barrier. A freeze is SIGSTOP, and a kill is SIGKILL. The longest checkpoints in the next 10 s, in ms:
 
