@@ -1,6 +1,5 @@
 package io.epochlog.coordinator;
 
-import io.epochlog.coordinator.consensus.ReplicatedLog;
 import io.epochlog.coordinator.leader.Leader;
 import io.epochlog.coordinator.state.MetadataStateMachine;
 import io.epochlog.coordinator.term.CoordinatorOptions;
@@ -12,7 +11,6 @@ import io.epochlog.rpc.proto.BlobConstraint;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.NewSink;
-import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.Replica;
@@ -26,8 +24,6 @@ import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.rpc.proto.WriterId;
 import java.time.Duration;
-import java.util.List;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -38,7 +34,7 @@ import org.slf4j.helpers.NOPLogger;
  * run the leader's code, and would otherwise load its classes and link its lambdas during a
  * failover; see journal/failover-under-load.md. Confined to its loop.
  */
-final class LeaderWarmUp implements ReplicatedLog {
+final class LeaderWarmUp {
   private static final String NAME = "warm-up";
   private static final String LOG_ID = new UUID(0, 1).toString();
   private static final WorkerIdentity WORKER = WorkerIdentity.newBuilder().setNodeId(NAME).build();
@@ -48,19 +44,18 @@ final class LeaderWarmUp implements ReplicatedLog {
   private static final Duration STEP_DELAY = Duration.ofMillis(100);
 
   private final EventLoop loop;
-  private final MetadataStateMachine stateMachine = new MetadataStateMachine();
   private final Leader leader;
 
-  @SuppressWarnings("this-escape") // The term uses its log only after runTerm.
   LeaderWarmUp(EventLoop loop, RandomGenerator random) {
     this.loop = loop;
+    MetadataStateMachine stateMachine = new MetadataStateMachine();
     leader =
         new Leader(
             new NodeId(NAME),
             new Term(
                 loop,
                 random,
-                this,
+                new InMemoryLog(loop, stateMachine::applyBatch),
                 CoordinatorOptions.DEFAULTS,
                 stateMachine,
                 NOPLogger.NOP_LOGGER));
@@ -147,25 +142,5 @@ final class LeaderWarmUp implements ReplicatedLog {
                 .setJob(job)
                 .addSplitIds(NAME)
                 .addSinks(sink));
-  }
-
-  @Override
-  public CompletableFuture<byte[]> appendCommand(byte[] command) {
-    return CompletableFuture.supplyAsync(() -> stateMachine.applyBatch(command), loop);
-  }
-
-  @Override
-  public CompletableFuture<Void> confirmLeadership() {
-    return CompletableFuture.runAsync(() -> {}, loop);
-  }
-
-  @Override
-  public Optional<NodeId> findLeader() {
-    return Optional.empty();
-  }
-
-  @Override
-  public List<NodeStatus> getMemberStatuses() {
-    return List.of();
   }
 }

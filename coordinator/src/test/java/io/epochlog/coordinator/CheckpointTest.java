@@ -147,7 +147,7 @@ class CheckpointTest {
   void answersABackpressuredWriterAsSoonAsItsCreditRises() {
     coordinator.commitBlob(1000);
     CompletableFuture<Response> response =
-        coordinator.send(
+        coordinator.sendRequest(
             Request.newBuilder()
                 .setPollWriter(
                     PollWriterRequest.newBuilder()

@@ -80,7 +80,7 @@ class HandoverTest {
   }
 
   private CompletableFuture<Response> sendProbe(int holdMillis) {
-    return scripted.send(
+    return scripted.sendRequest(
         Request.newBuilder().setProbeLeader(ProbeLeaderRequest.newBuilder().setHoldMs(holdMillis)));
   }
 }

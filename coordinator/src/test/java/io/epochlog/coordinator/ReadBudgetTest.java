@@ -98,7 +98,7 @@ class ReadBudgetTest {
         ScriptedCoordinator.getLaneId(
             "worker-0", coordinator.getAssignments("worker-0").getReaders(0));
     CompletableFuture<Response> grant =
-        coordinator.send(
+        coordinator.sendRequest(
             Request.newBuilder()
                 .setAcquireReadBudget(
                     AcquireReadBudgetRequest.newBuilder()
@@ -153,7 +153,7 @@ class ReadBudgetTest {
 
   private void requestBudget(ScriptedCoordinator coordinator, LaneId lane) {
     coordinator
-        .send(
+        .sendRequest(
             Request.newBuilder()
                 .setAcquireReadBudget(
                     AcquireReadBudgetRequest.newBuilder()

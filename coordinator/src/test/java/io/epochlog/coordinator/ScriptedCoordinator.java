@@ -2,7 +2,6 @@ package io.epochlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.coordinator.consensus.ReplicatedLog;
 import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.term.CoordinatorOptions;
 import io.epochlog.coordinator.term.PollTimeouts;
@@ -24,7 +23,6 @@ import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.NewSink;
-import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
@@ -50,7 +48,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -59,7 +56,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
 /** A leader on a fake clock and a local log, with scripted heartbeats of workers and blob nodes. */
-final class ScriptedCoordinator implements ReplicatedLog {
+final class ScriptedCoordinator {
   static final String LOG_ID = new UUID(0, 1).toString();
   static final String SINK_ID = new UUID(0, 2).toString();
 
@@ -101,7 +98,12 @@ final class ScriptedCoordinator implements ReplicatedLog {
             defaults.repairDelay(),
             defaults.tailWindow());
     coordinator =
-        new Coordinator(new NodeId("coordinator-0"), loop, cluster.createRandom(), this, options);
+        new Coordinator(
+            new NodeId("coordinator-0"),
+            loop,
+            cluster.createRandom(),
+            new InMemoryLog(loop, this::applyCommand),
+            options);
     for (int i = 0; i < 4; i++) {
       String nodeId = "blob-" + i;
       liveBlobNodes.put(
@@ -296,57 +298,44 @@ final class ScriptedCoordinator implements ReplicatedLog {
   }
 
   Response call(Request.Builder request) {
-    CompletableFuture<Response> response = send(request);
+    CompletableFuture<Response> response = sendRequest(request);
     assertThat(cluster.runUntil(response::isDone, Duration.ofSeconds(2))).isTrue();
     return response.join();
   }
 
-  CompletableFuture<Response> send(Request.Builder request) {
+  CompletableFuture<Response> sendRequest(Request.Builder request) {
     return coordinator
         .handleRequest(request.build(), Unpooled.EMPTY_BUFFER)
         .thenApply(Reply::response);
   }
 
-  @Override
-  public CompletableFuture<byte[]> appendCommand(byte[] command) {
-    return CompletableFuture.supplyAsync(() -> coordinator.applyCommand(command), loop);
-  }
-
-  @Override
-  public CompletableFuture<Void> confirmLeadership() {
-    return CompletableFuture.runAsync(() -> {}, loop);
-  }
-
-  @Override
-  public Optional<NodeId> findLeader() {
-    return Optional.empty();
-  }
-
-  @Override
-  public List<NodeStatus> getMemberStatuses() {
-    return List.of();
+  private byte[] applyCommand(byte[] command) {
+    return coordinator.applyCommand(command);
   }
 
   private void sendHeartbeats() {
     loop.schedule(Duration.ofMillis(100), this::sendHeartbeats);
     for (String nodeId : liveWorkers) {
-      send(Request.newBuilder()
-              .setPollAssignments(PollAssignmentsRequest.newBuilder().setWorker(getWorker(nodeId))))
+      sendRequest(
+              Request.newBuilder()
+                  .setPollAssignments(
+                      PollAssignmentsRequest.newBuilder().setWorker(getWorker(nodeId))))
           .thenAccept(response -> assignments.put(nodeId, response.getPollAssignments()));
       getAssignments(nodeId)
           .getReadersList()
           .forEach(
               lane ->
-                  send(
+                  sendRequest(
                       Request.newBuilder()
                           .setReportLane(
                               ReportLaneRequest.newBuilder().setLane(getLaneId(nodeId, lane)))));
     }
     liveBlobNodes.forEach(
         (nodeId, heartbeat) ->
-            send(Request.newBuilder()
-                    .setBlobHeartbeat(
-                        heartbeat.setHeartbeatNumber(heartbeat.getHeartbeatNumber() + 1)))
+            sendRequest(
+                    Request.newBuilder()
+                        .setBlobHeartbeat(
+                            heartbeat.setHeartbeatNumber(heartbeat.getHeartbeatNumber() + 1)))
                 .thenAccept(response -> blobReplies.put(nodeId, response.getBlobHeartbeat())));
   }
 

@@ -65,9 +65,9 @@ class WriterPollTest {
     ReportPhaseRequest.Builder last = coordinator.awaitBarrier("worker-1");
 
     CompletableFuture<Response> reply =
-        coordinator.send(Request.newBuilder().setReportPhase(first));
+        coordinator.sendRequest(Request.newBuilder().setReportPhase(first));
     assertThat(reply).isNotDone();
-    coordinator.send(Request.newBuilder().setReportPhase(last));
+    coordinator.sendRequest(Request.newBuilder().setReportPhase(last));
     coordinator.runFor(Duration.ofMillis(5));
     assertThat(reply).isCompleted();
     assertThat(coordinator.getJob().getCommittedEpoch()).isEqualTo(1);
@@ -86,7 +86,7 @@ class WriterPollTest {
             .setUnfinishedSplitCount(1)
             .setHeldCreditBytes(coordinator.pollWriter("worker-0").getCreditLimitBytes());
     return coordinator
-        .send(Request.newBuilder().setPollWriter(poll))
+        .sendRequest(Request.newBuilder().setPollWriter(poll))
         .thenApply(Response::getPollWriter);
   }
 }

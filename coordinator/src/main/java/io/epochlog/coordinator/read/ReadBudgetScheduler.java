@@ -136,7 +136,7 @@ public final class ReadBudgetScheduler {
 
   private void grantWaiters() {
     long nowNanos = term.getLoop().getNanoTime();
-    clusterBucket.refill(nowNanos, rate.getBytesPerSecond());
+    clusterBucket.refillTokens(nowNanos, rate.getBytesPerSecond());
     // Writers upload ahead of a barrier for about as long as a healthy checkpoint takes.
     pause.updateDeadline(
         nowNanos, nanosUntilBarrier.getAsLong() - rate.getHealthyLatency().toNanos());
@@ -188,7 +188,7 @@ public final class ReadBudgetScheduler {
     long nowNanos = term.getLoop().getNanoTime();
     TokenBucket bucket =
         ceilingBuckets.computeIfAbsent(log.getId(), _ -> new TokenBucket(nowNanos, BURST_DURATION));
-    bucket.refill(nowNanos, (double) log.getSpec().getHistoricalReadLimit());
+    bucket.refillTokens(nowNanos, (double) log.getSpec().getHistoricalReadLimit());
     return Optional.of(bucket);
   }
 }

@@ -14,7 +14,7 @@ final class TokenBucket {
     refilledAtNanos = nowNanos;
   }
 
-  void refill(long nowNanos, double bytesPerSecond) {
+  void refillTokens(long nowNanos, double bytesPerSecond) {
     balanceBytes =
         Math.min(
             balanceBytes + bytesPerSecond * (nowNanos - refilledAtNanos) / 1e9,

@@ -35,7 +35,6 @@ public final class PlanState {
 
   /** Opens a phase that waits for the actors of this generation, which must have some. */
   public PhaseTracker createTracker(PhaseId phase) {
-
     if (phasePlan == null) {
       throw createError(ErrorCode.FENCED, "generation %d has no actors", generation);
     }
