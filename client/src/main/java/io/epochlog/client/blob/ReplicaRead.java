@@ -79,7 +79,7 @@ final class ReplicaRead {
               untriedReplicas,
               Comparator.comparingLong(candidate -> client.getMonitor(candidate).estimateCost()));
       untriedReplicas.remove(replica);
-      new Attempt(replica).send();
+      new Attempt(replica).sendRequest();
     } else if (pendingAttemptCount == 0) {
       ErrorCode code =
           CODE_PRECEDENCE.stream().filter(codes::contains).findFirst().orElse(ErrorCode.NOT_FOUND);
@@ -126,7 +126,7 @@ final class ReplicaRead {
       this.replica = replica;
     }
 
-    void send() {
+    void sendRequest() {
       pendingAttemptCount++;
       client
           .getMonitor(replica)

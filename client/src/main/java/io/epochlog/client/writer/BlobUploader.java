@@ -42,6 +42,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   private final UploadOptions options;
   private final GuardedLoop loop;
   private final Listener listener;
+  private final SuspectedNodes suspects;
   private final StandbyBlobs standbys;
   private final AppendSender sender;
   private final HedgeTimer hedgeTimer;
@@ -63,7 +64,8 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     this.options = context.uploadOptions;
     this.loop = loop;
     this.listener = listener;
-    this.standbys = new StandbyBlobs(context, loop, writer, this);
+    this.suspects = new SuspectedNodes(loop);
+    this.standbys = new StandbyBlobs(context, loop, writer, suspects, this);
     this.sender = new AppendSender(context, loop, inFlightAppends, this);
     this.hedgeTimer = new HedgeTimer(loop, context, inFlightAppends, this::switchFromSlowReplicas);
   }
@@ -300,8 +302,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   @Override
   public void handleAppendFailure(Append append, int replicaIndex, RpcException failure) {
     String nodeId = append.blob.nodeIds.get(replicaIndex);
-    standbys.suspectNodes(List.of(nodeId));
-    standbys.recordFailedNodes(List.of(nodeId));
+    suspects.recordFailedNodes(List.of(nodeId));
     standbys.discardStandbysOn(List.of(nodeId));
     switchBlob(
         "an append to blob %s on %s failed: %s"
@@ -312,9 +313,9 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   /** A replica that keeps acknowledging late gets no more appends, and nothing is sent again. */
   private void rotateFromSlowReplica(TargetBlob blob, int replicaIndex) {
     List<String> slowNodes = List.of(blob.nodeIds.get(replicaIndex));
-    standbys.suspectNodes(slowNodes);
+    suspects.recordSlowNodes(slowNodes);
     TargetBlob standby =
-        blob == openBlob ? standbys.takeWarmStandby(standbys.listNodesToAvoid(slowNodes)) : null;
+        blob == openBlob ? standbys.takeWarmStandby(suspects.listNodesToAvoid(slowNodes)) : null;
     if (standby != null) {
       endOpenBlob();
       openBlob = standby;
@@ -325,12 +326,13 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   private void switchFromSlowReplicas(HedgeTimer.SlowReplicas slow) {
     Append append = slow.append();
     List<String> slowNodes = slow.nodeIds();
-    standbys.suspectNodes(slowNodes);
     if (slow.silent()) {
-      standbys.recordFailedNodes(slowNodes);
+      suspects.recordFailedNodes(slowNodes);
+    } else {
+      suspects.recordSlowNodes(slowNodes);
     }
     // A node that failed earlier may be back, so it is a better choice than one that is silent now.
-    List<String> avoidedNodes = slow.silent() ? slowNodes : standbys.listNodesToAvoid(slowNodes);
+    List<String> avoidedNodes = slow.silent() ? slowNodes : suspects.listNodesToAvoid(slowNodes);
     TargetBlob standby = standbys.takeWarmStandby(avoidedNodes);
     if (standby == null) {
       standbys.requestStandbyAvoiding(avoidedNodes);

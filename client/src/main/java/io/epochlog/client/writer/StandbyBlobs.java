@@ -15,11 +15,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -42,25 +40,15 @@ final class StandbyBlobs {
   }
 
   private static final Duration ALLOCATION_TIMEOUT = Duration.ofSeconds(5);
-  private static final long SUSPICION_NANOS = Duration.ofSeconds(10).toNanos();
-
-  /** Long enough for the coordinator to list a dead node as unusable. */
-  private static final long FAILURE_NANOS = Duration.ofSeconds(2).toNanos();
-
   private static final int MAX_STANDBY_COUNT = 6;
 
   private final WriterContext context;
   private final GuardedLoop loop;
   private final WriterId writer;
+  private final SuspectedNodes suspects;
   private final Listener listener;
   private final Backoff backoff;
   private final List<TargetBlob> standbys = new ArrayList<>();
-
-  /** When each node was last slow or failed, as far as this writer has seen. */
-  private final Map<String, Long> suspicionNanosByNode = new TreeMap<>();
-
-  /** When each node last failed an append or was silent. */
-  private final Map<String, Long> failureNanosByNode = new TreeMap<>();
 
   /** The previous generation's sets, so that the first checkpoint waits for no new connection. */
   private final Queue<List<String>> preferredReplicaSets;
@@ -77,10 +65,16 @@ final class StandbyBlobs {
 
   private String allocationError = "";
 
-  StandbyBlobs(WriterContext context, GuardedLoop loop, WriterId writer, Listener listener) {
+  StandbyBlobs(
+      WriterContext context,
+      GuardedLoop loop,
+      WriterId writer,
+      SuspectedNodes suspects,
+      Listener listener) {
     this.context = context;
     this.loop = loop;
     this.writer = writer;
+    this.suspects = suspects;
     this.listener = listener;
     this.preferredReplicaSets = new ArrayDeque<>(context.warmReplicaSets);
     this.backoff = new Backoff(Duration.ofMillis(10), Duration.ofMillis(500), context.random);
@@ -118,7 +112,8 @@ final class StandbyBlobs {
     TargetBlob best = null;
     for (TargetBlob standby : standbys) {
       if (filter.test(standby)
-          && (best == null || getSuspicionAgeNanos(standby) > getSuspicionAgeNanos(best))) {
+          && (best == null
+              || suspects.getSuspicionAgeNanos(standby) > suspects.getSuspicionAgeNanos(best))) {
         best = standby;
       }
     }
@@ -154,22 +149,6 @@ final class StandbyBlobs {
     }
   }
 
-  void suspectNodes(Collection<String> nodeIds) {
-    nodeIds.forEach(nodeId -> suspicionNanosByNode.put(nodeId, loop.getNanoTime()));
-  }
-
-  void recordFailedNodes(Collection<String> nodeIds) {
-    nodeIds.forEach(nodeId -> failureNanosByNode.put(nodeId, loop.getNanoTime()));
-  }
-
-  /** Returns {@code slowNodes} and the recently failed nodes, which are no alternative to them. */
-  List<String> listNodesToAvoid(List<String> slowNodes) {
-    failureNanosByNode.values().removeIf(time -> loop.getNanoTime() - time > FAILURE_NANOS);
-    return Stream.concat(slowNodes.stream(), failureNanosByNode.keySet().stream())
-        .distinct()
-        .toList();
-  }
-
   void setUnusableNodes(List<String> nodeIds) {
     unusableNodeIds = nodeIds;
     discardStandbysOn(nodeIds);
@@ -182,17 +161,6 @@ final class StandbyBlobs {
         listener.handleDiscardedStandby(standby);
       }
     }
-  }
-
-  private long getSuspicionAgeNanos(TargetBlob blob) {
-    long ageNanos = SUSPICION_NANOS;
-    for (String nodeId : blob.nodeIds) {
-      Long suspectedNanos = suspicionNanosByNode.get(nodeId);
-      if (suspectedNanos != null) {
-        ageNanos = Math.min(ageNanos, loop.getNanoTime() - suspectedNanos);
-      }
-    }
-    return ageNanos;
   }
 
   private void allocateIfRequested() {
@@ -234,11 +202,10 @@ final class StandbyBlobs {
   }
 
   private BlobConstraint createConstraint(List<String> nodeIds) {
-    suspicionNanosByNode.values().removeIf(time -> loop.getNanoTime() - time > SUSPICION_NANOS);
     Set<String> avoided = new TreeSet<>(nodeIds);
     avoided.addAll(unusableNodeIds);
     if (avoidSuspects) {
-      avoided.addAll(suspicionNanosByNode.keySet());
+      avoided.addAll(suspects.listSuspectedNodes());
     }
     return BlobConstraint.newBuilder()
         .addAllAvoidedNodeIds(avoided)
@@ -260,7 +227,7 @@ final class StandbyBlobs {
     finishAllocation(
         placements.isEmpty()
             ? "fewer than 3 failure domains have a usable blob node (unusable: %s; recently slow or failed: %s); start or add blob nodes, or free disk space"
-                .formatted(unusableNodeIds, suspicionNanosByNode.keySet())
+                .formatted(unusableNodeIds, suspects.listSuspectedNodes())
             : "");
   }
 
