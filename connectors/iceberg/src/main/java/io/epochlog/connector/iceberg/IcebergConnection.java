@@ -63,19 +63,19 @@ final class IcebergConnection implements CoordinatedConnection {
   public void markTable() throws SinkException {
     callCatalog(
         () -> {
-          new SnapshotCommitter(getTable(), claim.sinkId()).markTable();
+          createCommitter().markTable();
           return true;
         });
   }
 
   @Override
   public boolean isTableMarked() throws SinkException {
-    return callCatalog(() -> new SnapshotCommitter(getTable(), claim.sinkId()).isTableMarked());
+    return callCatalog(() -> createCommitter().isTableMarked());
   }
 
   @Override
   public TableProgress readProgress() throws SinkException {
-    return callCatalog(() -> new SnapshotCommitter(getTable(), claim.sinkId()).readProgress());
+    return callCatalog(() -> createCommitter().readProgress());
   }
 
   /** An idle lane makes no catalog call. */
@@ -118,7 +118,7 @@ final class IcebergConnection implements CoordinatedConnection {
     List<byte[]> withFiles = descriptions.stream().filter(bytes -> bytes.length > 0).toList();
     callCatalog(
         () -> {
-          new SnapshotCommitter(getTable(), claim.sinkId()).commitFiles(expected, next, withFiles);
+          createCommitter().commitFiles(expected, next, withFiles);
           return true;
         });
     // Nothing waits for the result. The next call repeats what has failed.
@@ -127,7 +127,7 @@ final class IcebergConnection implements CoordinatedConnection {
             () ->
                 runCall(
                     () -> {
-                      new SnapshotCommitter(getTable(), claim.sinkId()).prefetchMetadata();
+                      createCommitter().prefetchMetadata();
                       return true;
                     }));
   }
@@ -163,6 +163,10 @@ final class IcebergConnection implements CoordinatedConnection {
       TableSchemas.prepareTable(table, schema);
     }
     return table;
+  }
+
+  private SnapshotCommitter createCommitter() throws SinkException {
+    return new SnapshotCommitter(getTable(), claim.sinkId());
   }
 
   /** Each range is written with the table's latest schema, partitioning and properties. */
