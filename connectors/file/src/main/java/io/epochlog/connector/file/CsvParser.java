@@ -153,7 +153,7 @@ final class CsvParser implements RecordParser {
 
   private boolean isNull(int field, Kind kind) {
     boolean isText = kind == Kind.STRING || kind == Kind.BYTES;
-    if (isText && fields.isQuoted(field)) {
+    if (isText && fields.isQuoted(field) && !options.quotedNulls()) {
       return false;
     }
     for (int index = 0; index < options.nullValues().size(); index++) {

@@ -21,6 +21,7 @@ record FileOptions(
     @Nullable Integer skipLineCount,
     @Nullable Boolean trim,
     List<String> nullValues,
+    boolean quotedNulls,
     @Nullable Character decimalSeparator,
     TimeOptions times) {
 
@@ -41,6 +42,7 @@ record FileOptions(
             : null,
         options.findString("trim").isPresent() ? options.getBoolean("trim", false) : null,
         options.getList("null_values"),
+        options.getBoolean("quoted_nulls", false),
         options.findValue("decimal_separator", FileOptions::parseDecimalSeparator).orElse(null),
         TimeOptions.parse(options));
   }

@@ -129,6 +129,17 @@ final class FileSourceTest {
   }
 
   @Test
+  void readsQuotedTextAsNullOnlyWithQuotedNulls() throws IOException {
+    FileFixture quoted =
+        new FileFixture(directory, "id int64", "name string")
+            .writeFile("a.csv", "\"id\",\"name\"\n\"1\",\"\"\n\"2\",\"NA\"\n\"3\",\"c\"\n")
+            .setOption("null_values", "NA");
+    assertThat(quoted.readAll().rows()).containsExactly("1|", "2|NA", "3|c");
+    assertThat(quoted.setOption("quoted_nulls", "true").readAll().rows())
+        .containsExactly("1|null", "2|null", "3|c");
+  }
+
+  @Test
   void continuesOtherSplitsAndResumesAfterCorrection() throws IOException {
     files.writeFile("a.csv", "id\n1\nx\n3\n").writeFile("b.csv", "id\n4\n");
     try (SourceReader reader = files.createReader(Map.of())) {
