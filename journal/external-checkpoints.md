@@ -117,7 +117,30 @@ The second change saves more than its one entry: the first cut is now staged and
 
 ## Large input, again
 
-With Flink and the cluster on the same 6 cores the job keeps 75 to 80% of its rate without a store. `perf` puts 8% of the task thread in the sink and about 1.5% in copying, and JFR 5% in all. Over half of the samples are on a few instructions of the keyed state update. ParallelGC and a pre-touched heap did not change the rates beyond the noise, and gave 85% and 75% in single runs. With one subtask and the cluster pinned to other cores, the job keeps 94, 77 and 96%. My reading is that the state misses the cache more often when the store shares the cores; no counter confirms it. Nothing was changed for large input.
+With Flink and the cluster on the same 6 cores the job keeps 75 to 80% of its rate without a store. `perf` puts 8% of the task thread in the sink and about 1.5% in copying, and JFR 5% in all. Over half of the samples are on a few instructions of the keyed state update. ParallelGC and a pre-touched heap did not change the rates beyond the noise, and gave 85% and 75% in single runs. With one subtask and the cluster pinned to other cores, the job keeps 94, 77 and 96%. My reading is that the state misses the cache more often when the store shares the cores; no counter confirms it.
+
+That reading underestimated the sink. One job's rate varies more between JVMs than the sink costs, so a temporary switch skipped stages of the sink in one running job, in random order every 95 ms. These are ns of a task thread for each row, on 12 cores of a busy machine:
+
+| Stage | Before | With the new `RowBuilder` |
+|---|---|---|
+| The job with a sink that returns at once | 372, 380, 438 | 452, 527, 442 |
+| Computing the vnode (3 ns in one run) and building the row | 63, 77, 66 | 35, 41, 45 |
+| Copying the group, and handing the batch to the encoder | 37, 15, 26 | 12, 17, 25 |
+| The whole sink | 100, 92, 92 | 47, 58, 70 |
+
+**Building the row was the largest part.** Each value went through a switch on its type and a chain of loads to its lane, and each row made three passes over the columns. `RowBuilder` now keeps the lanes of 64-bit columns, counts assigned columns, and marks them with a row version that needs no reset; a batch without nulls clears no flags. Together, in a loop on one core, five `int64` columns take 4.4, 6.1 and 6.2 ns against 20, 36 and 35, and a row with a string and nulls 42, 24 and 34 against 57, 33 and 52. The parts were not timed alone.
+
+| Alternating whole jobs, million rows/s | Before | After |
+|---|---|---|
+| 12 cores, `--warm-up 5 --duration 7` | 3.55, 3.66, 3.78, 3.68, 3.97, 3.82, 4.08 | 4.88, 3.79, 4.55, 4.74, 4.40, 4.11, 4.50 |
+| 8 cores beside a build, `--warm-up 6 --duration 8`; `discard` had 5.89, 4.70, 4.79 | 3.53, 3.37, 3.20, 2.93 | 5.62, **2.70**, **3.07**, 3.86 |
+| The runs with the switch, while the whole sink was on | 4.24, 4.24, 3.77 | **4.00**, **3.42**, 3.90 |
+
+Why the job without its sink was slower in the switched runs of the new code is not explained.
+
+These were temporary edits that did not help, in ns for each row against the unchanged sink in the same job: encoding on the task thread +56, no group +25, a group of 2 KiB +15 and of 32 KiB +4, a quarter of the batch size +22, and no `numRecordsSend` counter +19, -19, +4 and +3. A wall-clock profile showed no wait for the encoder, credit or a checkpoint among its entries above 1.5%. Collector pauses are 10 to 30 ms about every 1.4 s with either sink.
+
+The disassembly explains the stall at the key: about 45% of the samples follow the four dependent loads of Flink's state map (bucket, entry, key, value). Another 10% in one run followed the load of one object's header, probably the key selector's. A lambda without captures is shared by all tasks, so I suspected false sharing that depends on where the collector puts it. A selector class with an instance for each task did not remove the variance (epochlog 4.34, 3.83, 3.21; `discard` 6.27, 5.43, 4.30), so the job is unchanged.
 
 ## Assumptions, checked against the source of Flink 2.3.0
 

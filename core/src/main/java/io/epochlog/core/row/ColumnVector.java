@@ -24,6 +24,7 @@ public final class ColumnVector {
   private static final int MAX_DATA_BYTES = Integer.MAX_VALUE - 16;
 
   private final Column column;
+  private final Runnable firstNullListener;
   private final boolean variableWidth;
   private final long[][] lanes;
   private int[] offsets = new int[1];
@@ -35,8 +36,9 @@ public final class ColumnVector {
   private boolean[] nullFlags = new boolean[0];
   private boolean mayHaveNulls;
 
-  ColumnVector(Column column) {
+  ColumnVector(Column column, Runnable firstNullListener) {
     this.column = column;
+    this.firstNullListener = firstNullListener;
     this.variableWidth = column.type().isVariableWidth();
     this.lanes = new long[column.type().getLaneCount()][0];
   }
@@ -204,6 +206,7 @@ public final class ColumnVector {
         Arrays.fill(nullFlags, false);
       }
       mayHaveNulls = true;
+      firstNullListener.run();
     }
   }
 

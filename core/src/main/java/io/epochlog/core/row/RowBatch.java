@@ -29,13 +29,17 @@ public final class RowBatch {
   private int[] vnodes = new int[0];
   private long[] sequences = new long[0];
   private int rowCount;
+  private boolean mayHaveNulls;
   private @Nullable Epoch epoch;
   private @Nullable RowBuilder builder;
 
   /** Creates an empty batch that allocates storage as rows arrive. */
   public RowBatch(Schema schema) {
     this.schema = schema;
-    columns = schema.columns().stream().map(ColumnVector::new).toArray(ColumnVector[]::new);
+    columns =
+        schema.columns().stream()
+            .map(column -> new ColumnVector(column, () -> mayHaveNulls = true))
+            .toArray(ColumnVector[]::new);
     variableWidthColumns =
         Arrays.stream(columns).filter(c -> c.getLaneCount() == 0).toArray(ColumnVector[]::new);
     int valueBytes = 0;
@@ -127,8 +131,10 @@ public final class RowBatch {
     if (requiredRows > vnodes.length) {
       growRows(Math.max(requiredRows, vnodes.length + vnodes.length / 2 + 8));
     }
-    for (ColumnVector column : columns) {
-      column.clearNullFlags(rowCount, requiredRows);
+    if (mayHaveNulls) {
+      for (ColumnVector column : columns) {
+        column.clearNullFlags(rowCount, requiredRows);
+      }
     }
     return rowCount;
   }
@@ -185,6 +191,7 @@ public final class RowBatch {
   public void clear() {
     rowCount = 0;
     epoch = null;
+    mayHaveNulls = false;
     for (ColumnVector column : columns) {
       column.clear();
     }
@@ -243,6 +250,9 @@ public final class RowBatch {
     sequences = Arrays.copyOf(sequences, rowCapacity);
     for (ColumnVector column : columns) {
       column.growRows(rowCapacity);
+    }
+    if (builder != null) {
+      builder.refreshLanes();
     }
   }
 }

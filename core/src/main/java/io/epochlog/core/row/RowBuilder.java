@@ -9,8 +9,8 @@ import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.util.Arrays;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the row that {@link RowBatch#beginRow} started. Columns may be set in any order, and one
@@ -28,7 +28,15 @@ public final class RowBuilder {
   private final KeyHasher keyHasher;
   private final int[] keyIndexes;
   private final ColumnType[] types;
-  private final boolean[] assigned;
+
+  /** The lane of each column that accepts every long value, and null for the other columns. */
+  private final long[] @Nullable [] longLanes;
+
+  /** A column is assigned while its element equals {@link #rowVersion}, so no row resets them. */
+  private final long[] columnVersions;
+
+  private long rowVersion;
+  private int assignedCount;
   private int row = NO_ROW;
   private long variableWidthBytes;
 
@@ -37,22 +45,38 @@ public final class RowBuilder {
     keyHasher = new KeyHasher(batch.getSchema());
     keyIndexes = batch.getSchema().getKeyIndexes();
     types = batch.getSchema().columns().stream().map(c -> c.type()).toArray(ColumnType[]::new);
-    assigned = new boolean[types.length];
+    longLanes = new long[types.length][];
+    columnVersions = new long[types.length];
+    refreshLanes();
+  }
+
+  /** Must be called after the batch has replaced its arrays. */
+  void refreshLanes() {
+    for (int column = 0; column < types.length; column++) {
+      Kind kind = types[column].kind();
+      if (kind == Kind.INT64 || kind == Kind.TIMESTAMP) {
+        longLanes[column] = batch.getColumn(column).getLane(0);
+      }
+    }
   }
 
   void beginRow(int reservedRow) {
     row = reservedRow;
     variableWidthBytes = 0;
-    Arrays.fill(assigned, false);
+    rowVersion++;
+    assignedCount = 0;
   }
 
   /** Sets a column to null. */
   public RowBuilder setNull(int column) {
     checkRowIsOpen();
-    if (assigned[column] && types[column].isVariableWidth()) {
-      variableWidthBytes -= batch.getColumn(column).getLength(row);
+    if (isAssigned(column)) {
+      if (types[column].isVariableWidth()) {
+        variableWidthBytes -= batch.getColumn(column).getLength(row);
+      }
+      columnVersions[column] = 0;
+      assignedCount--;
     }
-    assigned[column] = false;
     return this;
   }
 
@@ -64,12 +88,21 @@ public final class RowBuilder {
 
   /** Sets an integer column, a date in days or a timestamp in microseconds since 1970 UTC. */
   public RowBuilder setLong(int column, long value) {
+    long[] lane = longLanes[column];
+    if (lane == null) {
+      return setNarrowInteger(column, value);
+    }
+    checkRowIsOpen();
+    lane[row] = value;
+    return markAssigned(column);
+  }
+
+  private RowBuilder setNarrowInteger(int column, long value) {
     boolean fits =
         switch (types[column].kind()) {
           case INT8 -> value == (byte) value;
           case INT16 -> value == (short) value;
           case INT32, DATE -> value == (int) value;
-          case INT64, TIMESTAMP -> true;
           default -> throw createError(column, "cannot hold an integer value");
         };
     if (!fits) {
@@ -194,8 +227,7 @@ public final class RowBuilder {
     System.arraycopy(source, offset, vector.reserveData(row, length), offsets[row], length);
     offsets[row + 1] = offsets[row] + length;
     variableWidthBytes += length;
-    assigned[column] = true;
-    return this;
+    return markAssigned(column);
   }
 
   /** Adds the row to the batch, in the vnode of {@code vnodes} that its key hashes to. */
@@ -212,13 +244,19 @@ public final class RowBuilder {
 
   private void completeColumns() {
     checkRowIsOpen();
+    if (assignedCount < types.length) {
+      setUnassignedColumnsToNull();
+    }
+  }
+
+  private void setUnassignedColumnsToNull() {
     for (int column : keyIndexes) {
-      if (!assigned[column]) {
+      if (!isAssigned(column)) {
         throw createError(column, "a key column must not be null or missing");
       }
     }
-    for (int column = 0; column < assigned.length; column++) {
-      if (!assigned[column]) {
+    for (int column = 0; column < types.length; column++) {
+      if (!isAssigned(column)) {
         batch.getColumn(column).setNull(row);
       }
     }
@@ -235,7 +273,18 @@ public final class RowBuilder {
   private RowBuilder setLane(int column, int laneIndex, long value) {
     checkRowIsOpen();
     batch.getColumn(column).getLane(laneIndex)[row] = value;
-    assigned[column] = true;
+    return markAssigned(column);
+  }
+
+  private boolean isAssigned(int column) {
+    return columnVersions[column] == rowVersion;
+  }
+
+  private RowBuilder markAssigned(int column) {
+    if (!isAssigned(column)) {
+      columnVersions[column] = rowVersion;
+      assignedCount++;
+    }
     return this;
   }
 

@@ -113,6 +113,33 @@ class RowBatchTest {
   }
 
   @Test
+  void countsRepeatedAssignmentsToOneColumnOnce() {
+    RowBatch rows = new RowBatch(SCHEMA);
+
+    rows.beginRow().setLong(0, 1).setLong(2, 2).setLong(2, 3).endRow(Operation.INSERT, 0);
+
+    assertThat(rows.getColumn(1).isNull(0)).isTrue();
+    assertThat(rows.getColumn(2).getLong(0)).isEqualTo(3);
+    assertThatThrownBy(
+            () ->
+                rows.beginRow()
+                    .setLong(0, 1)
+                    .setString(1, "a")
+                    .setLong(2, 2)
+                    .setNull(0)
+                    .endRow(Operation.INSERT, 0))
+        .hasMessageContaining("key column must not be null");
+  }
+
+  @Test
+  void rejectsValueAfterEndOfRow() {
+    RowBuilder row = new RowBatch(SCHEMA).beginRow().setLong(0, 1);
+    row.endRow(Operation.INSERT, 0);
+
+    assertThatThrownBy(() -> row.setLong(2, 1)).hasMessageContaining("no row is open");
+  }
+
+  @Test
   void behavesLikeListUnderRandomOperations() {
     Random random = new Random(1);
     RowBatch rows = new RowBatch(SCHEMA);
