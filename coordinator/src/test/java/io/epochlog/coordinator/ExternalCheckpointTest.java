@@ -3,19 +3,23 @@ package io.epochlog.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.CheckpointId;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.DropJobRequest;
+import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ExternalCheckpoint;
 import io.epochlog.rpc.proto.GetHistoryRequest;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.RepairTask;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.StagedCutMessage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +78,26 @@ class ExternalCheckpointTest {
 
     assertRows(7, 0);
     assertThat(coordinator.getState().getJob("job").getSaved().getSequence(0)).isEqualTo(5);
+  }
+
+  @Test
+  void entryThatFollowsARefusedOneIsAppliedAndNoCommitCoversTheGap() {
+    Request.Builder lowStage = low.createStageRequest(1);
+    coordinator.refuseNextEntry();
+    CompletableFuture<Response> refused = coordinator.sendRequest(lowStage);
+    CompletableFuture<Response> applied = coordinator.sendRequest(high.createStageRequest(2));
+    ExternalCheckpoint first = createNext(INITIAL, low.getLastCut(), high.getLastCut());
+
+    assertRefused(() -> commit(first), "names cut 1 of writer attempt 1");
+    coordinator.runFor(Duration.ofMillis(200));
+    assertThat(RpcException.convertFailure(refused.exceptionNow()).getCode())
+        .isEqualTo(ErrorCode.NOT_LEADER);
+    assertThat(applied).isCompleted();
+    assertRows(0, 2);
+
+    coordinator.call(lowStage);
+    commit(first);
+    assertRows(3, 0);
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.epochlog.core.id.NodeId;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.fake.FakeCluster;
 import io.epochlog.rpc.Reply;
+import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.AllocateBlobsRequest;
 import io.epochlog.rpc.proto.BlobConstraint;
 import io.epochlog.rpc.proto.BlobExtent;
@@ -16,6 +17,7 @@ import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.BlobHeartbeatResponse;
 import io.epochlog.rpc.proto.BlobPlacement;
 import io.epochlog.rpc.proto.CutReport;
+import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.GetStatusRequest;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.IndexLocation;
@@ -69,6 +71,7 @@ final class ScriptedCoordinator {
   private final Map<String, BlobHeartbeatResponse> blobReplies = new TreeMap<>();
   private final Map<String, PollAssignmentsResponse> assignments = new TreeMap<>();
   private long pollNumber = 1;
+  private int entriesToRefuseCount;
 
   /** Submits a job with 8 vnodes and 4 actors, and starts its writers. */
   ScriptedCoordinator(UnaryOperator<JobSpec.Builder> customizeJob) {
@@ -175,6 +178,11 @@ final class ScriptedCoordinator {
   void restartLeadership() {
     coordinator.stopLeading();
     coordinator.startLeading();
+  }
+
+  /** Fails the next log entry without appending it, as Ratis does during a handover. */
+  void refuseNextEntry() {
+    entriesToRefuseCount++;
   }
 
   Coordinator getCoordinator() {
@@ -310,6 +318,10 @@ final class ScriptedCoordinator {
   }
 
   private byte[] applyCommand(byte[] command) {
+    if (entriesToRefuseCount > 0) {
+      entriesToRefuseCount--;
+      throw new RpcException(ErrorCode.UNAVAILABLE, "the leader is stepping down");
+    }
     return coordinator.applyCommand(command);
   }
 

@@ -9,7 +9,6 @@ import io.epochlog.coordinator.plan.Planner;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.CommandResult;
 import io.epochlog.coordinator.proto.Plan;
-import io.epochlog.coordinator.proto.RecordCompletion;
 import io.epochlog.coordinator.proto.StartGeneration;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.CommandQueue;
@@ -49,14 +48,13 @@ public final class WriterController {
   private final BlobNodeRegistry blobNodes;
   private final CheckpointListener listener;
   private final CommandQueue commands;
-  private final CommandQueue backgroundCommands;
+  private final CompletionRecorder completions;
   private final WriterPolls polls;
   private final BarrierSchedule schedule;
   private final VnodeLoadMeter loads;
   private final WriterFailureDetector failureDetector;
   private @Nullable WriterGeneration generation;
   private @Nullable ScheduledTask barrierTimer;
-  private RecordCompletion lastCompletion = RecordCompletion.getDefaultInstance();
   private boolean commandInFlight;
   private boolean finalBarrierIssued;
   private long barrierCutNanos;
@@ -73,9 +71,9 @@ public final class WriterController {
     this.log = log;
     this.workers = workers;
     this.blobNodes = blobNodes;
-    this.backgroundCommands = backgroundCommands;
     this.listener = listener;
     commands = new CommandQueue(term);
+    completions = new CompletionRecorder(term, log, backgroundCommands);
     polls = new WriterPolls(term, log, blobNodes);
     schedule = new BarrierSchedule(term.getLoop(), log);
     loads = new VnodeLoadMeter(term, log);
@@ -183,11 +181,9 @@ public final class WriterController {
     return isCheckpointOpen() ? 0 : Math.max(0, schedule.getNanosUntilDue());
   }
 
-  /** Adds the completion time of the last checkpoint, whose replication may still be in flight. */
+  /** Adds the completion time of {@code checkpoint}, whose replication may still be pending. */
   public CheckpointRecord addCompletion(CheckpointRecord checkpoint) {
-    return checkpoint.getEpoch() == lastCompletion.getEpoch()
-        ? checkpoint.toBuilder().setCompletedAtMs(lastCompletion.getCompletedAtMs()).build()
-        : checkpoint;
+    return completions.addCompletion(checkpoint);
   }
 
   /** Returns whether the writers of a generation have all started. */
@@ -355,15 +351,9 @@ public final class WriterController {
   }
 
   private void completeCheckpoint(WriterGeneration current) {
-    lastCompletion =
-        RecordCompletion.newBuilder()
-            .setLogId(log.getId().toString())
-            .setEpoch(current.getBarrierEpoch())
-            .setCompletedAtMs(term.getLoop().getWallTimeMillis())
-            .build();
+    completions.recordCompletion(current.getBarrierEpoch());
     current.closeCheckpoint();
     schedule.recordCheckpoint();
-    backgroundCommands.deferCommand(Command.newBuilder().setRecordCompletion(lastCompletion));
     listener.recordCheckpoint(
         log, Duration.ofNanos(term.getLoop().getNanoTime() - barrierCutNanos));
     polls.releaseReportReplies();
