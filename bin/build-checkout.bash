@@ -2,9 +2,22 @@
 # Builds a checkout on first use. The script that sources this file sets root, java_home and
 # classpath_file, which is the last file that the build writes.
 
+# Succeeds if no source under the directory $1 has changed since the last complete build. Directories
+# are compared too, because only their times show that a file was deleted.
 is_build_current() {
-  [[ -f $classpath_file && -z $(find "$root" -name .git -prune -o -name target -prune -o \
-    -type f \( -name pom.xml -o -path '*/src/main/*' \) -newer "$classpath_file" -print -quit) ]]
+  [[ -f $classpath_file && -z $(find "$1" -name .git -prune -o -name target -prune -o \
+    \( -name pom.xml -o -path '*/src/main' -o -path '*/src/main/*' \) -newer "$classpath_file" \
+    -print -quit) ]]
+}
+
+# protoc leaves the generated source of a removed message, which then no longer compiles.
+delete_stale_generated_sources() {
+  local module
+  for module in "$root"/*/; do
+    if [[ -d $module/target/protobuf-maven-plugin ]] && ! is_build_current "$module"; then
+      rm -rf "$module"/target/{generated-sources,protobuf-maven-plugin}
+    fi
+  done
 }
 
 build_checkout() {
@@ -16,8 +29,9 @@ build_checkout() {
   local log_file=$root/target/build.log
   (
     if command -v flock >/dev/null; then flock 9; fi
-    if is_build_current; then exit 0; fi
+    if is_build_current "$root"; then exit 0; fi
     echo "epochlog: building; the log is $log_file" >&2
+    delete_stale_generated_sources
     # Running nodes keep the old jars open, so they are unlinked and not overwritten.
     rm -rf "$classpath_file" "$root/cli/target/classpath" "$root/cli/target/lib"
     cd "$root"
@@ -32,5 +46,5 @@ build_checkout() {
 
 # Builds the module $1, and the modules that it needs, unless the build is current.
 update_build() {
-  is_build_current || build_checkout "$1"
+  is_build_current "$root" || build_checkout "$1"
 }
