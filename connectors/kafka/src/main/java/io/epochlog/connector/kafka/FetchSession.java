@@ -50,10 +50,11 @@ final class FetchSession implements AutoCloseable {
     consumer =
         new KafkaConsumer<>(
             options.client().loadProperties(), topicIds, new ByteBufferDeserializer());
-    topicIds.attachConsumer(consumer);
   }
 
   void fetchUntilUnused() throws IOException, InterruptedException {
+    // Not in the constructor, where a failure would leave the consumer open.
+    topicIds.attachConsumer(consumer);
     for (List<ChunkQueue> queues = fetcher.waitForCapacity();
         !queues.isEmpty();
         queues = fetcher.waitForCapacity()) {
@@ -106,6 +107,9 @@ final class FetchSession implements AutoCloseable {
     // A consumer follows the name of a recreated topic, at the old offsets and without an error.
     // It learns the new id only from a metadata update, so no record passes one unchecked.
     topicIds.verifyTopicIds(admin);
+    if (!records.nextOffsets().isEmpty()) {
+      topicIds.requireMetadataUpdate();
+    }
     records.nextOffsets().forEach((partition, next) -> queueRecords(partition, records, next));
   }
 

@@ -38,6 +38,8 @@ record KafkaOptions(
   static final String TOPIC_ID = "topic_id";
   static final String START_OFFSETS = "start_offsets";
   static final String END_OFFSETS = "end_offsets";
+  static final String CORRECTIONS_DIRECTORY = "corrections_directory";
+  static final String DEFAULT_CORRECTIONS_ROOT = "corrections";
 
   /** Where the source ends. */
   enum End {
@@ -68,7 +70,7 @@ record KafkaOptions(
         options.getEnum("tombstones", Tombstones.ERROR),
         options
             .getBaseDirectory()
-            .resolve(options.getString("corrections_directory", "corrections"))
+            .resolve(options.getString(CORRECTIONS_DIRECTORY, DEFAULT_CORRECTIONS_ROOT))
             .normalize(),
         TimeOptions.parse(options),
         (int) options.getLong("consumers", 2, 1, 64),

@@ -7,6 +7,7 @@ import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.util.List;
+import java.util.UUID;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 
@@ -38,8 +39,20 @@ public final class KafkaSourceFactory implements SourceFactory {
             List<Long> offsets = admin.fetchOffsets(partitionCount, OffsetSpec.latest());
             resolved = resolved.withOption(KafkaOptions.END_OFFSETS, formatOffsets(offsets));
           }
-          return resolved;
+          return resolveCorrectionsDirectory(resolved);
         });
+  }
+
+  /**
+   * By default each submission has its own directory. In a shared one, a file that was written for
+   * another job, or for an earlier topic of this name, would skip or replace this job's record.
+   */
+  private static ConnectorOptions resolveCorrectionsDirectory(ConnectorOptions options) {
+    return options.findString(KafkaOptions.CORRECTIONS_DIRECTORY).isPresent()
+        ? options
+        : options.withOption(
+            KafkaOptions.CORRECTIONS_DIRECTORY,
+            KafkaOptions.DEFAULT_CORRECTIONS_ROOT + "/" + UUID.randomUUID());
   }
 
   @Override

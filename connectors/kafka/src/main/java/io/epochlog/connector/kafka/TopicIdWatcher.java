@@ -7,7 +7,7 @@ import java.lang.reflect.Field;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.apache.kafka.clients.Metadata;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.ClusterResource;
 import org.apache.kafka.common.ClusterResourceListener;
 import org.apache.kafka.common.Uuid;
@@ -22,6 +22,7 @@ final class TopicIdWatcher extends ByteBufferDeserializer implements ClusterReso
   private final String topic;
   private final Set<Uuid> uncheckedIds = new LinkedHashSet<>();
   private @Nullable Metadata metadata;
+  private boolean hasSeenUpdate;
 
   TopicIdWatcher(String topic) {
     this.topic = topic;
@@ -31,13 +32,14 @@ final class TopicIdWatcher extends ByteBufferDeserializer implements ClusterReso
    * Must precede the first poll. The consumer's API has no topic ids, so this reads two private
    * fields of the bundled kafka-clients; see journal/kafka-source.md.
    */
-  void attachConsumer(KafkaConsumer<?, ?> consumer) {
-    metadata = (Metadata) readField(readField(consumer, "delegate"), "metadata");
+  void attachConsumer(Consumer<?, ?> consumer) throws IOException {
+    metadata = readField(readField(consumer, "delegate", Object.class), "metadata", Metadata.class);
   }
 
   @Override
   public void onUpdate(ClusterResource cluster) {
     uncheckedIds.add(requireNonNull(metadata).topicIds().getOrDefault(topic, Uuid.ZERO_UUID));
+    hasSeenUpdate = true;
   }
 
   /** Checks the ids since the last call. Only for metadata without an id does it ask a broker. */
@@ -52,16 +54,28 @@ final class TopicIdWatcher extends ByteBufferDeserializer implements ClusterReso
     uncheckedIds.clear();
   }
 
-  private static Object readField(Object owner, String name) {
+  /** Must precede the use of a fetch's result, since no fetch precedes the first metadata. */
+  void requireMetadataUpdate() throws IOException {
+    if (!hasSeenUpdate) {
+      throw createVersionError("the consumer fetched without reporting a metadata update");
+    }
+  }
+
+  private static <T> T readField(Object owner, String name, Class<T> type) throws IOException {
     try {
       Field field = owner.getClass().getDeclaredField(name);
       field.setAccessible(true);
-      return field.get(owner);
-    } catch (ReflectiveOperationException failure) {
-      throw new LinkageError(
-          "cannot read the field %s of %s; use the kafka-clients version of this release"
-              .formatted(name, owner.getClass().getName()),
-          failure);
+      return type.cast(requireNonNull(field.get(owner)));
+    } catch (ReflectiveOperationException | RuntimeException failure) {
+      throw createVersionError(
+          "cannot read the field %s of %s: %s"
+              .formatted(name, owner.getClass().getName(), failure));
     }
+  }
+
+  private static IOException createVersionError(String cause) {
+    return new IOException(
+        "the topic id cannot be checked with this version of kafka-clients (%s); use the version that epochlog bundles"
+            .formatted(cause));
   }
 }

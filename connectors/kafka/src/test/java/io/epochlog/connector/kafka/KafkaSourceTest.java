@@ -21,6 +21,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -324,6 +326,27 @@ class KafkaSourceTest extends SourceContract {
 
     assertThat(driver.getLongs(0)).containsExactly(0L, 1L, 3L);
     assertThat(driver.getReader().getErrors()).isEmpty();
+  }
+
+  @Test
+  void correctionForOneJobDoesNotSkipTheRecordOfAnother(@TempDir Path directory) throws Exception {
+    createTopic(1);
+    topic.sendValues(0, List.of("not JSON", formatRow(1)));
+    SourceSetup setup = new SourceSetup(directory, topic.getServers(), topic.getName());
+    SourceDriver first = openReader(setup.createSource(SCHEMA));
+    Matcher choices =
+        Pattern.compile("value to (.+), or create (.+) to skip")
+            .matcher(first.pollUntilError().message());
+    assertThat(choices.find()).isTrue();
+    Path skipFile = Path.of(choices.group(1)).resolveSibling(choices.group(2));
+    Files.createDirectories(skipFile.getParent());
+    Files.createFile(skipFile);
+    first.pollUntil("1 row", 99, () -> first.getLongs(0).size() == 1);
+
+    SourceDriver second = openReader(setup.createSource(SCHEMA));
+
+    assertThat(second.pollUntilError().message()).contains("offset 0");
+    assertThat(second.getLongs(0)).isEmpty();
   }
 
   @Test
