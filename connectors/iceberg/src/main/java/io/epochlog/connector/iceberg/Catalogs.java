@@ -12,7 +12,7 @@ import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.apache.iceberg.jdbc.UncheckedSQLException;
 import org.apache.iceberg.util.PropertyUtil;
 
-/** Opens catalog clients. A catalog in PostgreSQL gets {@link TlsDefault}. */
+/** Opens catalog clients. One in PostgreSQL gets {@link TlsDefault} and synchronous commits. */
 public final class Catalogs {
   private Catalogs() {}
 
@@ -27,7 +27,7 @@ public final class Catalogs {
     tls.getProperties()
         .forEach((key, value) -> effective.put(JdbcCatalog.PROPERTY_PREFIX + key, value));
     try {
-      return CatalogUtil.buildIcebergCatalog(name, effective, null);
+      return buildCatalog(name, effective);
     } catch (UncheckedSQLException failure) {
       if (failure.getCause() instanceof SQLException cause) {
         SQLException explained = tls.explainFailure(cause);
@@ -36,5 +36,15 @@ public final class Catalogs {
       }
       throw failure;
     }
+  }
+
+  private static Catalog buildCatalog(String name, Map<String, String> properties) {
+    if (!properties.getOrDefault(CatalogProperties.URI, "").startsWith("jdbc:postgresql:")) {
+      return CatalogUtil.buildIcebergCatalog(name, properties, null);
+    }
+    JdbcCatalog catalog =
+        new JdbcCatalog(null, SynchronousCommitPool::new, /* initializeCatalogTables= */ true);
+    catalog.initialize(name, properties);
+    return catalog;
   }
 }

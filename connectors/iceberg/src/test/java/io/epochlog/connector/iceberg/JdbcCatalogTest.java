@@ -8,6 +8,7 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TableProgress;
+import io.epochlog.connector.sql.Statements;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.Schema;
@@ -16,6 +17,7 @@ import io.epochlog.testing.SinkDriver;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -200,6 +202,36 @@ class JdbcCatalogTest extends IcebergContract {
       claimTable(remote.withOption("uri", uri + "?sslmode=disable"));
       claimTable(remote.withOption("properties.jdbc.sslmode", "disable"));
       claimTable(remote.withOption("uri", server.getUrl()));
+    }
+  }
+
+  @Test
+  void commitsSynchronouslyToPostgresWhoseDefaultIsAsynchronous() throws Exception {
+    try (PostgresServer server = PostgresServer.startNew()) {
+      server.executeSql("ALTER ROLE " + PostgresServer.USER + " SET synchronous_commit = off");
+      ConnectorOptions options =
+          createOptions()
+              .withOption("uri", server.getUrl())
+              .withOption("properties.jdbc.user", PostgresServer.USER);
+      claimTable(options);
+      server.executeSql(
+          """
+          CREATE TABLE commit_settings (setting text);
+          CREATE RULE record_setting AS ON UPDATE TO iceberg_tables
+            DO ALSO INSERT INTO commit_settings VALUES (current_setting('synchronous_commit'))
+          """);
+
+      try (SinkDriver driver =
+          openDriver(new IcebergSinkFactory().createSink(options, SCHEMA), SCHEMA, 2)) {
+        driver.addRow(0, 1, "a").commitRows();
+      }
+
+      try (Connection connection = server.openConnection()) {
+        assertThat(
+                Statements.queryRows(
+                    connection, "SELECT setting FROM commit_settings", row -> row.getString(1)))
+            .containsOnly("on");
+      }
     }
   }
 

@@ -9,6 +9,13 @@ import org.postgresql.Driver;
 
 /** Opens connections to PostgreSQL. */
 public final class PostgresConnections {
+  /** An expression that makes the session's commits durable, and keeps any stricter setting. */
+  public static final String SYNCHRONOUS_COMMIT_SQL =
+      """
+      CASE WHEN current_setting('synchronous_commit') = 'off'
+        THEN set_config('synchronous_commit', 'on', false) END
+      """;
+
   private PostgresConnections() {}
 
   /** Connects with {@link TlsDefault}. */

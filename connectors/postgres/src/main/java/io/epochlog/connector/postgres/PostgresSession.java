@@ -53,9 +53,8 @@ final class PostgresSession implements SqlSession {
         set_config('lock_timeout', ?, false),
         set_config('client_min_messages', 'error', false),
         set_config('default_transaction_isolation', 'read committed', false),
-        CASE WHEN current_setting('synchronous_commit') = 'off'
-          THEN set_config('synchronous_commit', 'on', false) END
-      """;
+      """
+          + PostgresConnections.SYNCHRONOUS_COMMIT_SQL;
 
   /** Application names have the form epochlog/SINK/GENERATION/FIRST_VNODE. */
   private static final String EVICT_PREDECESSORS_SQL =
