@@ -48,12 +48,12 @@ final class CoordinatedWriter implements LaneWriter, TransactionWriter.Listener 
   }
 
   @Override
-  public void advance() {
+  public void advanceState() {
     if (stopped) {
       return;
     }
     if (scan != null && !isScanComplete()) {
-      scan.advance();
+      scan.advanceState();
     } else if (scan != null) {
       finishScan(scan);
     } else if (!polling && !sink.isBusy()) {
@@ -85,7 +85,7 @@ final class CoordinatedWriter implements LaneWriter, TransactionWriter.Listener 
   @Override
   public void handleProgress(TruncationPoints points, boolean hasNewRows) {
     scanPosition = points;
-    lane.loop.execute(this::advance);
+    lane.loop.execute(this::advanceState);
   }
 
   @Override
@@ -108,7 +108,7 @@ final class CoordinatedWriter implements LaneWriter, TransactionWriter.Listener 
           lane.loop,
           () -> {
             polling = false;
-            advance();
+            advanceState();
           });
       return;
     }
@@ -124,7 +124,7 @@ final class CoordinatedWriter implements LaneWriter, TransactionWriter.Listener 
     } else {
       onSuccess.run();
     }
-    advance();
+    advanceState();
   }
 
   private void startScan(StageTask stage) {

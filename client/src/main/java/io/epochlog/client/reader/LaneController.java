@@ -65,7 +65,7 @@ final class LaneController implements LaneReporter.Listener, TransactionWriter.L
     if (sink != null && sink.isBusy()) {
       sink.abortTask();
     }
-    advance();
+    advanceState();
   }
 
   @Override
@@ -95,13 +95,13 @@ final class LaneController implements LaneReporter.Listener, TransactionWriter.L
       lane.isClaimRecorded = true;
     }
     lane.rateLimiter.setRowsPerSecond(response.getRowsPerSecond());
-    advance();
+    advanceState();
   }
 
   @Override
   public void handleFencing() {
     admitted = false;
-    advance();
+    advanceState();
   }
 
   @Override
@@ -125,14 +125,14 @@ final class LaneController implements LaneReporter.Listener, TransactionWriter.L
             drawRetryDelay(failure, retrySoon),
             () -> {
               retryTimer = null;
-              advance();
+              advanceState();
             });
-    advance();
+    advanceState();
   }
 
   @Override
   public void handleIdleSink() {
-    advance();
+    advanceState();
   }
 
   /**
@@ -146,13 +146,13 @@ final class LaneController implements LaneReporter.Listener, TransactionWriter.L
     return Duration.ofNanos(Math.max(0, backoff.drawDelay().toNanos() - claimNanos));
   }
 
-  private void advance() {
+  private void advanceState() {
     boolean shouldRun = admitted && !paused && !closed && retryTimer == null;
     if (sink != null) {
       if (!shouldRun || disconnecting) {
         disconnectSink(sink);
       } else if (writer != null && lane.isClaimRecorded) {
-        writer.advance();
+        writer.advanceState();
       }
     } else if (shouldRun) {
       connectSink();
@@ -174,7 +174,7 @@ final class LaneController implements LaneReporter.Listener, TransactionWriter.L
             lane.context.guardCallback(
                 (result, failure) -> {
                   if (failure == null) {
-                    advance();
+                    advanceState();
                   } else {
                     handleFailure(
                         caller.convertFailure(failure, "the claim of vnodes " + lane.vnodes),
@@ -226,7 +226,7 @@ final class LaneController implements LaneReporter.Listener, TransactionWriter.L
                   }
                   sink = null;
                   disconnecting = false;
-                  advance();
+                  advanceState();
                 }));
   }
 }

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /** What a lane does with one open sink connection. Confined to the reader loop. */
 interface LaneWriter {
   /** Does whatever the current state allows. Any event may call it. */
-  void advance();
+  void advanceState();
 
   /** Returns why reads of the log are failing, if they are. */
   @Nullable LaneFailure getReadFailure();

@@ -85,10 +85,10 @@ final class TransactionWriter implements LaneWriter {
     this.listener = listener;
     EpochPlanner planner = new EpochPlanner(lane.logId, truncation, sinkProgress, range);
     fetcher = new FrameFetcher(lane.context, lane.client);
-    prefetcher = new BlockPrefetcher(lane, fetcher, this::advance);
-    scanner = new LogScanner(lane, fetcher, planner, prefetcher, this::advance);
+    prefetcher = new BlockPrefetcher(lane, fetcher, this::advanceState);
+    scanner = new LogScanner(lane, fetcher, planner, prefetcher, this::advanceState);
     delivery = new RowDelivery(lane, sink, sinkProgress);
-    decodeMemory = new DecodeMemory(lane, this::advance);
+    decodeMemory = new DecodeMemory(lane, this::advanceState);
     writtenPosition = new LogPosition(truncation);
     committedSequences = sinkProgress.stream().mapToLong(VnodeProgress::nextSequence).toArray();
   }
@@ -114,7 +114,7 @@ final class TransactionWriter implements LaneWriter {
   }
 
   @Override
-  public void advance() {
+  public void advanceState() {
     if (stopped) {
       return;
     }
@@ -167,7 +167,7 @@ final class TransactionWriter implements LaneWriter {
       finishEpoch(plan);
     }
     publishProgress();
-    lane.loop.execute(this::advance);
+    lane.loop.execute(this::advanceState);
   }
 
   private void continueTransaction(Transaction current, List<DeliveryItem> items) {
@@ -356,7 +356,7 @@ final class TransactionWriter implements LaneWriter {
   }
 
   private void scheduleAdvance(long delayNanos) {
-    timer = lane.loop.schedule(Duration.ofNanos(delayNanos), this::advance);
+    timer = lane.loop.schedule(Duration.ofNanos(delayNanos), this::advanceState);
   }
 
   private void cancelTimer() {

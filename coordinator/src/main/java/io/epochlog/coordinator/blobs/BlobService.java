@@ -56,7 +56,7 @@ public final class BlobService {
   }
 
   /** Checks the nodes, and now and then the blobs. Called on each tick. */
-  public void advance() {
+  public void advanceState() {
     nodes.updateNodes();
     if (term.hasElapsed(lastMaintenanceActiveNanos, MAINTENANCE_INTERVAL)) {
       lastMaintenanceActiveNanos = term.getActiveNanos();

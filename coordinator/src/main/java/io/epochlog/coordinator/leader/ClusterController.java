@@ -62,8 +62,8 @@ final class ClusterController {
   }
 
   /**
-   * Runs {@link #advance}, or leaves it to the next tick if it would delay a checkpoint: its work
-   * and the polls that it answers grow with the cluster.
+   * Runs {@link #advanceState}, or leaves it to the next tick if it would delay a checkpoint: its
+   * work and the polls that it answers grow with the cluster.
    */
   void handleTick() {
     tickDeferred =
@@ -72,19 +72,19 @@ final class ClusterController {
     if (tickDeferred) {
       advanceReadBudget();
     } else {
-      advance();
+      advanceState();
     }
   }
 
   /**
    * Compares what is running with the replicated state and the live nodes, and acts on the rest.
    */
-  void advance() {
+  void advanceState() {
     initializeMetadata();
     workers.updateWorkers();
-    blobs.advance();
+    blobs.advanceState();
     removeDroppedJobs();
-    term.getState().getLogs().forEach(log -> getJob(log).advance());
+    term.getState().getLogs().forEach(log -> getJob(log).advanceState());
     advanceReadBudget();
     assignmentPolls.releaseExpired();
     flushBackgroundCommands();
@@ -98,13 +98,13 @@ final class ClusterController {
         .execute(
             () -> {
               if (!term.isStopped()) {
-                advance();
+                advanceState();
               }
             });
   }
 
   private void advanceReadBudget() {
-    readBudget.advance(
+    readBudget.advanceState(
         log ->
             findJob(log.getId().toString()).map(JobController::getSavedBytesPerSecond).orElse(0.0));
   }

@@ -70,10 +70,10 @@ final class JobController {
     writers = new WriterController(term, log, workers, blobNodes, backgroundCommands, listener);
   }
 
-  void advance() {
-    writers.advance();
-    externalWriters.advance();
-    locator.advance();
+  void advanceState() {
+    writers.advanceState();
+    externalWriters.advanceState();
+    locator.advanceState();
     sinksById.forEach(
         (sinkId, entry) -> {
           if (log.findSink(sinkId) == null) {
@@ -86,7 +86,7 @@ final class JobController {
     long nowNanos = term.getLoop().getNanoTime();
     for (SinkState sink : log.getSinks()) {
       SinkEntry entry = getSinkEntry(sink);
-      entry.readers().advance();
+      entry.readers().advanceState();
       entry.committedRows().recordTotal(nowNanos, sink.getCommittedRowCount());
     }
     savedRows.recordTotal(nowNanos, log.getSaved().getTotalRows());

@@ -279,7 +279,7 @@ public final class Leader {
         .submitCommand(command)
         .thenApply(
             _ -> {
-              cluster.advance();
+              cluster.advanceState();
               return createEmptyResponse();
             });
   }

@@ -38,11 +38,11 @@ public final class LogLocator {
     polls =
         new LongPolls(
             term.getLoop(), () -> term.getOptions().pollTimeouts().getLogTimeout(countLanes()));
-    advance();
+    advanceState();
   }
 
   /** Moves the start of the tail and answers polls that have timed out. Called on each tick. */
-  public void advance() {
+  public void advanceState() {
     Duration tailWindow = term.getOptions().tailWindow();
     firstTailEpoch = findFirstEpochWithin(tailWindow);
     firstCurrentEpoch = findFirstEpochWithin(tailWindow.dividedBy(CURRENT_WINDOWS_PER_TAIL));

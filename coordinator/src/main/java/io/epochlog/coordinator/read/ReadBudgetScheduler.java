@@ -108,7 +108,7 @@ public final class ReadBudgetScheduler {
   }
 
   /** Adjusts the rate and answers waiting lanes. Called on each tick. */
-  public void advance(ToDoubleFunction<LogState> ingestBytesPerSecond) {
+  public void advanceState(ToDoubleFunction<LogState> ingestBytesPerSecond) {
     queuesBySinkId
         .values()
         .removeIf(

@@ -95,7 +95,7 @@ public final class ReaderController {
   /**
    * Starts a new generation if the current one has failed or no longer fits. Called on each tick.
    */
-  public void advance() {
+  public void advanceState() {
     advanceCommits();
     if (!delivered && log.isDelivered(sink)) {
       delivered = true;
@@ -128,7 +128,7 @@ public final class ReaderController {
   public void advanceCommits() {
     followGeneration();
     if (commits != null) {
-      commits.advance();
+      commits.advanceState();
     }
   }
 

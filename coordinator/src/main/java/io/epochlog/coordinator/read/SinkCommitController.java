@@ -80,7 +80,7 @@ final class SinkCommitController {
   }
 
   /** Starts a range that is due, and answers polls that have timed out. Called on each tick. */
-  void advance() {
+  void advanceState() {
     if (step instanceof Idle(TableProgressMessage progress) && !sink.isPaused()) {
       ranges.startRange().ifPresent(lastEpoch -> startPhase(progress, lastEpoch, false));
     } else if (step instanceof Stopped(long startActiveNanos)
@@ -156,7 +156,7 @@ final class SinkCommitController {
     if (progress.getRowCount() == truncatedRowCount) {
       error = "";
       enterStep(new Idle(progress));
-      advance();
+      advanceState();
     } else if (progress.getRowCount() < truncatedRowCount) {
       stopCommits(
           ("the sink is behind the truncation point: the table holds %d rows of this sink, but %d"

@@ -103,7 +103,7 @@ public final class ExternalController {
   /**
    * Closes silent writers, because only closed blobs are repaired and deleted. Called on each tick.
    */
-  public void advance() {
+  public void advanceState() {
     updateSessions();
     polls.releaseExpired();
     Duration timeout = term.getOptions().phaseTimeout().multipliedBy(SILENCE_TIMEOUT_FACTOR);

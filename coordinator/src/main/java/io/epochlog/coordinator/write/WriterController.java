@@ -59,7 +59,7 @@ public final class WriterController {
   private boolean finalBarrierIssued;
   private long barrierCutNanos;
 
-  /** Creates a controller that starts a generation on a later {@link #advance}. */
+  /** Creates a controller that starts a generation on a later {@link #advanceState}. */
   public WriterController(
       Term term,
       LogState log,
@@ -83,7 +83,7 @@ public final class WriterController {
   /**
    * Checks timeouts and takes the next step. Called on each tick and after a change of settings.
    */
-  public void advance() {
+  public void advanceState() {
     polls.releaseDuePolls(getAvailableBytes());
     if (generation != null && generation.getSessions().canUnblockAnyWriter(getAvailableBytes())) {
       polls.releaseLowCreditPolls();
@@ -151,7 +151,7 @@ public final class WriterController {
     ReportResult result = current.recordReport(report);
     if (result instanceof ReportResult.Accepted
         && (current.findOpenPhase() == null || current.areReportsComplete())) {
-      advance();
+      advanceState();
     }
     return result;
   }
@@ -330,7 +330,7 @@ public final class WriterController {
                   Duration.ofNanos(waitNanos),
                   () -> {
                     barrierTimer = null;
-                    advance();
+                    advanceState();
                   });
     }
   }
@@ -380,7 +380,7 @@ public final class WriterController {
           commandInFlight = false;
           if (failure == null) {
             onApplied.run();
-            advance();
+            advanceState();
           } else {
             abortGeneration(RpcException.convertFailure(failure).getError().getMessage());
             term.invalidateAssignments();
