@@ -18,6 +18,8 @@ Of 76 CSV and 55 JSON Lines rewrites of a sample, 53 and 37 gave the same rows. 
 
 After the reader's buffers changed, 55 of 79 CSV and 23 of 36 JSON Lines rewrites of another sample gave the same rows, also with a restart after each row, and none was misread. One refusal was needless: `2 345,125` counted as ambiguous, because a number could mix its group separators. With `decimal_separator: "."` it would have been read as 2345125. A number now has one kind of group separator. In a job file, a non-breaking space after a colon gave a YAML error that did not name it, and now does.
 
+A third sample gave the same rows for 53 of 80 CSV and 38 of 54 JSON Lines rewrites. One differed without a message: an export that quotes every field writes null as `""`, which a text column read as an empty string, and `null_values` did not apply to it either. A quoted header cannot decide this, since a writer may quote its header and strings and still leave nulls bare. The default therefore keeps the text, as PostgreSQL's `COPY` does, and `quoted_nulls` selects the other reading.
+
 ## Large records
 
 A worker with 64 files of 15 MB lines ran out of heap after 10 rows: each actor's line buffer and parser kept the size of their largest record. A poll now ends by shrinking the buffer and dropping the parser. Closing the file would have been simpler, but other encodings than UTF-8 reread it from the start.
