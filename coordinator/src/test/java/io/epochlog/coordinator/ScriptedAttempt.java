@@ -7,6 +7,7 @@ import io.epochlog.rpc.proto.BlobPlacement;
 import io.epochlog.rpc.proto.CutReport;
 import io.epochlog.rpc.proto.OpenWriterRequest;
 import io.epochlog.rpc.proto.OpenWriterResponse;
+import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
@@ -55,6 +56,7 @@ final class ScriptedAttempt {
     report
         .getPhaseBuilder()
         .setLogId(id.getLogId())
+        .setKind(PhaseKind.CHECKPOINT)
         .setGeneration(id.getGeneration())
         .setEpoch(++cutNumber);
     CutReport.Builder cut = report.getCutBuilder().setCutNumber(cutNumber);

@@ -20,6 +20,7 @@ import io.epochlog.rpc.proto.BlobHeartbeatResponse;
 import io.epochlog.rpc.proto.BlobPlacement;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.GetStatusResponse;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.VnodeRangeMessage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ public final class BlobService {
   private final BlobNodeRegistry nodes;
   private final BlobPlacer placer;
   private final BlobRepairer repairer;
+  private final OrphanBlobs orphans;
   private final CommandQueue allocations;
   private final CommandQueue backgroundCommands;
   private long lastMaintenanceActiveNanos;
@@ -48,6 +50,7 @@ public final class BlobService {
     nodes = new BlobNodeRegistry(term);
     placer = new BlobPlacer(term.getRandom(), term.getState().getBlobs());
     repairer = new BlobRepairer(term, nodes, backgroundCommands);
+    orphans = new OrphanBlobs(term);
     allocations = new CommandQueue(term);
   }
 
@@ -61,6 +64,7 @@ public final class BlobService {
     if (term.hasElapsed(lastMaintenanceActiveNanos, MAINTENANCE_INTERVAL)) {
       lastMaintenanceActiveNanos = term.getActiveNanos();
       repairer.advanceRepairs();
+      orphans.findOrphans(nodes.getUnusableNodeIds());
       reclaimBlobs();
     }
   }
@@ -123,6 +127,11 @@ public final class BlobService {
         .setBlobId(blobId)
         .addAllReplicas(Lists.transform(replicas.getNodeIdsList(), nodes::getReplica))
         .build();
+  }
+
+  /** Returns {@code report} with a cut that also closes its writer's {@link OrphanBlobs}. */
+  public ReportPhaseRequest addOrphansToCut(ReportPhaseRequest report) {
+    return orphans.addOrphansToCut(report);
   }
 
   /** Adds the health of the blobs to {@code status}. */

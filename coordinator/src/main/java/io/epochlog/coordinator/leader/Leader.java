@@ -197,7 +197,7 @@ public final class Leader {
               .thenApply(response::setOpenWriter);
       case STAGE_CUT ->
           getExternalWriters(request.getStageCut().getPhase().getLogId())
-              .stageCut(request.getStageCut())
+              .stageCut(cluster.getBlobs().addOrphansToCut(request.getStageCut()))
               .thenApply(response::setEmpty);
       case CLOSE_WRITER ->
           getExternalWriters(request.getCloseWriter().getLogId())
@@ -217,7 +217,7 @@ public final class Leader {
   private CompletableFuture<ReportPhaseResponse> reportPhase(ReportPhaseRequest report) {
     return cluster
         .findJob(report.getPhase().getLogId())
-        .map(job -> job.recordReport(report))
+        .map(job -> job.recordReport(cluster.getBlobs().addOrphansToCut(report)))
         .orElseGet(
             () ->
                 completedFuture(

@@ -83,6 +83,13 @@ public final class BlobTable {
     return found == null ? new LogBlobs() : found;
   }
 
+  /** Returns the open blobs of {@code log}, in id order. */
+  public List<BlobRecord> listOpenBlobs(LogState log) {
+    return getLogBlobs(log).copyOpenBlobIds().stream()
+        .map(blobId -> requireNonNull(blobs.get(blobId)))
+        .toList();
+  }
+
   /** Returns whether a command has deleted {@code blobId}. */
   public boolean isDeleted(long blobId) {
     return deletedIds.contains(blobId);

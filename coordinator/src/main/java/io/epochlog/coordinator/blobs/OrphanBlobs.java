@@ -1,0 +1,78 @@
+package io.epochlog.coordinator.blobs;
+
+import io.epochlog.coordinator.proto.BlobRecord;
+import io.epochlog.coordinator.state.BlobTable;
+import io.epochlog.coordinator.term.Term;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.PhaseKind;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Closes the blobs whose allocation reply was lost. Their writer does not know them, so they would
+ * stay open until its generation ends, and their nodes could not be drained or removed.
+ *
+ * <p>A writer closes each blob that it knows on an unusable node. An empty blob that stays open
+ * there is therefore an orphan. If it is not, a later cut that uses it is refused.
+ */
+final class OrphanBlobs {
+  /** A writer that has not polled for this long has been ended. */
+  private static final Duration UNUSABLE_TIMEOUT = Duration.ofSeconds(30);
+
+  private final Term term;
+  private final Map<String, Long> unusableSinceActiveNanos = new HashMap<>();
+  private List<BlobRecord> orphans = List.of();
+
+  OrphanBlobs(Term term) {
+    this.term = term;
+  }
+
+  void findOrphans(List<String> unusableNodeIds) {
+    unusableSinceActiveNanos.keySet().retainAll(unusableNodeIds);
+    unusableNodeIds.forEach(id -> unusableSinceActiveNanos.putIfAbsent(id, term.getActiveNanos()));
+    BlobTable blobs = term.getState().getBlobs();
+    List<String> nodeIds =
+        unusableSinceActiveNanos.entrySet().stream()
+            .filter(entry -> term.hasElapsed(entry.getValue(), UNUSABLE_TIMEOUT))
+            .map(Map.Entry::getKey)
+            .filter(nodeId -> blobs.countOpenReplicas(nodeId) > 0)
+            .toList();
+    orphans =
+        nodeIds.isEmpty()
+            ? List.of()
+            : term.getState().getLogs().stream()
+                .flatMap(log -> blobs.listOpenBlobs(log).stream())
+                .filter(blob -> blob.getCommittedLength() == 0)
+                .filter(blob -> !Collections.disjoint(blob.getNodeIdsList(), nodeIds))
+                .toList();
+  }
+
+  /** Returns {@code report} with its writer's orphans among the blobs that its cut closes. */
+  ReportPhaseRequest addOrphansToCut(ReportPhaseRequest report) {
+    if (orphans.isEmpty() || report.getPhase().getKind() != PhaseKind.CHECKPOINT) {
+      return report;
+    }
+    ReportPhaseRequest.Builder extended = report.toBuilder();
+    for (BlobRecord blob : orphans) {
+      if (ownsBlob(report, blob)) {
+        extended.getCutBuilder().addClosedBlobIds(blob.getBlobId());
+      }
+    }
+    return extended.build();
+  }
+
+  /** An outside engine's report names no actor, because its generation has one writer. */
+  private static boolean ownsBlob(ReportPhaseRequest report, BlobRecord blob) {
+    int firstVnode = blob.getVnodes().getStart();
+    return blob.getLogId().equals(report.getPhase().getLogId())
+        && blob.getGeneration() == report.getPhase().getGeneration()
+        && (report.getActorsCount() == 0
+            || report.getActorsList().stream()
+                .anyMatch(
+                    actor -> VnodeRanges.fromMessage(actor.getVnodes()).contains(firstVnode)));
+  }
+}
