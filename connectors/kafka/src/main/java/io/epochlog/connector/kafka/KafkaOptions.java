@@ -19,6 +19,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
  *
  * @param topicId empty until the job is submitted
  * @param startOffsets by partition; a partition beyond the list starts at offset 0
+ * @param startEpochs the leader epoch of each start offset; empty until the job is submitted
  * @param endOffsets by partition, exclusive; empty if the source has no end
  */
 record KafkaOptions(
@@ -27,6 +28,7 @@ record KafkaOptions(
     String topicId,
     OffsetSpec start,
     List<Long> startOffsets,
+    List<Integer> startEpochs,
     End end,
     List<Long> endOffsets,
     Tombstones tombstones,
@@ -37,6 +39,7 @@ record KafkaOptions(
     Duration timeout) {
   static final String TOPIC_ID = "topic_id";
   static final String START_OFFSETS = "start_offsets";
+  static final String START_EPOCHS = "start_epochs";
   static final String END_OFFSETS = "end_offsets";
   static final String CORRECTIONS_DIRECTORY = "corrections_directory";
   static final String DEFAULT_CORRECTIONS_ROOT = "corrections";
@@ -65,6 +68,7 @@ record KafkaOptions(
         options.getString(TOPIC_ID, ""),
         options.findValue("start", KafkaOptions::parseStart).orElse(OffsetSpec.earliest()),
         parseOffsets(options, START_OFFSETS),
+        parseStartEpochs(options),
         options.getEnum("end", End.NEVER),
         parseOffsets(options, END_OFFSETS),
         options.getEnum("tombstones", Tombstones.ERROR),
@@ -82,8 +86,10 @@ record KafkaOptions(
     return !endOffsets.isEmpty();
   }
 
-  long getStartOffset(int partition) {
-    return partition < startOffsets.size() ? startOffsets.get(partition) : 0;
+  PartitionPosition getStartPosition(int partition) {
+    return new PartitionPosition(
+        partition < startOffsets.size() ? startOffsets.get(partition) : 0,
+        partition < startEpochs.size() ? startEpochs.get(partition) : PartitionPosition.NO_EPOCH);
   }
 
   long getEndOffset(int partition) {
@@ -110,6 +116,14 @@ record KafkaOptions(
           "expected earliest, latest or a time such as 2026-03-31T14:30:00Z, but got \"%s\""
               .formatted(text),
           e);
+    }
+  }
+
+  private static List<Integer> parseStartEpochs(ConnectorOptions options) {
+    try {
+      return options.getList(START_EPOCHS).stream().map(Integer::valueOf).toList();
+    } catch (NumberFormatException _) {
+      throw new InvalidOptionException(START_EPOCHS, "remove this key; the submission sets it");
     }
   }
 

@@ -29,15 +29,20 @@ public final class KafkaSourceFactory implements SourceFactory {
           int partitionCount = topic.partitions().size();
           checkOffsets(options, "start", parsed.startOffsets(), partitionCount);
           checkOffsets(options, "end", parsed.endOffsets(), partitionCount);
+          List<Long> startOffsets =
+              parsed.startOffsets().isEmpty()
+                  ? admin.fetchOffsets(partitionCount, parsed.start())
+                  : parsed.startOffsets();
           ConnectorOptions resolved =
-              options.withOption(KafkaOptions.TOPIC_ID, topic.topicId().toString());
-          if (parsed.startOffsets().isEmpty()) {
-            List<Long> offsets = admin.fetchOffsets(partitionCount, parsed.start());
-            resolved = resolved.withOption(KafkaOptions.START_OFFSETS, formatOffsets(offsets));
-          }
+              options
+                  .withOption(KafkaOptions.TOPIC_ID, topic.topicId().toString())
+                  .withOption(KafkaOptions.START_OFFSETS, formatNumbers(startOffsets))
+                  .withOption(
+                      KafkaOptions.START_EPOCHS,
+                      formatNumbers(admin.fetchLeaderEpochs(startOffsets)));
           if (parsed.end() == KafkaOptions.End.LATEST) {
             List<Long> offsets = admin.fetchOffsets(partitionCount, OffsetSpec.latest());
-            resolved = resolved.withOption(KafkaOptions.END_OFFSETS, formatOffsets(offsets));
+            resolved = resolved.withOption(KafkaOptions.END_OFFSETS, formatNumbers(offsets));
           }
           return resolveCorrectionsDirectory(resolved);
         });
@@ -74,7 +79,7 @@ public final class KafkaSourceFactory implements SourceFactory {
     }
   }
 
-  private static String[] formatOffsets(List<Long> offsets) {
-    return offsets.stream().map(String::valueOf).toArray(String[]::new);
+  private static String[] formatNumbers(List<? extends Number> numbers) {
+    return numbers.stream().map(String::valueOf).toArray(String[]::new);
   }
 }

@@ -8,7 +8,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 /**
  * The next offset to read in a partition.
  *
- * @param leaderEpoch that of the preceding record, by which a broker detects a truncated log
+ * @param leaderEpoch that of the preceding record or a later one, by which a broker detects a
+ *     truncated log
  */
 record PartitionPosition(long offset, int leaderEpoch) {
   static final int NO_EPOCH = -1;

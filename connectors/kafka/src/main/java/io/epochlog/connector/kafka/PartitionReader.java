@@ -53,7 +53,7 @@ final class PartitionReader {
     encodedPosition = split.offset();
     position =
         split.offset().isEmpty()
-            ? new PartitionPosition(options.getStartOffset(partition), PartitionPosition.NO_EPOCH)
+            ? options.getStartPosition(partition)
             : PartitionPosition.decode(split.offset());
   }
 

@@ -87,10 +87,7 @@ final class TopicAdmin implements AutoCloseable {
 
   /** Returns each partition's offset at {@code position}, or its end if no record is that late. */
   List<Long> fetchOffsets(int partitionCount, OffsetSpec position) {
-    List<TopicPartition> partitions =
-        IntStream.range(0, partitionCount)
-            .mapToObj(partition -> new TopicPartition(options.topic(), partition))
-            .toList();
+    List<TopicPartition> partitions = listPartitions(partitionCount);
     // The end is read first, so that a record that arrives between the requests is not passed.
     var ends = waitForResult(requestOffsets(partitions, OffsetSpec.latest()).all());
     var found = waitForResult(requestOffsets(partitions, position).all());
@@ -99,6 +96,25 @@ final class TopicAdmin implements AutoCloseable {
             partition -> {
               long offset = requireNonNull(found.get(partition)).offset();
               return offset >= 0 ? offset : requireNonNull(ends.get(partition)).offset();
+            })
+        .toList();
+  }
+
+  /**
+   * Returns for each partition a leader epoch by which the consumer detects a later truncation
+   * below its entry in {@code offsets}. The current epoch ends at or after every existing offset.
+   */
+  List<Integer> fetchLeaderEpochs(List<Long> offsets) {
+    List<TopicPartition> partitions = listPartitions(offsets.size());
+    var ends = waitForResult(requestOffsets(partitions, OffsetSpec.latest()).all());
+    return partitions.stream()
+        .map(
+            partition -> {
+              long offset = offsets.get(partition.partition());
+              var end = requireNonNull(ends.get(partition));
+              return end.leaderEpoch()
+                  .filter(_ -> offset > 0 && offset <= end.offset())
+                  .orElse(PartitionPosition.NO_EPOCH);
             })
         .toList();
   }
@@ -116,6 +132,12 @@ final class TopicAdmin implements AutoCloseable {
     if (client != null) {
       client.close(Duration.ZERO);
     }
+  }
+
+  private List<TopicPartition> listPartitions(int partitionCount) {
+    return IntStream.range(0, partitionCount)
+        .mapToObj(partition -> new TopicPartition(options.topic(), partition))
+        .toList();
   }
 
   private Admin getClient() {

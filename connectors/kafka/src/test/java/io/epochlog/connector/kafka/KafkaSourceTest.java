@@ -178,6 +178,39 @@ class KafkaSourceTest extends SourceContract {
   }
 
   @Test
+  void lossOfRecordsBelowTheStartOffsetIsATruncation() throws Exception {
+    SourceSetup setup = createTopic(1);
+    topic.sendValues(0, formatRows(0, 3));
+    Source latest = setup.setOption("start", "latest").createSource(SCHEMA);
+    Source explicit = new SourceSetup(topic).setOption("start_offsets", "2").createSource(SCHEMA);
+
+    cluster.killBrokers();
+    Path partitionDirectory = cluster.getDataDirectory(0).resolve(topic.getName() + "-0");
+    Files.write(partitionDirectory.resolve("00000000000000000000.log"), new byte[0]);
+    cluster.startBrokers();
+    topic.sendValues(0, formatRows(10, 20));
+
+    assertThat(openReader(latest).pollUntilError().message()).contains("offset 3", "truncated");
+    assertThat(openReader(explicit).pollUntilError().message()).contains("offset 2", "truncated");
+    assertThat(drivers).allMatch(driver -> driver.getLongs(0).isEmpty());
+  }
+
+  @Test
+  void startOffsetStaysValidUnderALaterLeaderEpoch() throws Exception {
+    SourceSetup setup = createTopic(1).setOption("start_offsets", "1").setOption("end", "latest");
+    topic.sendValues(0, formatRows(0, 3));
+    Source submittedBefore = setup.createSource(SCHEMA);
+
+    cluster.killBrokers();
+    cluster.startBrokers();
+    topic.sendValues(0, formatRows(3, 4));
+
+    assertThat(openReader(submittedBefore).pollToEnd().getLongs(0)).containsExactly(1L, 2L);
+    assertThat(openReader(setup.createSource(SCHEMA)).pollToEnd().getLongs(0))
+        .containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
   void recreatedTopicIsAnErrorEvenIfItHasTheOffset() throws Exception {
     // The full buffer keeps the consumer from polling while the topic is replaced.
     SourceSetup setup = createTopic(1).setOption("buffer_size", "1");
