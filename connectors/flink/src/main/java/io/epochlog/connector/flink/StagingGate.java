@@ -6,6 +6,7 @@ import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.execution.CheckpointingMode;
 import org.apache.flink.runtime.checkpoint.CheckpointOptions;
+import org.apache.flink.runtime.execution.SuppressRestartsException;
 import org.apache.flink.runtime.state.CheckpointStreamFactory;
 import org.apache.flink.runtime.state.SnapshotResult;
 import org.apache.flink.streaming.api.connector.sink2.CommittableMessage;
@@ -31,6 +32,19 @@ final class StagingGate extends AbstractStreamOperator<CommittableMessage<Writer
 
   /** The staging that the previous checkpoint waited for. */
   private transient @Nullable Future<?> checkpointedStaging;
+
+  /** Flink commits a bounded stream's last rows only with a final checkpoint. */
+  @Override
+  public void open() {
+    Configuration job = getContainingTask().getJobConfiguration();
+    if (CheckpointingOptions.isCheckpointingEnabled(job)
+        && !job.get(CheckpointingOptions.ENABLE_CHECKPOINTS_AFTER_TASKS_FINISH)) {
+      throw new SuppressRestartsException(
+          new IllegalStateException(
+              "%s is false, so the job could finish without committing its last rows; set it to true"
+                  .formatted(CheckpointingOptions.ENABLE_CHECKPOINTS_AFTER_TASKS_FINISH.key())));
+    }
+  }
 
   @Override
   public void processElement(StreamRecord<CommittableMessage<WriterCut>> element) {
@@ -87,7 +101,6 @@ final class StagingGate extends AbstractStreamOperator<CommittableMessage<Writer
   private boolean isFinalCheckpointAligned() {
     Configuration job = getContainingTask().getJobConfiguration();
     return CheckpointingOptions.isCheckpointingEnabled(job)
-        && CheckpointingOptions.getCheckpointingMode(job) == CheckpointingMode.EXACTLY_ONCE
-        && job.get(CheckpointingOptions.ENABLE_CHECKPOINTS_AFTER_TASKS_FINISH);
+        && CheckpointingOptions.getCheckpointingMode(job) == CheckpointingMode.EXACTLY_ONCE;
   }
 }

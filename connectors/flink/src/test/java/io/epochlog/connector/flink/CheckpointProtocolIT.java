@@ -163,6 +163,14 @@ class CheckpointProtocolIT {
   }
 
   @Test
+  void jobWithoutAFinalCheckpointIsRefused() {
+    configuration.setString("execution.checkpointing.checkpoints-after-tasks-finish", "false");
+
+    assertJobFails(events -> events.sinkTo(createSink()), "without committing its last rows");
+    assertThat(fixture.getJob(jobName).getSavedRows()).isZero();
+  }
+
+  @Test
   void committerIsChainedToTheAssembler() {
     StreamExecutionEnvironment environment =
         StreamExecutionEnvironment.createLocalEnvironment(configuration);

@@ -40,7 +40,6 @@ class StagingGateTest {
   @CsvSource({
     "execution.checkpointing.interval, ABSENT",
     "execution.checkpointing.mode, AT_LEAST_ONCE",
-    "execution.checkpointing.checkpoints-after-tasks-finish, false",
     "execution.runtime-mode, BATCH"
   })
   void endOfInputWaitsForTheStagingUnlessAnAlignedCheckpointFollows(String key, String value) {
