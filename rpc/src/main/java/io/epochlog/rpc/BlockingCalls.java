@@ -7,6 +7,7 @@ import io.epochlog.rpc.proto.Response;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
@@ -24,10 +25,20 @@ public final class BlockingCalls {
    */
   public static Response callCoordinator(
       EventLoop loop, CoordinatorClient coordinator, Request request, Duration timeout) {
+    return waitForResponse(startCall(loop, coordinator, request, timeout), timeout);
+  }
+
+  /** Starts a call of {@code coordinator}, which runs on {@code loop}. */
+  public static Future<Response> startCall(
+      EventLoop loop, CoordinatorClient coordinator, Request request, Duration timeout) {
+    return CompletableFuture.supplyAsync(() -> coordinator.call(request, timeout), loop)
+        .thenCompose(Function.identity());
+  }
+
+  /** Waits for a call that was started with {@code timeout}, or throws {@link RpcException}. */
+  public static Response waitForResponse(Future<Response> call, Duration timeout) {
     try {
-      return CompletableFuture.supplyAsync(() -> coordinator.call(request, timeout), loop)
-          .thenCompose(Function.identity())
-          .get(timeout.plus(LOOP_TIMEOUT_MARGIN).toMillis(), TimeUnit.MILLISECONDS);
+      return call.get(timeout.plus(LOOP_TIMEOUT_MARGIN).toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException e) {
       throw RpcException.convertFailure(e);
     } catch (TimeoutException e) {

@@ -180,6 +180,11 @@ public final class CoordinatorClient implements AutoCloseable {
     }
   }
 
+  /** Opens the connections to all coordinators ahead of their first calls. */
+  public void connectToMembers() {
+    coordinators.forEach(coordinator -> endpoint.connect(coordinator.rpcAddress()));
+  }
+
   /** Fails open and later calls with {@link ErrorCode#UNAVAILABLE}. The endpoint stays open. */
   @Override
   public void close() {
@@ -201,7 +206,7 @@ public final class CoordinatorClient implements AutoCloseable {
       // A failover should not also wait for TLS handshakes, even to a member that has restarted.
       nextConnectNanos =
           awaitingSinceNanos + random.nextLong(CONNECT_INTERVAL_NANOS, 2 * CONNECT_INTERVAL_NANOS);
-      coordinators.forEach(coordinator -> endpoint.connect(coordinator.rpcAddress()));
+      connectToMembers();
     }
     if (changed) {
       followers.forEach(this::shareLeader);

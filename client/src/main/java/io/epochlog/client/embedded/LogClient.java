@@ -24,6 +24,7 @@ import io.epochlog.rpc.proto.WorkerIdentity;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.concurrent.Future;
 
 /**
  * A connection to a job with source type {@code external}. Thread-safe.
@@ -60,6 +61,8 @@ public final class LogClient implements AutoCloseable {
     this.timeout = timeout;
     endpoint = runtime.createEndpoint("epochlog-" + jobName);
     coordinator = new CoordinatorClient(endpoint, cluster, runtime.createRandom());
+    // A redirect to the leader then waits for no second handshake.
+    endpoint.getLoop().execute(coordinator::connectToMembers);
     log = describeLog(jobName);
     schema = Schemas.fromMessage(log.getJob().getSchema());
   }
@@ -124,14 +127,19 @@ public final class LogClient implements AutoCloseable {
             .setLogId(log.getLogId())
             .setWorker(identity)
             .setVnodes(VnodeRanges.toMessage(vnodes));
+    // The writer's thread starts and connects while its attempt is replicated.
+    Future<Response> opening =
+        BlockingCalls.startCall(
+            endpoint.getLoop(),
+            coordinator,
+            Request.newBuilder().setOpenWriter(request).build(),
+            timeout);
     Endpoint writerEndpoint = runtime.createEndpoint("epochlog-writer-" + vnodes.start());
     try {
       CoordinatorClient writerCoordinator =
           new CoordinatorClient(writerEndpoint, cluster, runtime.createRandom());
-      // The writer then connects while its attempt is replicated.
       endpoint.getLoop().execute(() -> coordinator.shareLeader(writerCoordinator));
-      OpenWriterResponse opened =
-          sendRequest(Request.newBuilder().setOpenWriter(request)).getOpenWriter();
+      OpenWriterResponse opened = BlockingCalls.waitForResponse(opening, timeout).getOpenWriter();
       return new LogWriter(
           writerEndpoint,
           writerCoordinator,

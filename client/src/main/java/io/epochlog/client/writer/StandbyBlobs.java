@@ -221,34 +221,40 @@ final class StandbyBlobs {
     }
     recordWarmReplicaSets();
     boolean met = placements.size() == constraintCount;
-    // The retry with weaker constraints is part of the same request.
-    requested |= standbys.isEmpty() && allocationError.isEmpty();
+    // The retry with weaker constraints is part of the same request, so it has no delay.
+    boolean needsRetry = standbys.isEmpty() && allocationError.isEmpty();
+    requested |= needsRetry;
     avoidSuspects = met;
     finishAllocation(
         placements.isEmpty()
             ? "fewer than 3 failure domains have a usable blob node (unusable: %s; recently slow or failed: %s); start or add blob nodes, or free disk space"
                 .formatted(unusableNodeIds, suspects.listSuspectedNodes())
-            : "");
+            : "",
+        needsRetry && placements.isEmpty());
   }
 
   private void handleFailure(RpcException failure) {
     if (failure.getCode() == ErrorCode.FENCED) {
       listener.handleFenced();
     } else {
-      finishAllocation("blob allocation failed: " + failure.getMessage());
+      finishAllocation("blob allocation failed: " + failure.getMessage(), false);
     }
   }
 
-  private void finishAllocation(String error) {
+  private void finishAllocation(String error, boolean retriesAtOnce) {
     allocating = false;
     allocationError = error;
-    cooldown =
-        backoff.scheduleRetry(
-            loop,
-            () -> {
-              cooldown = null;
-              allocateIfRequested();
-            });
+    if (retriesAtOnce) {
+      allocateIfRequested();
+    } else {
+      cooldown =
+          backoff.scheduleRetry(
+              loop,
+              () -> {
+                cooldown = null;
+                allocateIfRequested();
+              });
+    }
     listener.handleStandbyChange();
   }
 

@@ -8,6 +8,7 @@ import io.epochlog.fake.FakeNetwork;
 import io.epochlog.rpc.proto.CutIndex;
 import io.epochlog.rpc.proto.CutReport;
 import io.epochlog.rpc.proto.PollWriterResponse;
+import io.epochlog.rpc.proto.Request;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -308,6 +309,9 @@ class BlobSwitchTest {
     fixture.runForMillis(2000);
     assertThat(fixture.coordinator.getLastWriterPoll().getError())
         .contains("fewer than 3 failure domains", "blob-2");
+    assertThat(fixture.coordinator.getRequests(Request.BodyCase.ALLOCATE_BLOBS))
+        .as("only the first retry has no delay")
+        .hasSizeLessThan(30);
 
     fixture.blobNodes.startNode("blob-2");
     fixture.coordinator.updateWriters(PollWriterResponse.Builder::clearUnusableNodeIds);
