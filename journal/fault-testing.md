@@ -154,9 +154,57 @@ A seventh partition of the first run came after its recording had ended, and is 
 
 | Test | Verdict |
 |---|---|
-| `FileToPostgresIT` | Less strict. Its check of unsaved rows had become always true, so on a slow machine the source could wait at the invalid line while the kills hit idle writers. Each file now has one invalid line for each fault, and the test waits until the source has passed it (1e2e6d4). Nobody else has checked this change. |
+| `FileToPostgresIT` | Less strict. Its check of unsaved rows had become always true, so on a slow machine the source could wait at the invalid line while the kills hit idle writers. Each file now has one invalid line for each fault, and the test waits until the source has passed it (1e2e6d4). The third audit checked this change. |
 | `RescaleIT` | As strict. The refused login ends before the successors are expected, and they must still end the frozen sessions themselves. |
 | `StaleReportsIT` | As strict for its promise: the reports and assertions are the same, and the leader rejects a report before it replicates anything. It no longer uses TLS or followers, on which it asserted nothing. |
+
+## Third audit, at ee7b0e0
+
+Run by a fourth tester, a model that had written none of the system or the fault test, with new seeds. It wrote the two fixes below, which nobody else has reviewed. `docs/guarantees.md` gained two promises, an assumption and three events beyond the model.
+
+**Reading e6e8e13 and the changes to the log's write path and connectors since** found no way to lose, double or leak a row in the log. A retried open returns the same attempt with a new blob, so no blob id is handed out twice, and a refused open changes nothing (`OpenWriterTest`). Each of the commands that now overlap is validated at its index in the Raft log, and is idempotent. Two faults were found by reading, reproduced by a test, and fixed before the runs:
+
+| Fault | Fix and test |
+|---|---|
+| H. A blob whose allocation reply was lost stayed open, because its writer did not know it. `node drain` of its nodes then did not finish until the generation or attempt ended, which for a Flink job may be never. Every retried allocation had this fault, and e6e8e13 added the retried open. | The leader adds such a blob to the closed blobs of its writer's next cut, once one of its nodes has been unusable for 30 s (100154b, `OrphanBlobTest`). A request id or a new command would have changed a format, and deleting open blobs would have weakened `ReclamationFollowsCommit`. |
+| I. A Kafka start offset had no leader epoch. If the broker lost records below it before the partition's first saved row, **new records were skipped without an error**: 3 of 10 in the test. | The submission stores each partition's current leader epoch (fd4ca6f, `KafkaSourceTest`, on a real truncated log). An explicit offset beyond the partition's last stable offset still has none. |
+
+**1e2e6d4 is as strict as `FileToPostgresIT` before 3d02d8d.** The faults, their order and the assertions are the same. The check of unsaved rows is still always true, but the held lines guarantee what it was for, and the test now also requires new saved rows before each fault. One difference remains: a killed node's return can meet a source that waits at the next held line.
+
+**On one machine** of 8 cores each, for 480 s, with all eight sinks. Each seed ran once. That is 818 injections, at least 16 of each of the 28 kinds. Seed 13000 had passed at fd4ca6f (external, 95 faults).
+
+| Seed | Source | Coordinators | Interval | Faults | Rows | Result |
+|---|---|---|---|---|---|---|
+| 13001 | chained | 5 | 1 s | 159 | 3,571,545 | passed |
+| 13002 | external | 3 | 100 ms | 201 | 3,555,412 | passed |
+| 13003 | Kafka | 3 | 250 ms | 152 | 3,833,763 | passed |
+| 13004 | file | 3 | 100 ms | 171 | 3,273,901 | passed |
+| 13005 | external | 5 | 1 s | 136 | 3,902,949 | passed |
+
+**On 18 machines**: 3 coordinators, 5 blob nodes, 3 workers, PostgreSQL with `synchronous_commit = off`, a Kafka broker, Flink's job manager, 2 task managers, the observer, and one machine with 2 workers for the input files, SQLite and the Iceberg warehouse. Those two workers formed a second cluster with the same coordinator and blob machines. `observe` was patched outside the repository to run five jobs at once, to use that broker, and to read the two local sinks over HTTP. The Flink job ran the shaded jar on Java 17 with the adaptive scheduler, and chained its rows in keyed state, so that a replay differs. Flink's own checkpoint files were exempt from the loss of unsynced writes.
+
+The 27 faults were 6 partitions (3 one-way), 2 freezes, 20 s of lost, repeated and reordered packets, and 18 power losses. Those hit every role, twice all 17 servers, and one blob node and one coordinator returned with an empty disk.
+
+| Source | Sinks beside the PostgreSQL table | Rows | Result |
+|---|---|---|---|
+| Chained | sharded, upsert, increment, sharded increment, digest | 2,215,664 | passed |
+| External | upsert, digest | 1,500,284 | passed |
+| File | SQLite, Iceberg | 1,973,531 | passed |
+| Flink | SQLite, Iceberg | 1,598,000 | passed |
+| Kafka, with `log.flush.interval.messages=1` | increment | 1,053,124 | **Failed**: J |
+| Kafka, on 14 machines, with the broker's files exempt like Flink's; 9 power losses and 3 partitions | increment | 719,716 | passed |
+
+A rehearsal at 18d71fe, with 14 power losses and 3 partitions, passed for all five jobs with 7,890,139 rows. With `fsync` disabled in the two workers, one power loss then stopped both local sinks: SQLite was behind its truncation point, and Iceberg's metadata file was missing. So these runs can see a missing fsync.
+
+**J, a fault of the broker.** The log saved 296 rows more than the producer had committed, which ended the run before its history check. The only broker lost power as a transaction was being aborted. In the one segment that was inspected, that transaction has no marker and the next one's commit marker follows. In all 24 partitions the sink's rows equalled, in order, those of a bare `read_committed` consumer. No consumer can detect this, so the run was repeated with the same checks and a broker that keeps its writes.
+
+**Input that loses unsynced data.** Five topics without fsync lost their records in up to five power losses each, and the producer then wrote past the old offsets, in some cases while the workers were down or cut off. All five jobs stopped with "the broker's log was truncated", and no sink held a record from after a gap. The rehearsal had the same result with seven topics. The attempt on 18 machines has no result, because the first fault interrupted its set-up. In the rehearsal, a job whose unsynced input files disappeared stopped with "no such file", and its 59,801 saved rows were delivered once.
+
+**Generator.** `fault-test failover --rate 500000` on 18 cores verified 204,225,642 rows. The longest of five checkpoints took 77 and 96 ms for a killed and a frozen blob node, 1,241 and 1,164 ms for a worker, and 1,096 and 937 ms for the leader.
+
+**Simulator.** No seed failed in 1,400,001 to 1,430,000 and -1,430,000 to -1,400,001. All 24 planted faults were caught.
+
+The machines of this audit took 34 core-hours.
 
 ## Does the test notice a broken system?
 
@@ -205,7 +253,7 @@ The three patches end in the progress timeout and not in the history check, beca
 
 ## Not covered on real processes under faults
 
-Torn sectors, a file system that is really full, retractions in the keyed modes, a REST catalog, the loss of a Kafka broker or of Flink's processes among random faults (fixed sequences cover them), and deletions under external checkpoints.
+Torn sectors, a file system that is really full, retractions in the keyed modes, a REST catalog, a replicated Kafka cluster with an unclean election, an Iceberg warehouse on a network file system, the loss of a Kafka broker or of Flink's processes among random faults (fixed sequences cover them, with power losses), and deletions under external checkpoints or on separate machines. No run on real processes is known to have reached the fix of H.
 
 ## Races in the tests themselves
 
