@@ -142,6 +142,25 @@ These were temporary edits that did not help, in ns for each row against the unc
 
 The disassembly explains the stall at the key: about 45% of the samples follow the four dependent loads of Flink's state map (bucket, entry, key, value). Another 10% in one run followed the load of one object's header, probably the key selector's. A lambda without captures is shared by all tasks, so I suspected false sharing that depends on where the collector puts it. A selector class with an instance for each task did not remove the variance (epochlog 4.34, 3.83, 3.21; `discard` 6.27, 5.43, 4.30), so the job is unchanged.
 
+## On idle machines
+
+The figures above come from busy machines. These are from idle ones with 32 cores, alternately.
+
+| | epochlog | `discard` | Share, by medians |
+|---|---|---|---|
+| Short job, ms; Zen 3, `44dd71f` | 149, 139, 140, 131 | 110, 110, 106, 108 | 78% |
+| The same, `ee7b0e0` | 145, 139, 139, 138, 153 | 107, 108, 109, 105, 119 | 78% |
+| Unbounded, million rows/s; Zen 3, `44dd71f` | 4.70, 4.78, 4.79, 4.81, 5.87, 5.87, 4.52, 5.47 | 5.50, 4.69, 6.68, 6.01, 6.09, 6.16, 7.20, 5.80 | 79% |
+| The same, `ee7b0e0` | 5.58, 5.20, 5.26, 5.24, 5.69, 3.79, 3.59, 3.86, 3.56, 4.18 | 5.50, 5.99, 5.32, 6.93, 6.33, 6.12, 7.40, 6.88, 4.90, 4.29 | 77% |
+| Unbounded; Zen 5, `44dd71f` | 4.17, 3.75, 3.29, 3.76 | 4.43, 4.25, 4.47, 4.56 | 84% |
+| The same with a fixed, pre-touched heap of 1 GiB | 3.83, 5.02, 4.21, 3.85 | 5.40, 5.04, 5.32, 5.69 | 75% |
+| Short job, ms; Zen 5, `ee7b0e0` | 139, 142 | 117, 114 | 82% |
+| Unbounded; the same | 3.47, 3.59, 3.60, 3.23 | 3.69, 4.00, 3.69, 4.05 | 92% |
+
+I expected an idle machine and a fixed heap to remove the variance between JVMs. Neither did: one setting ranges from 3.6 to 5.7 million rows/s. async-profiler puts 6.4 to 7.3% of the task thread in the sink, and 60 to 80% in the stall at Flink's state map, so the sink's own instructions do not explain a gap of 20%.
+
+A short job's chain is now: connect, open, poll for credit, append, stage, commit Flink's first checkpoint, take the final checkpoint, and commit. A Raft entry takes about 5 ms over a dozen thread hops, of which the fsync is 0.5 ms, and no step dominates. `ee7b0e0` connects to all coordinators at once, sends the open before it starts the writer's thread, and retries the standby allocation without a delay. Together they gave 141 and 137 ms against 148 and 143 in traced runs on Zen 5, and no visible gain on Zen 3. They were not timed alone. An asynchronous commit would save an estimated 3 to 5 ms. It was not built, because it would add risk to the path that decides what is saved.
+
 ## Assumptions, checked against the source of Flink 2.3.0
 
 | Topic | Source | Result |

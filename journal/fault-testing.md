@@ -160,7 +160,7 @@ A seventh partition of the first run came after its recording had ended, and is 
 
 ## Third audit, at ee7b0e0
 
-Run by a fourth tester, a model that had written none of the system or the fault test, with new seeds. It wrote the two fixes below, which nobody else has reviewed. `docs/guarantees.md` gained two promises, an assumption and three events beyond the model.
+Run by a fourth tester, a model that had written none of the system or the fault test, with new seeds. It wrote the two fixes below. The model that wrote the system then read both changes, and found no fault. `docs/guarantees.md` gained two promises, an assumption and three events beyond the model.
 
 **Reading e6e8e13 and the changes to the log's write path and connectors since** found no way to lose, double or leak a row in the log. A retried open returns the same attempt with a new blob, so no blob id is handed out twice, and a refused open changes nothing (`OpenWriterTest`). Each of the commands that now overlap is validated at its index in the Raft log, and is idempotent. Two faults were found by reading, reproduced by a test, and fixed before the runs:
 
