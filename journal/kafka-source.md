@@ -81,6 +81,25 @@ The machine's load rose between the rows, so only the ratios compare. The price 
 
 Each series, before and after, has a run of 213 to 224 ms. The probable cause is a consumer that starts before the reader has opened all its partitions, so that the later ones wait for `fetch.max.wait.ms`. That was not confirmed.
 
+### Announcing input
+
+Those ratios came from a busy machine, which slows both sides and hides a fixed delay. On an idle one the source reached 73 and 77%: its rows were in memory while the reader slept out its 2 ms. A worker does worse than that benchmark, because it doubles the sleep of an idle source up to 500 ms, so a burst waits that long.
+
+| Option | Verdict |
+|---|---|
+| A shorter poll interval | Not built. Every idle actor would pay for it. |
+| Wake the actor for every fetched chunk | Not built. A steady source would lose the sleeps that collect its rows into full buffers. |
+| The reader announces input, and that ends at most 16 sleeps after each empty poll | Chosen |
+
+A poll that announces input while it returns nothing does not renew the 16, so a faulty plug-in cannot cause a busy loop. The benchmark now ends its sleep at an announcement, as a worker does; it does not model the limit of 16, which 1,000 records in 8 partitions do not reach.
+
+| 1,000 records, alternately on an idle machine | Source, ms | Bare, ms | Ratio |
+|---|---|---|---|
+| Sleep of 2 ms | 7.3, 12.9, 10.9 | 5.5, 11.3, 9.7 | 76%, 87%, 89% |
+| Announced input | 6.1, 5.8, 11.9 | 5.5, 5.3, 10.6 | 90%, 90%, 90% |
+
+The host slowed down during the second pair. Large inputs did not change: 134, 168 and 133% before, and 132, 134 and 126% after. The gain for a burst in a running worker was not timed; `SourcePollingTest` shows the poll within 1 ms of simulated time.
+
 ## Buffers of large records
 
 Writing the test for the release of a large record's buffers showed a second reference: the parser's input is a whole chunk, so an idle actor kept its last chunk, outside `buffer_size`. The parser is now also replaced after the last record of a large chunk. `RecordConverterTest` fails 2 of 3 cases without either release, and 1 without the new one.

@@ -182,8 +182,9 @@ final class ActorScheduler {
   private @Nullable PollOutcome runTurn(Turn turn) {
     SourceActor actor = turn.actor.actor;
     actor.endCuts(turn.epoch);
+    Runnable inputListener = () -> loop.runGuarded(() -> handleInput(turn.actor));
     PollOutcome outcome =
-        turn.source == null ? null : actor.pollSource(turn.source, turn.maxRowCount);
+        turn.source == null ? null : actor.pollSource(turn.source, turn.maxRowCount, inputListener);
     if (turn.flush) {
       actor.getWriter().flushRows();
     }
@@ -218,6 +219,7 @@ final class ActorScheduler {
     runningTurnCount++;
     if (poll) {
       actor.pollState = PollState.POLLING;
+      actor.inputAnnounced = false;
       pollingTurnCount++;
     }
     int maxRowCount = poll ? allowance.takeRows() : 0;
@@ -249,6 +251,7 @@ final class ActorScheduler {
       pollingTurnCount--;
       allowance.returnRows(turn.maxRowCount - actor.actor.getPolledRowCount());
       scheduleNextPoll(actor, outcome);
+      wakeIfInputAnnounced(actor);
     } else if (actor.pollState == PollState.DEFERRED) {
       makeReady(actor);
     }
@@ -311,6 +314,19 @@ final class ActorScheduler {
     actor.wakeNanos = Math.ceilDiv(getElapsedNanos() + delayNanos, stepNanos) * stepNanos;
     sleepingActors.add(actor);
     scheduleWakeUp(actor.wakeNanos);
+  }
+
+  private synchronized void handleInput(ScheduledActor actor) {
+    actor.inputAnnounced = true;
+    wakeIfInputAnnounced(actor);
+  }
+
+  private void wakeIfInputAnnounced(ScheduledActor actor) {
+    if (actor.tryEarlyWake()) {
+      sleepingActors.remove(actor);
+      makeReady(actor);
+      dispatchTasks();
+    }
   }
 
   private void scheduleWakeUp(long dueNanos) {

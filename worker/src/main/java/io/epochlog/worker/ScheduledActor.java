@@ -28,6 +28,12 @@ final class ScheduledActor {
   /** A poll aims at this part of a buffer, so that ordinary variation does not overflow it. */
   private static final double TARGET_FILL = 0.8;
 
+  /**
+   * Limits the sleeps that input cuts short after an empty poll. A steady source is then left to
+   * the timer, which collects its rows into few polls; see journal/kafka-source.md.
+   */
+  private static final int MAX_EARLY_WAKE_COUNT = 16;
+
   final SourceActor actor;
   PollState pollState = PollState.STARTING;
   long wakeNanos;
@@ -41,6 +47,10 @@ final class ScheduledActor {
   /** Whether the actor is in the queue of those with a cut or a flush due. */
   boolean urgent;
 
+  /** Whether the reader has announced input since the last poll began. */
+  boolean inputAnnounced;
+
+  private int earlyWakeCount;
   private long lastSleepNanos;
   private long intervalNanos;
   private long bytesSinceSleep;
@@ -51,6 +61,20 @@ final class ScheduledActor {
 
   void recordPolledBytes(long byteCount) {
     bytesSinceSleep += byteCount;
+    if (byteCount == 0 && !inputAnnounced) {
+      earlyWakeCount = 0;
+    }
+  }
+
+  /** Returns whether announced input ends the actor's sleep, and counts it if so. */
+  boolean tryEarlyWake() {
+    if (pollState != PollState.SLEEPING
+        || !inputAnnounced
+        || earlyWakeCount == MAX_EARLY_WAKE_COUNT) {
+      return false;
+    }
+    earlyWakeCount++;
+    return true;
   }
 
   /** Ends a sample. Called when the source is drained. */

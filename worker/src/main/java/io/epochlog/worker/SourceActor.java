@@ -103,16 +103,22 @@ final class SourceActor {
     return polledBytes;
   }
 
-  /** Appends at most {@code maxRowCount} rows, and at most about one buffer of them. */
-  PollOutcome pollSource(Source source, int maxRowCount) {
+  /**
+   * Appends at most {@code maxRowCount} rows, and at most about one buffer of them. A new reader
+   * gets {@code inputListener}.
+   */
+  PollOutcome pollSource(Source source, int maxRowCount, Runnable inputListener) {
     polledRowCount = 0;
     polledBytes = 0;
     if (splits.isEmpty()) {
       return finishInput(source);
     }
     try {
-      SourceReader current = reader != null ? reader : source.createReader(List.copyOf(splits));
-      reader = current;
+      if (reader == null) {
+        reader = source.createReader(List.copyOf(splits));
+        reader.setInputListener(inputListener);
+      }
+      SourceReader current = reader;
       int rowCount =
           writer.appendRows(
               (buffer, maxBytes) -> fillBuffer(current, buffer, maxRowCount, maxBytes));

@@ -6,7 +6,8 @@ import java.time.Duration;
  * How a worker polls sources.
  *
  * @param maxPollRowCount the most rows that an actor takes before it looks for a barrier
- * @param minPollInterval the least time between polls of a source that has no rows left
+ * @param minPollInterval the least time between polls of a source that has no rows left and
+ *     announces none
  * @param maxPollInterval the greatest such time; every actor is also polled ahead of each barrier
  * @param retryDelay the time before a source that threw an exception is created again
  * @param discoveryInterval the time between searches for new splits

@@ -31,6 +31,7 @@ final class ScriptedSource implements Source, SourceFactory {
   List<SplitError> errors = List.of();
   Runnable beforeCreation = () -> {};
   Consumer<RowBatch> afterPoll = output -> {};
+  Runnable inputListener = () -> {};
   int pollCount;
   int openReaderCount;
   int creationCount;
@@ -92,6 +93,11 @@ final class ScriptedSource implements Source, SourceFactory {
         }
       }
       afterPoll.accept(output);
+    }
+
+    @Override
+    public void setInputListener(Runnable listener) {
+      inputListener = listener;
     }
 
     @Override

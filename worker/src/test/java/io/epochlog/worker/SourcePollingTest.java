@@ -54,6 +54,75 @@ class SourcePollingTest {
   }
 
   @Test
+  void pollsIdleSourceAtOnceWheneverItAnnouncesInput() {
+    fixture.startGeneration(1, 1);
+    for (int burst = 0; burst < 40; burst++) {
+      fixture.runForMillis(2000);
+      int pollCount = source.pollCount;
+      source.rowsPerSplit++;
+      source.inputListener.run();
+      fixture.runForMillis(1);
+      assertThat(source.pollCount).as("polls after burst %d", burst).isGreaterThan(pollCount);
+    }
+    fixture.completeCheckpoint();
+
+    assertThat(fixture.getSavedRowCount()).isEqualTo(80);
+  }
+
+  @Test
+  void pollsAgainAfterInputIsAnnouncedDuringEmptyPoll() {
+    fixture.startGeneration(1, 1);
+    fixture.runForMillis(2000);
+    source.afterPoll =
+        _ -> {
+          source.afterPoll = _ -> {};
+          source.inputListener.run();
+        };
+    int pollCount = source.pollCount;
+
+    source.inputListener.run();
+    fixture.runForMillis(1);
+
+    assertThat(source.pollCount).isGreaterThanOrEqualTo(pollCount + 2);
+  }
+
+  @Test
+  void collectsAnnouncedRowsOfSteadySourceIntoFewPolls() {
+    fixture.startGeneration(1, 1);
+    for (int step = 0; step < 1000; step++) {
+      source.rowsPerSplit++;
+      source.inputListener.run();
+      fixture.runForMillis(10);
+    }
+
+    assertThat(source.pollCount).isLessThan(150);
+  }
+
+  @Test
+  void pollsRarelyIfEveryEmptyPollAnnouncesInput() {
+    source.afterPoll = _ -> source.inputListener.run();
+    fixture.startGeneration(1, 1);
+    fixture.runForMillis(10_000);
+
+    assertThat(source.pollCount).isLessThan(50);
+  }
+
+  @Test
+  void announcedInputDoesNotShortenRetryDelay() {
+    source.afterPoll =
+        _ -> {
+          throw new IllegalStateException("connection reset");
+        };
+    fixture.startGeneration(1, 1);
+    fixture.runForMillis(100);
+
+    source.inputListener.run();
+    fixture.runForMillis(500);
+
+    assertThat(source.pollCount).isEqualTo(1);
+  }
+
+  @Test
   void drainsSourceThatReturnsOneRowPerPoll() {
     source.rowsPerSplit = 1000;
     source.maxRowsPerPoll = 1;

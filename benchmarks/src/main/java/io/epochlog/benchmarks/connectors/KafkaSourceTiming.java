@@ -28,6 +28,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -102,12 +104,16 @@ final class KafkaSourceTiming {
             source.discoverSplits().stream()
                 .map(id -> new Split(id, VNODES, ByteString.EMPTY))
                 .toList())) {
+      Semaphore inputs = new Semaphore(0);
+      reader.setInputListener(inputs::release);
       while (reader.getUnfinishedSplitCount() > 0) {
+        inputs.drainPermits();
         reader.pollRows(rows, 4096, 1 << 20);
         reader.getOffsets();
         verify(reader.getErrors().isEmpty(), "the source failed: %s", reader.getErrors());
         if (rows.isEmpty()) {
-          Thread.sleep(2);
+          // Like a worker, which sleeps until input is announced or its poll interval has passed.
+          inputs.tryAcquire(2, TimeUnit.MILLISECONDS);
         }
         amount += takeAmounts();
       }

@@ -21,6 +21,13 @@ public interface SourceReader extends AutoCloseable {
    */
   void pollRows(RowBatch output, int maxRowCount, long maxBytes);
 
+  /**
+   * Sets, before the first poll, a listener that the reader may run on any thread when input has
+   * arrived. An idle reader is then polled at once, and otherwise up to 500 ms later. The listener
+   * is only a hint, and does not poll on the calling thread.
+   */
+  default void setInputListener(Runnable listener) {}
+
   /** Returns, by split id, the offset that follows the rows appended so far. */
   Map<String, ByteString> getOffsets();
 

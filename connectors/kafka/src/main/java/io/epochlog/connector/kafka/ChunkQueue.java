@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChunkQueue {
   private final TopicPartition partition;
+  private final Runnable inputListener;
   private final Queue<RecordChunk> chunks = new ConcurrentLinkedQueue<>();
   private PartitionPosition fetchPosition;
   private @Nullable SplitError error;
 
-  ChunkQueue(TopicPartition partition, PartitionPosition start) {
+  ChunkQueue(TopicPartition partition, PartitionPosition start, Runnable inputListener) {
     this.partition = partition;
+    this.inputListener = inputListener;
     fetchPosition = start;
   }
 
@@ -34,6 +36,10 @@ final class ChunkQueue {
     chunks.add(chunk);
     fetchPosition = chunk.end();
     error = null;
+  }
+
+  void announceInput() {
+    inputListener.run();
   }
 
   @Nullable RecordChunk peekChunk() {

@@ -34,8 +34,10 @@ final class Fetcher {
    * Starts to fetch a partition. After a recovery the previous reader may close a little later than
    * its successor opens; the newer queue stays empty until then.
    */
-  synchronized ChunkQueue openQueue(int partition, PartitionPosition start) {
-    ChunkQueue queue = new ChunkQueue(new TopicPartition(options.topic(), partition), start);
+  synchronized ChunkQueue openQueue(
+      int partition, PartitionPosition start, Runnable inputListener) {
+    ChunkQueue queue =
+        new ChunkQueue(new TopicPartition(options.topic(), partition), start, inputListener);
     if (!running) {
       Thread.ofPlatform().daemon().name("kafka-" + options.topic()).start(this::runSessions);
       running = true;
@@ -57,10 +59,19 @@ final class Fetcher {
     notifyAll();
   }
 
-  synchronized void addChunk(ChunkQueue queue, RecordChunk chunk) {
-    if (queues.contains(queue)) {
+  /** Tells the reader of a queue that was empty, without the lock. */
+  void addChunk(ChunkQueue queue, RecordChunk chunk) {
+    boolean wasEmpty;
+    synchronized (this) {
+      if (!queues.contains(queue)) {
+        return;
+      }
+      wasEmpty = queue.peekChunk() == null;
       bufferedBytes += chunk.getMemoryBytes();
       queue.addChunk(chunk);
+    }
+    if (wasEmpty) {
+      queue.announceInput();
     }
   }
 

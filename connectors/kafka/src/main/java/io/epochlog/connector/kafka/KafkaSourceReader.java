@@ -14,6 +14,7 @@ import java.util.Objects;
 /** Reads an actor's partitions in turn. It only converts records that are already in memory. */
 final class KafkaSourceReader implements SourceReader {
   private final List<PartitionReader> partitions;
+  private Runnable inputListener = () -> {};
   private int nextIndex;
 
   KafkaSourceReader(List<PartitionReader> partitions) {
@@ -29,9 +30,14 @@ final class KafkaSourceReader implements SourceReader {
             && output.getRowCount() < rowCountLimit
             && output.getValueBytes() < valueBytesLimit;
         count++) {
-      partitions.get(nextIndex).readRows(output, rowCountLimit, valueBytesLimit);
+      partitions.get(nextIndex).readRows(output, rowCountLimit, valueBytesLimit, inputListener);
       nextIndex = (nextIndex + 1) % partitions.size();
     }
+  }
+
+  @Override
+  public void setInputListener(Runnable listener) {
+    inputListener = listener;
   }
 
   @Override

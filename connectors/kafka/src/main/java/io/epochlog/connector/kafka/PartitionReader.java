@@ -74,9 +74,9 @@ final class PartitionReader {
   }
 
   /** Appends rows until {@code output} reaches a limit or no fetched record is left. */
-  void readRows(RowBatch output, int rowCountLimit, long valueBytesLimit) {
+  void readRows(RowBatch output, int rowCountLimit, long valueBytesLimit, Runnable inputListener) {
     if (queue == null && !isFinished() && (rejection == null || isRetryDue())) {
-      queue = fetcher.openQueue(partition, position);
+      queue = fetcher.openQueue(partition, position, inputListener);
       recordIndex = 0;
     }
     int recordCount = 0;

@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -114,6 +115,23 @@ class KafkaSourceTest extends SourceContract {
         .containsExactlyInAnyOrder(5L, 6L, 7L, 8L);
     assertThat(bounded.canAddSplits()).isFalse();
     assertThat(openReader(bounded).pollToEnd().getLongs(0)).containsExactly(0L, 1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void announcesRecordsThatArriveAtDrainedReader() throws Exception {
+    SourceDriver driver = openReader(createTopic(1).createSource(SCHEMA));
+    AtomicInteger announcementCount = new AtomicInteger();
+    driver.getReader().setInputListener(announcementCount::incrementAndGet);
+    driver.getReader().pollRows(driver.getRows(), 9, 1 << 20);
+
+    for (int id = 0; id < 3; id++) {
+      topic.sendValues(0, formatRows(id, id + 1));
+      await("an announcement")
+          .atMost(Duration.ofSeconds(30))
+          .until(() -> announcementCount.getAndSet(0) > 0);
+      driver.getReader().pollRows(driver.getRows(), 9, 1 << 20);
+      assertThat(driver.getLongs(0)).hasSize(id + 1);
+    }
   }
 
   @Test
