@@ -206,6 +206,50 @@ A rehearsal at 18d71fe, with 14 power losses and 3 partitions, passed for all fi
 
 The machines of this audit took 34 core-hours.
 
+## Fourth audit, at 25bc763
+
+Run by a fifth tester, a model that had written none of the system or the fault test, with new seeds. No run failed. `docs/guarantees.md` gained two promises that other pages made.
+
+**Reading 25bc763** found no way to lose or double a row, to deadlock or to delay a barrier. An early wake makes the same state change as the timer, under the same lock, and cuts still go ahead of polls. The fetcher runs the listener without its lock, and the scheduler calls no source while it holds its own. An announcement during a poll takes effect when that poll ends. Three smaller findings, none of them fixed by the audit:
+
+| Finding | Evidence |
+|---|---|
+| K. [kafka-source.md](kafka-source.md#announcing-input) says that a faulty plug-in cannot cause a busy loop. That holds only for announcements during a poll. An empty poll without one renews the 16 early wakes, so false announcements between polls have no limit. The Kafka source announces only when its position has advanced. | With `WorkerFixture`, 10,000 announcements without rows, 1 ms apart, caused 10,000 polls. |
+| L. `SourceReader` and `docs/embedding.md` promise a poll within 500 ms. Wake times are rounded up, so the bound is 534 ms, and it does not apply while the writer has no capacity. | The longest interval of an idle reader was 520 ms of simulated time. |
+| M. No test of `SourcePollingTest` requires that an early wake removes the actor from `sleepingActors`. The code does so. | Its 20 tests pass without that line. They caught the other 8 of 9 mutations of the commit's worker code. |
+
+**On one machine** of 8 cores each, for 480 s, with all eight sinks. Each seed ran once. That is 1,277 injections, at least 33 of each of the 28 kinds. Only the Kafka source announces input, so seed 14007 used a chained source that was patched outside the repository: it ran the listeners of open and closed readers at random, from two threads and within polls.
+
+| Seed | Source | `--rate` | Coordinators | Interval | Faults | Rows | Result |
+|---|---|---|---|---|---|---|---|
+| 14000 | chained | 10,000 | 5 | 1 s | 141 | 3,601,655 | passed |
+| 14001 | file | 10,000 | 3 | 100 ms | 182 | 3,456,539 | passed |
+| 14002 | external | 10,000 | 3 | 250 ms | 157 | 3,779,205 | passed |
+| 14003 | Kafka | 10,000 | 3 | 1 s | 181 | 3,801,672 | passed |
+| 14004 | Kafka | 20 | 3 | 1 s | 181 | 23,487 | passed |
+| 14005 | Kafka | 10,000 | 3 | 100 ms | 139 | 3,597,347 | passed |
+| 14006 | Kafka | 200 | 5 | 100 ms | 132 | 86,537 | passed |
+| 14007 | chained, announcing | 2,000 | 3 | 100 ms | 164 | 748,710 | passed |
+
+**On 15 machines**: 3 coordinators, 5 blob nodes, 3 workers, PostgreSQL with `synchronous_commit = off`, a Kafka broker, the observer, and one machine with 2 workers for the input files, SQLite and the Iceberg warehouse. Those two workers formed a second cluster on the same coordinator and blob machines. `observe` was patched outside the repository to run several jobs on one cluster, to use that broker and those input files, and to read the two local sinks over HTTP. `HistoryChecker` was unchanged. The broker's files were exempt from the loss of unsynced writes, because of J.
+
+Two runs of six simultaneous jobs had different fixed sequences of faults. Together those were 21 power losses, 9 partitions (3 one-way), 3 freezes, and 25 s of lost, repeated and reordered packets. The power losses hit every kind of server, three times all 14 at once, and one blob machine and one coordinator machine returned with empty data directories. The first submission of the file job was refused before any fault, because the observer lacked the input's path; it was submitted again with empty files of the same names there.
+
+| Source | Workers | Sinks beside the PostgreSQL table | Rows, 18 faults | Rows, 16 faults | Result |
+|---|---|---|---|---|---|
+| Chained | 3 machines | sharded, upsert, increment, sharded increment, digest | 716,788 | 621,185 | passed |
+| Kafka | 3 machines | the same five | 949,727 | 666,642 | passed |
+| Kafka, `--rate 20`, 250 ms interval | 3 machines | increment | 17,914 | 13,312 | passed |
+| External | 3 machines | upsert, digest | 740,718 | 556,989 | passed |
+| File | 1 machine | SQLite, Iceberg | 594,578 | 577,996 | passed |
+| Kafka | 1 machine | SQLite, Iceberg | 332,601 | 273,091 | passed |
+
+**Simulator.** No seed failed in 1,500,001 to 1,530,000 and -1,530,000 to -1,500,001. Its source announces no input, so 1,600,001 to 1,630,000 ran with one that was patched outside the repository to do so, also falsely; none failed. All 24 planted faults were caught. They were compiled with `javac` in front of the built jars, and run with the arguments of `check-planted-faults`.
+
+**Not repeated:** Flink, the generator and `fault-test failover`, and input that loses unsynced data. No run checked a checkpoint's duration or the latency of an early wake on real processes.
+
+The machines of this audit took 28 core-hours.
+
 ## Does the test notice a broken system?
 
 | Planted fault | Result |
