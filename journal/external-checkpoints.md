@@ -161,6 +161,53 @@ I expected an idle machine and a fixed heap to remove the variance between JVMs.
 
 A short job's chain is now: connect, open, poll for credit, append, stage, commit Flink's first checkpoint, take the final checkpoint, and commit. A Raft entry takes about 5 ms over a dozen thread hops, of which the fsync is 0.5 ms, and no step dominates. `ee7b0e0` connects to all coordinators at once, sends the open before it starts the writer's thread, and retries the standby allocation without a delay. Together they gave 141 and 137 ms against 148 and 143 in traced runs on Zen 5, and no visible gain on Zen 3. They were not timed alone. An asynchronous commit would save an estimated 3 to 5 ms. It was not built, because it would add risk to the path that decides what is saved.
 
+### More runs, and a short job's timeline
+
+Two pairs were too few. These are the further runs on the Zen 5 machine, whose host was busy at times:
+
+| | epochlog | `discard` |
+|---|---|---|
+| Unbounded, million rows/s | 4.31, 4.44, 3.56, 5.60, 3.37, 3.77, 3.63, 3.65, 2.20, 1.88, 2.59 | 6.66, 5.29, 4.54, 5.70, 4.96, 4.93, 4.93, 2.45, 2.22, 2.34, 3.72 |
+| Short job, ms | 119, 121, 157, 158, 181, 184, 202 | 100, 101, 120, 127, 128, 145, 191 |
+
+On eight machines with 8 cores each, the rate of one job moves by 20% from one second to the next, with either sink. A warm-up of 8 s is also too short there: C2 still took 5% of the samples with our sink, and under 1% with `discard`.
+
+| 16 runs each on those machines, `25bc763` | Mean, million rows/s | Share of `discard` |
+|---|---|---|
+| epochlog, 8 s of warm-up | 3.26 | 78% (median pair 80%) |
+| epochlog, 22 s of warm-up | 3.35 | 82% (median machine 85%) |
+| The same, with `SubtaskWriter.write` never inlined | 3.38 | 83% |
+| The same, with a `write` that only hashes the record | 3.85 | 95% |
+
+I guessed that the sink used up the inlining budget of Flink's operator chain; the third line refutes that. The committer's topology costs about 5%, and the rows 13%, which includes the store's use of the same cores.
+
+**The short job reaches only 72% there** (16 pairs, 56 to 89%). These are the medians of one machine, in ms after the submission:
+
+| Event | epochlog | `discard` |
+|---|---|---|
+| The operators are open | 84 | 81 |
+| The attempts are open | 97 | |
+| The barrier of Flink's first checkpoint reaches the writers | 105 | 87 |
+| That cut is durable; staged | 114; 121 | |
+| Last row | 118 | 99 |
+| The last cut is durable; staged | 123; 132 | |
+| The first commit, which delays the final barrier | 126 to 133 | |
+| The final checkpoint is complete | 144 | 115 |
+| The last commit has returned | 151 | |
+| End | 154 | 117 |
+
+Half of the gap precedes the last row, and half follows it. Two temporary edits addressed one half each, with one run on each of six machines:
+
+| Variant | Job, ms | Median |
+|---|---|---|
+| Unchanged | 146, 215, 166, 164, 176, 171 | 169 |
+| 4 MiB of rows buffered during the open, in place of 1 MiB | 158, 164, 167, 159, 164, 167 | 164 |
+| Commits on another thread, without the wait that would make this safe | 143, 138, 198, 154, 168, 156 | 155 |
+| Both | 155, 290, 167, 159, 172, 168 | 168 |
+| `discard` | 111, 129, 120, 116, 131, 119 | 120 |
+
+80% needs 150 ms, so neither was kept. With the larger buffer the first barrier still arrives at the same time, so the wait for the open is not what delays it. With asynchronous commits the final checkpoint waits for the last cut's staging instead. Not tried: connecting to the blob nodes during the open, which might save 3 ms of the first append, and a final cut that is staged and committed in one Raft entry, which would need another way to keep its blobs while Flink is down.
+
 ## Assumptions, checked against the source of Flink 2.3.0
 
 | Topic | Source | Result |

@@ -218,6 +218,8 @@ Run by a fifth tester, a model that had written none of the system or the fault 
 | L. `SourceReader` and `docs/embedding.md` promise a poll within 500 ms. Wake times are rounded up, so the bound is 534 ms, and it does not apply while the writer has no capacity. | The longest interval of an idle reader was 520 ms of simulated time. |
 | M. No test of `SourcePollingTest` requires that an early wake removes the actor from `sleepingActors`. The code does so. | Its 20 tests pass without that line. They caught the other 8 of 9 mutations of the commit's worker code. |
 
+The texts of K and L were then corrected, and `announcedInputCancelsScheduledPoll` covers M. No code changed.
+
 **On one machine** of 8 cores each, for 480 s, with all eight sinks. Each seed ran once. That is 1,277 injections, at least 33 of each of the 28 kinds. Only the Kafka source announces input, so seed 14007 used a chained source that was patched outside the repository: it ran the listeners of open and closed readers at random, from two threads and within polls.
 
 | Seed | Source | `--rate` | Coordinators | Interval | Faults | Rows | Result |

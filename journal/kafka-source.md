@@ -91,7 +91,7 @@ Those ratios came from a busy machine, which slows both sides and hides a fixed 
 | Wake the actor for every fetched chunk | Not built. A steady source would lose the sleeps that collect its rows into full buffers. |
 | The reader announces input, and that ends at most 16 sleeps after each empty poll | Chosen |
 
-A poll that announces input while it returns nothing does not renew the 16, so a faulty plug-in cannot cause a busy loop. The benchmark now ends its sleep at an announcement, as a worker does; it does not model the limit of 16, which 1,000 records in 8 partitions do not reach.
+A poll that announces input while it returns nothing does not renew the 16, so a reader cannot keep itself awake. False announcements from another thread still cost one poll each; the Kafka source announces only when its position advances. The benchmark now ends its sleep at an announcement, as a worker does; it does not model the limit of 16, which 1,000 records in 8 partitions do not reach.
 
 | 1,000 records, alternately on an idle machine | Source, ms | Bare, ms | Ratio |
 |---|---|---|---|

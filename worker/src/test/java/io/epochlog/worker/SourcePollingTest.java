@@ -108,6 +108,21 @@ class SourcePollingTest {
   }
 
   @Test
+  void announcedInputCancelsScheduledPoll() {
+    fixture.startGeneration(1, 1);
+    fixture.runForMillis(2000);
+    source.bounded = true;
+    source.inputListener.run();
+    fixture.runForMillis(1);
+    assertThat(source.openReaderCount).isZero();
+    int pollCount = source.pollCount;
+
+    fixture.runForMillis(2000);
+
+    assertThat(source.pollCount).isEqualTo(pollCount);
+  }
+
+  @Test
   void announcedInputDoesNotShortenRetryDelay() {
     source.afterPoll =
         _ -> {

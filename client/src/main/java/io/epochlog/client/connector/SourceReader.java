@@ -23,7 +23,7 @@ public interface SourceReader extends AutoCloseable {
 
   /**
    * Sets, before the first poll, a listener that the reader may run on any thread when input has
-   * arrived. An idle reader is then polled at once, and otherwise up to 500 ms later. The listener
+   * arrived. An idle reader is then polled at once, and otherwise about every 500 ms. The listener
    * is only a hint, and does not poll on the calling thread.
    */
   default void setInputListener(Runnable listener) {}
