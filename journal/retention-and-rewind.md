@@ -42,6 +42,12 @@ Progress that went back proves nothing about the rows. Two sinks share `epochlog
 
 The OID rule also stops a sink whose table was swapped for a full copy, which is harmless. It cannot be told from a restore of the table alone, which loses rows silently, so it costs one `--trust-target`.
 
+## A coordinated table's gap
+
+The gap was first recorded only in the coordinator, which subtracted it from the row count that it expected of the table. One simulator seed in 60,000 (-13387) broke that: a commit that had been in flight since before the restore found the progress that it expected, and put rows of the gap into the table. A check of the table's epoch made the sink stop then, but only after the rows were there.
+
+The gap is now a commit without files that moves the table's progress to the released position, by the same compare-and-set. Whichever of the two commits is second fails, and the coordinator stores nothing about gaps. The progress therefore counts rows that the table lacks. Iceberg compares that count with its live files when the ancestry has expired, so its marker carries the skipped rows too. Short disks now release all vnodes of a table or none, because a gap must end at one epoch.
+
 ## Short disks
 
 The design keeps the default minute whatever happens. For an unthrottled job on small disks that would mean a few seconds of ingest and then a minute of none. So a sink that is healthy at that moment gives up its oldest retained rows too, with an event and a warning. A sink in an outage never does.
@@ -73,5 +79,3 @@ I expected the memory budget to be the cost, but the 6% goes with the retention.
 ## Left
 
 A restore that keeps both OIDs (`TRUNCATE` and a data-only restore) of only the rows is invisible, because the owner may delete rows. Two standbys that are promoted from the same primary have the same timeline number; moving between them stops the sink, which then needs the command.
-
-A coordinated sink's accepted gap is recorded only in the coordinator, so it does not fence a commit that has been in flight since before the restore. One simulator seed in 60,000 reaches this and fails (-13387): the late commit puts rows of the gap into the table, and doubles none. That seed also showed that such a state can have the expected row count by chance, so after a gap the table's epoch is checked too, and the sink stops.

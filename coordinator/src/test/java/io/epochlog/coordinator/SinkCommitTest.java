@@ -2,14 +2,18 @@ package io.epochlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.rpc.proto.CommitStagedTask;
 import io.epochlog.rpc.proto.CommitTask;
 import io.epochlog.rpc.proto.PollCommitTaskRequest;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.RewindSinkRequest;
 import io.epochlog.rpc.proto.SinkStatus;
 import io.epochlog.rpc.proto.StagedRows;
 import io.epochlog.rpc.proto.TableProgressMessage;
 import io.epochlog.rpc.proto.TruncationPoints;
+import io.epochlog.rpc.proto.UpdateJobRequest;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +66,54 @@ class SinkCommitTest {
     assertThat(getSink().getState()).isEqualTo("stopped");
     assertThat(getSink().getLastError()).contains("holds 5 rows up to epoch 2, and the log has 2");
     assertThat(getSink().getTruncatedEpoch()).isZero();
+  }
+
+  @Test
+  void fencesACommitFromBeforeARestoreByCommittingTheAcceptedGap() {
+    CommitStagedTask delayed = restoreTableAndAcceptGap();
+
+    CommitTask gap = finishTask(pollTask(), 0, 0);
+    assertThat(gap.getCommit().getExpected()).isEqualTo(delayed.getExpected());
+    assertThat(gap.getCommit().getNext().getRowCount()).isEqualTo(6);
+    assertThat(gap.getCommit().getNext().getEpoch()).isEqualTo(6);
+    assertThat(gap.getCommit().getDescriptionsList()).isEmpty();
+
+    CommitTask commit = reportStagedRows(finishTask(gap, 6, 6));
+    assertThat(commit.getCommit().getExpected()).isEqualTo(gap.getCommit().getNext());
+    assertThat(commit.getCommit().getNext().getRowCount()).isEqualTo(7);
+  }
+
+  @Test
+  void startsTheGapAfterADelayedCommitThatPrecedesIt() {
+    CommitStagedTask delayed = restoreTableAndAcceptGap();
+    CommitTask fencedGap = finishTask(pollTask(), 0, 0);
+
+    CommitTask gap = finishTask(fencedGap, 3, 3);
+    assertThat(gap.getCommit().getExpected()).isEqualTo(delayed.getNext());
+    assertThat(gap.getCommit().getNext().getRowCount()).isEqualTo(6);
+  }
+
+  /**
+   * Commits and releases six rows. Returns the first commit, which an empty table accepts again.
+   */
+  private CommitStagedTask restoreTableAndAcceptGap() {
+    String jobName = coordinator.getJob().getName();
+    coordinator.call(
+        Request.newBuilder()
+            .setUpdateJob(UpdateJobRequest.newBuilder().setJobName(jobName).setRetentionMs(0)));
+    commitEpochs(7);
+    CommitTask first = reportStagedRows(finishTask(pollTask(), 0, 0));
+    finishTask(reportStagedRows(finishTask(first, 3, 3)), 6, 6);
+    coordinator.call(
+        Request.newBuilder()
+            .setRewindSink(
+                RewindSinkRequest.newBuilder()
+                    .setJobName(jobName)
+                    .setSinkName(getSink().getName())
+                    .setRewindNumber(1)
+                    .setAcceptGap(true)));
+    coordinator.runFor(Duration.ofMillis(200));
+    return first.getCommit();
   }
 
   /** Each epoch has one row, in the same vnode. */

@@ -26,7 +26,6 @@ final class RewindOperator implements Observer {
   private final World world;
   private final Administrator admin;
   private long truncatedRowCount;
-  private long uncountedRowCount;
 
   RewindOperator(World world, Administrator admin) {
     this.world = world;
@@ -39,7 +38,6 @@ final class RewindOperator implements Observer {
     SinkState sink = findSink(command.getRecordClaim());
     if (sink != null) {
       truncatedRowCount = sink.getTruncated().getTotalRows();
-      uncountedRowCount = truncatedRowCount - sink.getCommittedRowCount();
     }
   }
 
@@ -55,10 +53,6 @@ final class RewindOperator implements Observer {
       return;
     }
     SimulatedSink sink = world.getJob(claim.getLogId()).getSink(claim.getSinkId());
-    if (state.getTruncated().getTotalRows() - state.getCommittedRowCount() > uncountedRowCount
-        && sink.getReplicas().mayHaveGap()) {
-      sink.skipRows(state.getTruncated());
-    }
     if (state.getTruncated().getTotalRows() < truncatedRowCount) {
       Coverage cause =
           state.getClaims().getRewindCount() == 0

@@ -38,7 +38,8 @@ public interface CoordinatedConnection extends SinkConnection {
   /**
    * Atomically publishes staged rows and stores {@code next}, if the progress is {@code expected}.
    *
-   * @param descriptions results of {@link #stageRows}, in ascending vnode order
+   * @param descriptions results of {@link #stageRows}, in ascending vnode order; none if the commit
+   *     only moves the progress over a gap that an administrator has accepted
    * @throws SinkException of kind {@code FENCED} if the progress differs or the rows must be staged
    *     again; after kind {@code RETRYABLE} the outcome is unknown, and the call is repeated
    */

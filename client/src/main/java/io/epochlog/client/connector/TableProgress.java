@@ -5,6 +5,7 @@ import java.util.Objects;
 
 /**
  * A table holds {@code rowCount} rows of one sink: all its rows up to and including {@code epoch}.
+ * The count includes the rows of gaps that an administrator has accepted.
  */
 public record TableProgress(Epoch epoch, long rowCount) {
   /** The progress of a table to which the sink has committed nothing. */

@@ -157,10 +157,13 @@ public final class ReaderController {
     if (includeDefault
         || !Retention.getDuration(log.getSpec())
             .equals(Retention.getGuaranteedDuration(log.getSpec()))) {
+      // A table's progress is one epoch, so its vnodes are released together.
+      boolean releasesDefault =
+          includeDefault && (commits == null || lanes.stream().allMatch(this::isHealthy));
       retention.releaseEarly(
           targetReleasedBytes,
           lanes.stream()
-              .filter(lane -> includeDefault && isHealthy(lane))
+              .filter(lane -> releasesDefault && isHealthy(lane))
               .map(LaneSession::getRange)
               .toList(),
           onRelease);

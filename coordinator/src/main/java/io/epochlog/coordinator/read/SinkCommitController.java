@@ -25,7 +25,9 @@ import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.RpcError;
 import io.epochlog.rpc.proto.SinkStatus;
 import io.epochlog.rpc.proto.TableProgressMessage;
+import io.epochlog.rpc.proto.TruncationPoints;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -187,20 +189,14 @@ final class SinkCommitController {
     claims
         .reviewClaim(
             log.getAllVnodes(),
-            ClaimReport.newBuilder()
-                .setTableRowCount(progress.getRowCount())
-                .setTableEpoch(progress.getEpoch())
-                .build())
+            ClaimReport.newBuilder().setTableRowCount(progress.getRowCount()).build())
         .whenComplete(
             (verdict, failure) -> {
               if (closed) {
                 return;
               }
-              if (progress.getRowCount() == sink.getCommittedRowCount()
-                  && sink.isStaleTable(progress.getEpoch(), log)) {
-                stopCommits(
-                    "the table is at epoch %d, a state from before an accepted gap; restore the table"
-                        .formatted(progress.getEpoch()));
+              if (failure == null && verdict.hasSkipTo()) {
+                commitGap(progress, verdict.getSkipTo());
               } else if (failure == null && verdict.hasAccepted()) {
                 retention.recordConfirmation(log.getAllVnodes(), retentionTimeMillis);
                 isProgressFresh = true;
@@ -210,6 +206,22 @@ final class SinkCommitController {
                 stopCommits(failure == null ? verdict.getStopReason() : "");
               }
             });
+  }
+
+  /**
+   * Moves the table's progress over an accepted gap by compare-and-set, so that a commit which has
+   * been in flight since before the restore fails. The resulting progress is reviewed like any
+   * other.
+   */
+  private void commitGap(TableProgressMessage progress, TruncationPoints end) {
+    CommitStagedTask.Builder commit =
+        CommitStagedTask.newBuilder()
+            .setExpected(progress)
+            .setNext(sink.computeTableProgress(Collections.min(end.getEpochsList()), end));
+    enterStep(
+        new Reading(
+            CommitTask.newBuilder().setTaskId(drawTaskId()).setCommit(commit).build(),
+            /* retentionTimeMillis= */ 0));
   }
 
   /** Requires {@code progress} not to be behind the truncation point. */

@@ -87,11 +87,7 @@ final class StagePhase {
 
   /** Returns the progress of a table that has committed the range. Requires a complete phase. */
   TableProgressMessage computeProgress() {
-    long endRowCount = getEnd().getNextSequencesList().stream().mapToLong(Long::longValue).sum();
-    return TableProgressMessage.newBuilder()
-        .setEpoch(tracker.getPhase().getEpoch())
-        .setRowCount(sink.getCommittedRowCount() + endRowCount - sink.getTruncated().getTotalRows())
-        .build();
+    return sink.computeTableProgress(tracker.getPhase().getEpoch(), getEnd());
   }
 
   List<ByteString> listDescriptions() {

@@ -109,8 +109,7 @@ public final class ClaimReview {
     if (contradiction.isPresent()) {
       return result.setStopReason(contradiction.get()).build();
     }
-    return !claim.hasTableRowCount()
-            && streamVnodesBehind(sink.getRetention().getReleased()).findAny().isPresent()
+    return streamVnodesBehind(sink.getRetention().getReleased()).findAny().isPresent()
         ? result.setSkipTo(sink.getReleasedPoints(vnodes)).build()
         : result.setAccepted(sink.getTruncationPoints(vnodes)).build();
   }
@@ -174,9 +173,6 @@ public final class ClaimReview {
     }
     sink.getRetention()
         .rewindVnodes(streamVnodesBehind(sink.getCommitted()).toArray(), this::isHeld);
-    if (claim.hasTableRowCount() && claim.getTableRowCount() < sink.getCommittedRowCount()) {
-      sink.skipRows(sink.getCommittedRowCount() - claim.getTableRowCount(), claim.getTableEpoch());
-    }
     claims.recordVerification(vnodes);
     if (isIdentified()) {
       claims.setStore(vnodes, found);

@@ -4,7 +4,6 @@ import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 
 import com.google.common.primitives.Longs;
-import io.epochlog.coordinator.proto.AcceptedGap;
 import io.epochlog.coordinator.proto.RecordClaim;
 import io.epochlog.coordinator.proto.SinkRecord;
 import io.epochlog.coordinator.proto.Truncate;
@@ -15,6 +14,7 @@ import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.RewindSinkRequest;
 import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.TableProgressMessage;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
 import java.util.Arrays;
@@ -29,7 +29,7 @@ public final class SinkState {
   private final SinkClaims claims;
   private final long[] startingSequences;
   private final long startingRowCount;
-  private AcceptedGap lastGap;
+
   private SinkSpec spec;
   private int parallelism;
   private boolean paused;
@@ -43,7 +43,7 @@ public final class SinkState {
     claims = new SinkClaims(stored);
     startingSequences = Longs.toArray(stored.getStartingSequencesList());
     startingRowCount = Arrays.stream(startingSequences).sum();
-    lastGap = stored.getLastGap();
+
     spec = stored.getSpec();
     parallelism = stored.getParallelism();
     paused = stored.getPaused();
@@ -63,7 +63,6 @@ public final class SinkState {
         .setTruncation(getTruncationPoints(allVnodes))
         .addAllStartingSequences(getStartingSequences(allVnodes))
         .setRetention(retention.toRecord())
-        .setLastGap(lastGap)
         .build();
   }
 
@@ -104,37 +103,22 @@ public final class SinkState {
     return claims;
   }
 
-  /** Returns the rows that this sink has committed since it was added. */
+  /** Returns the rows that this sink has committed since it was added, with accepted gaps. */
   public long getCommittedRowCount() {
     return countRows(committed);
   }
 
-  /** Returns the rows that this sink holds when it is at {@code positions}. */
+  /** Returns the rows that this sink has passed when it is at {@code positions}. */
   long countRows(VnodePositions positions) {
-    return positions.getCounters().getTotalRows() - startingRowCount - lastGap.getSkippedRowCount();
+    return positions.getCounters().getTotalRows() - startingRowCount;
   }
 
-  /** Leaves the rows of an accepted gap out of the count that a coordinated sink's table stores. */
-  void skipRows(long rowCount, long tableEpoch) {
-    lastGap =
-        AcceptedGap.newBuilder()
-            .setSkippedRowCount(lastGap.getSkippedRowCount() + rowCount)
-            .setTableEpoch(tableEpoch)
-            .setEndEpoch(committed.getHighestEpoch().value())
-            .build();
-  }
-
-  /**
-   * Returns whether a coordinated sink's table at {@code tableEpoch} lacks truncated rows, although
-   * it has the expected number. After a gap, a state from before it can have that number too.
-   */
-  public boolean isStaleTable(long tableEpoch, LogState log) {
-    long heldEpoch = tableEpoch == lastGap.getTableEpoch() ? lastGap.getEndEpoch() : tableEpoch;
-    long truncatedEpoch = getTruncatedEpoch(log.getAllVnodes()).value();
-    return lastGap.getSkippedRowCount() > 0
-        && log.getHistory().getRecordsAfter(new Epoch(heldEpoch)).stream()
-            .takeWhile(checkpoint -> checkpoint.getEpoch() <= truncatedEpoch)
-            .anyMatch(checkpoint -> checkpoint.getRowCount() > 0);
+  /** Returns the progress of a table that is at {@code points}, which cover all vnodes. */
+  public TableProgressMessage computeTableProgress(long epoch, TruncationPoints points) {
+    return TableProgressMessage.newBuilder()
+        .setEpoch(epoch)
+        .setRowCount(countRows(new VnodePositions(points)))
+        .build();
   }
 
   /** Returns the last epoch that the sink has committed for all of {@code range}. */

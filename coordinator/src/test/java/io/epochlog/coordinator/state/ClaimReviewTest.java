@@ -122,27 +122,6 @@ class ClaimReviewTest extends StateMachineFixture {
         .isLessThanOrEqualTo(300);
   }
 
-  @Test
-  void tellsATableAfterAnAcceptedGapFromAnEarlierStateWithTheSameRowCount() {
-    requestRewind(RewindSinkRequest.newBuilder().setRewindNumber(1).setAcceptGap(true));
-    applyCommand(
-        Command.newBuilder()
-            .setRecordClaim(
-                RecordClaim.newBuilder()
-                    .setLogId(LOG_ID)
-                    .setSinkId(SINK_ID)
-                    .setGeneration(getReaderGeneration())
-                    .setVnodes(VnodeRanges.toMessage(getLog().getAllVnodes()))
-                    .setClaim(ClaimReport.newBuilder().setTableRowCount(100).setTableEpoch(10))));
-    assertThat(getSink().getCommittedRowCount()).isEqualTo(100);
-    assertThat(getSink().isStaleTable(10, getLog())).isFalse();
-
-    deliverEpoch();
-    assertThat(getSink().isStaleTable(41, getLog())).isFalse();
-    assertThat(getSink().isStaleTable(getSink().getCommittedRowCount() / ROWS_PER_EPOCH, getLog()))
-        .isTrue();
-  }
-
   private ClaimVerdict claimVnodes(StoreIdentityMessage store, long nextSequence) {
     return recordClaim(
         ClaimReport.newBuilder().setStore(store).addNextSequences(nextSequence).build());

@@ -4,7 +4,6 @@ import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
-import io.epochlog.coordinator.state.VnodeCounters;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.simulation.model.SimulatedStore.StoredProgress;
 import java.util.ArrayList;
@@ -125,10 +124,17 @@ public final class SimulatedSink {
     return highestRowEndsByVnode.getOrDefault(vnode, 0L);
   }
 
-  /** Counts the rows below {@code truncated} as held, after a table's gap was accepted. */
-  public void skipRows(VnodeCounters truncated) {
+  /**
+   * Counts the rows up to {@code epoch} as held. A gap covers only rows that were once committed.
+   */
+  void skipRows(Epoch epoch) {
+    world.recordCoverage(Coverage.SINK_GAP_SKIPPED);
+    if (!replicas.mayHaveGap()) {
+      world.recordViolation(name + " skipped rows that the log had to retain");
+    }
     for (int vnode = 0; vnode < job.getVnodeCount(); vnode++) {
-      setRowEnd(replicas.getPrimary(), vnode, truncated.getSequence(vnode));
+      long rowEnd = job.getSavedRows().countRowsThrough(vnode, epoch.value());
+      setRowEnd(replicas.getPrimary(), vnode, Math.min(rowEnd, getHighestRowEnd(vnode)));
     }
   }
 

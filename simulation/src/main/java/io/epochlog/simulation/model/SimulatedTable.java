@@ -49,7 +49,8 @@ final class SimulatedTable {
       return false;
     }
     List<SourceRow> rows = mergeFiles(descriptions);
-    if (rows.isEmpty() || next.rowCount() != expected.rowCount() + rows.size()) {
+    if (!descriptions.isEmpty()
+        && (rows.isEmpty() || next.rowCount() != expected.rowCount() + rows.size())) {
       world.recordViolation(
           "%s committed %d rows between %s and %s"
               .formatted(sink.getName(), rows.size(), expected, next));
@@ -57,6 +58,10 @@ final class SimulatedTable {
     SimulatedStore server = sink.getReplicas().getPrimary();
     sink.getReplicas().prepareChange(server);
     server.tableProgress = next;
+    if (descriptions.isEmpty()) {
+      sink.skipRows(next.epoch());
+      return true;
+    }
     VnodeRange allVnodes = new VnodeRange(0, sink.getJob().getVnodeCount());
     SinkClaim claim = new SinkClaim(committer.sinkId(), committer.generation(), 0, allVnodes);
     sink.addRows(server, claim, rows, next.epoch());

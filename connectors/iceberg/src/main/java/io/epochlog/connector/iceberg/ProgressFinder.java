@@ -39,55 +39,58 @@ final class ProgressFinder {
   }
 
   TableProgress findProgress(TableMetadata metadata) throws SinkException {
+    return findCurrentMarker(metadata).progress();
+  }
+
+  ProgressMarker findCurrentMarker(TableMetadata metadata) throws SinkException {
     Snapshot head = metadata.currentSnapshot();
     if (head == null) {
-      return TableProgress.NONE;
+      return ProgressMarker.NONE;
     }
     ProgressMarker lastCommit = findMarker(metadata.properties(), keys.progress());
     SnapshotHistory history = new SnapshotHistory(metadata, files);
     boolean isDerived = false;
     boolean hasCherryPick = false;
     Snapshot snapshot = head;
-    TableProgress progress = findHeldProgress(metadata, head);
-    while (progress == null && snapshot != null) {
+    ProgressMarker held = findHeldMarker(metadata, head);
+    while (held == null && snapshot != null) {
       hasCherryPick |= mayRepeatCommit(metadata, snapshot);
       isDerived |= snapshot.parentId() == null || metadata.snapshot(snapshot.parentId()) == null;
       if (isDerived && (lastCommit == null || keys.areCopiedInto(metadata))) {
-        return TableProgress.NONE;
+        return ProgressMarker.NONE;
       }
       snapshot = history.findParent(snapshot);
-      progress = snapshot == null ? null : findHeldProgress(metadata, snapshot);
+      held = snapshot == null ? null : findHeldMarker(metadata, snapshot);
     }
     if (lastCommit == null) {
-      return Objects.requireNonNull(progress);
+      return Objects.requireNonNull(held);
     }
-    if (progress == null && containsCommit(metadata, lastCommit)) {
-      progress = lastCommit.progress();
+    if (held == null && containsCommit(metadata, lastCommit)) {
+      held = lastCommit;
     }
-    if (progress == null || (hasCherryPick && !progress.equals(lastCommit.progress()))) {
-      throw createUnknownProgressError(
-          new ProgressMarker(lastCommit.progress(), 0, head.snapshotId()));
+    if (held == null || (hasCherryPick && !held.progress().equals(lastCommit.progress()))) {
+      throw createUnknownProgressError(lastCommit.withSnapshotId(head.snapshotId()));
     }
     if (isDerived) {
-      derivedMarker = new ProgressMarker(progress, 0, head.snapshotId());
+      derivedMarker = held.withSnapshotId(head.snapshotId());
     }
-    return progress;
+    return held;
   }
 
   /** Returns the progress of {@code snapshot}, unless that depends on its parent. */
-  private @Nullable TableProgress findHeldProgress(TableMetadata metadata, Snapshot snapshot) {
+  private @Nullable ProgressMarker findHeldMarker(TableMetadata metadata, Snapshot snapshot) {
     ProgressMarker own = findMarker(snapshot.summary(), keys.progress());
     if (own != null) {
-      return own.progress();
+      return own;
     }
     ProgressMarker confirmed = findMarker(metadata.properties(), keys.confirmedProgress());
     if (confirmed != null && confirmed.snapshotId() == snapshot.snapshotId()) {
-      return confirmed.progress();
+      return confirmed;
     }
     if (derivedMarker != null && derivedMarker.snapshotId() == snapshot.snapshotId()) {
-      return derivedMarker.progress();
+      return derivedMarker;
     }
-    return SnapshotHistory.isFirstSnapshot(snapshot) ? TableProgress.NONE : null;
+    return SnapshotHistory.isFirstSnapshot(snapshot) ? ProgressMarker.NONE : null;
   }
 
   /** A cherry-pick adds the files of its source without the summary. */
@@ -131,7 +134,8 @@ final class ProgressFinder {
         throw new UncheckedIOException(failure);
       }
     }
-    return commit.progress().rowCount() == (epochValueCount > 0 ? epochValueCount : rowCount);
+    return commit.progress().rowCount() - commit.skippedRowCount()
+        == (epochValueCount > 0 ? epochValueCount : rowCount);
   }
 
   private SinkException createUnknownProgressError(ProgressMarker assumed) {

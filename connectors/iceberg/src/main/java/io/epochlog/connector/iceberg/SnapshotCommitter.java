@@ -75,9 +75,13 @@ final class SnapshotCommitter {
   void commitFiles(TableProgress expected, TableProgress next, List<byte[]> descriptions)
       throws SinkException {
     // These checks only avoid useless manifests, so cached metadata suffices unless they fail.
-    if (!finder.findProgress(operations.current()).equals(expected)) {
-      checkProgress(operations.refresh(), expected);
+    ProgressMarker current = finder.findCurrentMarker(operations.current());
+    if (!current.progress().equals(expected)) {
+      current = checkProgress(operations.refresh(), expected);
     }
+    long skippedRowCount =
+        current.skippedRowCount()
+            + (descriptions.isEmpty() ? next.rowCount() - expected.rowCount() : 0);
     CommitClock.checkCommitTime(operations.current());
     // Iceberg polls for the tasks of a thread pool, with a sleep of 10 ms for each step.
     ExecutorService sameThread = MoreExecutors.newDirectExecutorService();
@@ -86,7 +90,7 @@ final class SnapshotCommitter {
             .newAppend()
             .scanManifestsWith(sameThread)
             .writeManifestsWith(sameThread, 1)
-            .set(keys.progress(), new ProgressMarker(next, 0, 0).formatText());
+            .set(keys.progress(), new ProgressMarker(next, skippedRowCount, 0, 0).formatText());
     for (byte[] description : descriptions) {
       for (DataFile file : StagedFiles.decodeFiles(description, table.specs())) {
         checkFileExists(file);
@@ -97,7 +101,8 @@ final class SnapshotCommitter {
       Snapshot snapshot = writeManifests(append);
       TableMetadata base = operations.current();
       checkProgress(base, expected);
-      String marker = new ProgressMarker(next, snapshot.sequenceNumber(), 0).formatText();
+      String marker =
+          new ProgressMarker(next, skippedRowCount, snapshot.sequenceNumber(), 0).formatText();
       try {
         operations.commit(
             base,
@@ -131,8 +136,11 @@ final class SnapshotCommitter {
     }
   }
 
-  private void checkProgress(TableMetadata metadata, TableProgress expected) throws SinkException {
-    TableProgress actual = finder.findProgress(metadata);
+  /** Returns the marker of {@code expected}. */
+  private ProgressMarker checkProgress(TableMetadata metadata, TableProgress expected)
+      throws SinkException {
+    ProgressMarker marker = finder.findCurrentMarker(metadata);
+    TableProgress actual = marker.progress();
     if (!actual.equals(expected)) {
       throw new SinkException(
           SinkException.Kind.FENCED,
@@ -145,6 +153,7 @@ final class SnapshotCommitter {
                   expected.epoch()),
           null);
     }
+    return marker;
   }
 
   /** A removal of orphan files during a long outage of the catalog can take a staged file. */

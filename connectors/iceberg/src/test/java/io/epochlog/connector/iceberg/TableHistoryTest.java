@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.epochlog.client.connector.CoordinatedConnection;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.TableProgress;
+import io.epochlog.core.id.Epoch;
 import io.epochlog.testing.SinkDriver;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -110,6 +113,22 @@ class TableHistoryTest {
     assertThat(fixture.readColumn("id")).doesNotContain(4L);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"read", "append compact append expire clearParents deleteMetadataLog"})
+  void fencesAnEarlierCommitWithAGapAndContinuesAfterIt(String steps) throws Exception {
+    CoordinatedConnection table = getTableConnection(driver);
+    table.commitStagedRows(table.readProgress(), new TableProgress(new Epoch(9), 10), List.of());
+    assertThatThrownBy(() -> driver.addRow(0, 4, "a").commitRows())
+        .hasMessageContaining("holds 10 rows");
+
+    runSteps(steps);
+    fixture.openDriver(SCHEMA).addRow(0, 11, "a").commitRows();
+    runSteps(steps);
+
+    assertThat(fixture.openDriver(SCHEMA).getCommittedRowCount()).isEqualTo(11);
+    assertThat(fixture.readColumn("id")).containsOnlyOnce(1L, 2L, 3L, 11L).doesNotContain(4L);
+  }
+
   @Test
   void resumesOnceThePropertyThatTheErrorNamesIsSet() throws Exception {
     runSteps("deleteRow append expire deleteMetadataLog");
@@ -169,7 +188,7 @@ class TableHistoryTest {
         case "clearParents" -> clearExpiredParentIds();
         case "deleteMetadataLog" -> {
           for (TableMetadata.MetadataLogEntry entry : loadMetadata().previousFiles()) {
-            Files.delete(Path.of(entry.file()));
+            Files.deleteIfExists(Path.of(entry.file()));
           }
         }
         case "read" -> getTableConnection(driver).readProgress();
