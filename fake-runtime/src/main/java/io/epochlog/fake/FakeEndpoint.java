@@ -1,5 +1,6 @@
 package io.epochlog.fake;
 
+import com.google.common.primitives.Longs;
 import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.Reply;
@@ -67,11 +68,16 @@ final class FakeEndpoint implements Endpoint {
   @Override
   public void connect(String address) {}
 
-  /** Keepalives are not simulated as messages, so only a frozen peer is silent. */
+  /** Keepalives are not simulated as messages, so a peer is silent if it is frozen or cut off. */
   @Override
   public long getSilenceNanos(String address) {
     FakeEndpoint server = network.findListener(address);
-    return server == null ? 0 : server.node.getFrozenNanos();
+    return server == null
+        ? 0
+        : Longs.max(
+            server.node.getFrozenNanos(),
+            network.getCutNanos(node.getName(), server.node.getName()),
+            network.getCutNanos(server.node.getName(), node.getName()));
   }
 
   @Override
@@ -129,8 +135,11 @@ final class FakeEndpoint implements Endpoint {
       } else {
         server.servedCalls.add(this);
         result.whenComplete((reply, failure) -> server.servedCalls.remove(this));
-        connection.sendRequest(
-            node, server.node, request, server.loop, () -> serveRequest(server, bytes));
+        connection.queueMessage(
+            new FakeNetwork.Message(node.getName(), server.node.getName(), request, false),
+            (long) request.getSerializedSize() + bytes.length,
+            server.loop,
+            () -> serveRequest(server, bytes));
       }
     }
 
@@ -141,6 +150,10 @@ final class FakeEndpoint implements Endpoint {
     }
 
     private void serveRequest(FakeEndpoint server, byte[] bytes) {
+      if (request.hasWarmUp()) {
+        sendResponse(server, Response.getDefaultInstance(), NO_BYTES);
+        return;
+      }
       CompletableFuture<Reply> reply;
       try {
         reply =
@@ -163,7 +176,11 @@ final class FakeEndpoint implements Endpoint {
     }
 
     private void sendResponse(FakeEndpoint server, Response response, byte[] bytes) {
-      connection.sendReply(server.node, node, request, loop, () -> completeCall(response, bytes));
+      connection.queueMessage(
+          new FakeNetwork.Message(server.node.getName(), node.getName(), request, true),
+          (long) response.getSerializedSize() + bytes.length,
+          loop,
+          () -> completeCall(response, bytes));
     }
 
     private void completeCall(Response response, byte[] bytes) {

@@ -1,5 +1,7 @@
 package io.epochlog.fake;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import java.time.Duration;
@@ -14,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 public final class FakeNetwork {
   private static final long MIN_LATENCY_NANOS = 50_000;
   private static final long MAX_LATENCY_NANOS = 500_000;
+  private static final long RETRANSMISSION_NANOS = 200_000_000;
+
+  /** A message of up to one packet passes the large ones of other connections. */
+  private static final int PACKET_BYTES = 1500;
+
+  private static final long MAX_PACKET_WAIT_NANOS = 50_000_000;
 
   /**
    * Random faults, as probabilities for each message.
@@ -27,6 +35,18 @@ public final class FakeNetwork {
       Duration maxDelay) {
     public static final Faults NONE = new Faults(0, 0, 0, Duration.ZERO);
   }
+
+  /**
+   * The link between one host and all others. Each direction has these conditions.
+   *
+   * @param bytesPerSecond the bandwidth that the host's connections share
+   * @param lossProbability the probability that a message waits for a retransmission timeout
+   */
+  public record LinkConditions(long bytesPerSecond, Duration delay, double lossProbability) {
+    public static final LinkConditions NONE = new LinkConditions(Long.MAX_VALUE, Duration.ZERO, 0);
+  }
+
+  private record Route(String sender, String receiver) {}
 
   /** A request, or the reply to it, between two named nodes. */
   public record Message(String sender, String receiver, Request request, boolean isReply) {}
@@ -49,6 +69,10 @@ public final class FakeNetwork {
   private final FakeCluster cluster;
   private final RandomGenerator random;
   private final Map<String, FakeEndpoint> listenersByAddress = new HashMap<>();
+  private final Multiset<Route> cutRoutes = HashMultiset.create();
+  private final Map<Route, Long> cutStartNanos = new HashMap<>();
+  private final Map<String, Link> outboundLinks = new HashMap<>();
+  private final Map<String, Link> inboundLinks = new HashMap<>();
   private Faults faults = Faults.NONE;
   private Interceptor interceptor = message -> Duration.ZERO;
   private Observer observer = (server, request, response, failure) -> {};
@@ -68,6 +92,41 @@ public final class FakeNetwork {
 
   public void setObserver(Observer observer) {
     this.observer = observer;
+  }
+
+  /** Drops what {@code sender} sends to {@code receiver}, until the returned action runs. */
+  public Runnable cutLink(String sender, String receiver) {
+    Route route = new Route(sender, receiver);
+    if (cutRoutes.add(route, 1) == 0) {
+      cutStartNanos.put(route, cluster.getNanoTime());
+    }
+    return () -> cutRoutes.remove(route);
+  }
+
+  /** Returns whether messages from {@code sender} to {@code receiver} are dropped. */
+  public boolean isCut(String sender, String receiver) {
+    return !cutRoutes.isEmpty() && cutRoutes.contains(new Route(sender, receiver));
+  }
+
+  /** Replaces the conditions of a host's link. They outlast a restart of its process. */
+  public void setConditions(String nodeName, LinkConditions conditions) {
+    outboundLinks.put(nodeName, new Link(conditions));
+    inboundLinks.put(nodeName, new Link(conditions));
+  }
+
+  /** Queues {@code byteCount} bytes on both hosts' links, and returns the time that they add. */
+  public long computeTransferNanos(String sender, String receiver, long byteCount) {
+    Link outbound = outboundLinks.get(sender);
+    Link inbound = inboundLinks.get(receiver);
+    return (outbound == null ? 0 : outbound.queueMessage(byteCount))
+        + (inbound == null ? 0 : inbound.queueMessage(byteCount));
+  }
+
+  /** Returns how long a route has been cut, or 0 if it is not cut. */
+  long getCutNanos(String sender, String receiver) {
+    return isCut(sender, receiver)
+        ? cluster.getNanoTime() - cutStartNanos.getOrDefault(new Route(sender, receiver), 0L)
+        : 0;
   }
 
   void bindAddress(String address, FakeEndpoint endpoint) {
@@ -93,30 +152,50 @@ public final class FakeNetwork {
     return (long) (StrictMath.pow(random.nextDouble(), 3) * (double) faults.maxDelay().toNanos());
   }
 
+  /** One direction of a host's link. */
+  private final class Link {
+    private final LinkConditions conditions;
+    private long idleAtNanos;
+
+    Link(LinkConditions conditions) {
+      this.conditions = conditions;
+    }
+
+    long queueMessage(long byteCount) {
+      long waitNanos = Math.max(0, idleAtNanos - cluster.getNanoTime());
+      long sendNanos = byteCount * 1_000_000_000 / conditions.bytesPerSecond();
+      idleAtNanos = cluster.getNanoTime() + waitNanos + sendNanos;
+      return (byteCount <= PACKET_BYTES ? Math.min(waitNanos, MAX_PACKET_WAIT_NANOS) : waitNanos)
+          + sendNanos
+          + conditions.delay().toNanos()
+          + (drawFault(conditions.lossProbability()) ? RETRANSMISSION_NANOS : 0);
+    }
+  }
+
   /** Keeps the messages of each direction in order, apart from faults. */
   final class Connection {
     private long lastRequestNanos;
     private long lastReplyNanos;
 
-    void sendRequest(FakeNode from, FakeNode to, Request request, FakeLoop loop, Runnable arrival) {
-      lastRequestNanos = Math.max(lastRequestNanos, drawArrivalNanos());
-      Message message = new Message(from.getName(), to.getName(), request, false);
-      sendMessage(message, lastRequestNanos, loop, arrival);
-    }
-
-    void sendReply(FakeNode from, FakeNode to, Request request, FakeLoop loop, Runnable arrival) {
-      lastReplyNanos = Math.max(lastReplyNanos, drawArrivalNanos());
-      Message message = new Message(from.getName(), to.getName(), request, true);
-      sendMessage(message, lastReplyNanos, loop, arrival);
-    }
-
-    private long drawArrivalNanos() {
-      return cluster.getNanoTime() + random.nextLong(MIN_LATENCY_NANOS, MAX_LATENCY_NANOS);
+    void queueMessage(Message message, long byteCount, FakeLoop loop, Runnable arrival) {
+      long arrivalNanos =
+          cluster.getNanoTime()
+              + random.nextLong(MIN_LATENCY_NANOS, MAX_LATENCY_NANOS)
+              + computeTransferNanos(message.sender(), message.receiver(), byteCount);
+      if (message.isReply()) {
+        lastReplyNanos = Math.max(lastReplyNanos, arrivalNanos);
+        sendMessage(message, lastReplyNanos, loop, arrival);
+      } else {
+        lastRequestNanos = Math.max(lastRequestNanos, arrivalNanos);
+        sendMessage(message, lastRequestNanos, loop, arrival);
+      }
     }
 
     private void sendMessage(Message message, long arrivalNanos, FakeLoop loop, Runnable arrival) {
       Duration scriptedDelay = interceptor.interceptMessage(message);
-      if (scriptedDelay == null || drawFault(faults.dropProbability())) {
+      if (scriptedDelay == null
+          || isCut(message.sender(), message.receiver())
+          || drawFault(faults.dropProbability())) {
         return;
       }
       long dueNanos = arrivalNanos + scriptedDelay.toNanos();
