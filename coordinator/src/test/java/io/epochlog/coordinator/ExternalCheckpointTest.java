@@ -11,10 +11,12 @@ import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ExternalCheckpoint;
 import io.epochlog.rpc.proto.GetHistoryRequest;
 import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.RepairTask;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.StagedCutMessage;
+import io.epochlog.rpc.proto.UpdateJobRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -282,6 +284,32 @@ class ExternalCheckpointTest {
     high.stageCut(20);
     assertThat(low.pollCredit(true)).isZero();
     assertThat(coordinator.getJob().getBackpressured()).isTrue();
+  }
+
+  @Test
+  void answersBackpressuredWriterWithinATickOfARiseInItsCredit() {
+    commit(createNext(INITIAL, low.stageCut(50), high.stageCut(50)));
+    assertThat(low.pollCredit(true)).isZero();
+    CompletableFuture<Response> poll =
+        coordinator.sendRequest(
+            Request.newBuilder()
+                .setPollWriter(
+                    PollWriterRequest.newBuilder()
+                        .setWriter(low.id)
+                        .setPollNumber(100)
+                        .setHeldCreditBytes(CAP_BYTES / 2)
+                        .setBackpressured(true)));
+    assertThat(poll).isNotDone();
+
+    coordinator.sendRequest(
+        Request.newBuilder()
+            .setUpdateJob(
+                UpdateJobRequest.newBuilder().setJobName("job").setBacklogCapBytes(2 * CAP_BYTES)));
+    coordinator.runFor(Duration.ofMillis(60));
+
+    assertThat(poll)
+        .isCompletedWithValueMatching(
+            reply -> reply.getPollWriter().getCreditLimitBytes() == CAP_BYTES);
   }
 
   @Test

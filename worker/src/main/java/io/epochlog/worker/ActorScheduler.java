@@ -3,7 +3,7 @@ package io.epochlog.worker;
 import static java.util.Objects.requireNonNull;
 
 import io.epochlog.client.isolation.ConnectorThreads;
-import io.epochlog.client.writer.BarrierWriter;
+import io.epochlog.client.writer.CutWriter;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.core.runtime.TaskExecutor;
@@ -42,7 +42,7 @@ final class ActorScheduler {
   private final GuardedLoop loop;
   private final TaskExecutor executor;
   private final int threadCount;
-  private final BarrierWriter writer;
+  private final CutWriter writer;
   private final SourceOptions options;
   private final List<ScheduledActor> actors;
   private final RowAllowance allowance;
@@ -74,7 +74,7 @@ final class ActorScheduler {
       GuardedLoop loop,
       JobResources resources,
       String threadName,
-      BarrierWriter writer,
+      CutWriter writer,
       List<SourceActor> actors,
       SourceOptions options) {
     this.loop = loop;

@@ -3,8 +3,6 @@ package io.epochlog.worker;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SplitError;
 import io.epochlog.client.writer.ActorWriter;
-import io.epochlog.client.writer.BarrierWriter;
-import io.epochlog.client.writer.InputStatus;
 import io.epochlog.client.writer.WriterContext;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.runtime.GuardedLoop;
@@ -56,9 +54,10 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
     this.options = options;
     loop = context.createGuardedLoop();
     writer = new BarrierWriter(context, assignment, this);
-    actors = createActors(writer.getActors(), assignment.getSplitsList());
+    actors = createActors(writer.getCuts().getActors(), assignment.getSplitsList());
     String jobName = assignment.getJob().getName();
-    scheduler = new ActorScheduler(loop, resources, "write-" + jobName, writer, actors, options);
+    scheduler =
+        new ActorScheduler(loop, resources, "write-" + jobName, writer.getCuts(), actors, options);
     caller = new SourceCaller(loop, resources, "source-" + jobName);
     evictor = new ReaderEvictor(loop, resources, "evict-" + jobName, actors);
   }
@@ -123,6 +122,11 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
   }
 
   @Override
+  public boolean isWaitingForCapacity() {
+    return scheduler.hasReadyActors();
+  }
+
+  @Override
   public InputStatus getInputStatus() {
     int unfinishedSplitCount = 0;
     List<SplitError> errors = new ArrayList<>();
@@ -142,7 +146,6 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
     errors.sort(Comparator.comparing(error -> !error.inputRejected()));
     String message = errors.isEmpty() ? "" : errors.getFirst().message();
     return new InputStatus(
-        scheduler.hasReadyActors(),
         unfinishedSplitCount,
         errors.size() > 1 ? "%s (and %d more)".formatted(message, errors.size() - 1) : message,
         !errors.isEmpty() && errors.getFirst().inputRejected());

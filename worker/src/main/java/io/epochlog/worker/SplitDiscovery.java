@@ -1,7 +1,6 @@
 package io.epochlog.worker;
 
 import io.epochlog.client.connector.Source;
-import io.epochlog.client.writer.BarrierWriter;
 import io.epochlog.core.runtime.GuardedLoop;
 import java.time.Duration;
 import java.util.List;

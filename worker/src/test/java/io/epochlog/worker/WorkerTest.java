@@ -3,9 +3,11 @@ package io.epochlog.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.WriterAssignment;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +49,32 @@ class WorkerTest {
     assertThat(fixture.getSavedRowCount()).isEqualTo(8000);
     assertThat(source.openReaderCount).isEqualTo(2);
     assertThat(source.creationCount).isEqualTo(1);
+  }
+
+  @Test
+  void flushesPartialBuffersShortlyBeforeAnnouncedBarrier() {
+    source.rowsPerSplit = 1;
+    fixture.startGeneration(1, 1);
+    fixture.coordinator.announceBarrier(Duration.ofMillis(900));
+    fixture.runForMillis(800);
+    assertThat(fixture.blobNodes.getAppendCount()).isZero();
+
+    fixture.runForMillis(99);
+
+    assertThat(fixture.blobNodes.getAppendCount()).isEqualTo(3);
+    fixture.completeCheckpoint();
+  }
+
+  @Test
+  void stopsWriterWhosePollIsRefusedPermanently() {
+    fixture.startGeneration(1, 1);
+    assertThat(source.openReaderCount).isEqualTo(1);
+
+    fixture.coordinator.refuseWriters(ErrorCode.INVALID_ARGUMENT);
+    fixture.runForMillis(100);
+
+    assertThat(source.openReaderCount).isZero();
+    assertThat(fixture.worker.getFailure()).isNotDone();
   }
 
   @Test

@@ -119,6 +119,16 @@ public final class CutWriter implements AutoCloseable {
     return budget.getConcurrencyLimit();
   }
 
+  /** Returns the value bytes of the largest recent flush, or of one block. Thread-safe. */
+  public long getPeakFlushBytes() {
+    return budget.getPeakFlushBytes();
+  }
+
+  /** Returns by how much the frames that are not yet durable exceed their share. Thread-safe. */
+  public long getExcessFrameBytes() {
+    return budget.getExcessFrameBytes();
+  }
+
   /** Returns the credit limit, or the bytes used if they are more. */
   public long getHeldCreditBytes() {
     return budget.getHeldCreditBytes();
@@ -127,7 +137,6 @@ public final class CutWriter implements AutoCloseable {
   /** Sets the total of block frame bytes that this writer may produce. It may fall. */
   public void setCreditLimit(long limitBytes) {
     budget.setCreditLimit(limitBytes);
-    listener.handleCapacity();
   }
 
   /** Ends every blob that has a replica on one of {@code nodeIds}, and avoids those nodes. */

@@ -8,14 +8,11 @@ import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.Actor;
-import io.epochlog.rpc.proto.CutReport;
-import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.OpenWriterResponse;
-import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollWriterRequest;
+import io.epochlog.rpc.proto.PollWriterResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
-import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.WriterId;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -27,12 +24,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Consumer;
 
 /**
- * One attempt of an outside engine's writer: it polls for credit, and stages each durable cut with
- * the coordinator. No method waits for the network. Created and closed on its context's loop; the
- * other methods are thread-safe.
+ * One attempt of an outside engine's writer: it stages each durable cut with the coordinator. No
+ * method waits for the network. Created and closed on its context's loop; the other methods are
+ * thread-safe.
  */
 public final class StagingWriter implements AutoCloseable {
   /** Receives a writer's events, on its loop. */
@@ -57,9 +53,6 @@ public final class StagingWriter implements AutoCloseable {
     default void handleStagingLimit(String error) {}
   }
 
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
-
   /**
    * The writer cuts by itself after this long. Only a cut reports ended blobs, which must be closed
    * to be repaired, and a commit covers any number of cuts.
@@ -69,7 +62,7 @@ public final class StagingWriter implements AutoCloseable {
   /** A writer without credit cuts sooner, because rows that are not staged count twice on disk. */
   private static final long BACKPRESSURED_CUT_AGE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final WriterContext context;
+  private final CoordinatorSession session;
   private final Listener listener;
   private final CutWriter cuts;
   private final ActorWriter actor;
@@ -84,7 +77,6 @@ public final class StagingWriter implements AutoCloseable {
   private volatile String error = "";
   private volatile boolean cutHasRows;
   private long lastCutNanos;
-  private long pollNumber;
 
   /**
    * Starts the attempt that an {@code OpenWriterRequest} with the context's identity has opened.
@@ -96,12 +88,12 @@ public final class StagingWriter implements AutoCloseable {
       Schema schema,
       VnodeRange vnodes,
       Listener listener) {
-    this.context = context;
+
     this.listener = listener;
     List<Actor> actors =
         List.of(Actor.newBuilder().setVnodes(VnodeRanges.toMessage(vnodes)).build());
-    cuts =
-        new CutWriter(
+    session =
+        new CoordinatorSession(
             context,
             new WriterPlan(
                 logId,
@@ -112,10 +104,10 @@ public final class StagingWriter implements AutoCloseable {
                 1,
                 List.of(),
                 opened.getBlobsList()),
-            new CutListener());
+            new SessionDriver());
+    cuts = session.getCuts();
     actor = cuts.getActors().get(0);
     lastCutNanos = cuts.loop.getNanoTime();
-    cuts.loop.execute(this::pollCoordinator);
   }
 
   public WriterId getWriterId() {
@@ -182,37 +174,7 @@ public final class StagingWriter implements AutoCloseable {
   /** Drops the rows that are not staged. */
   @Override
   public void close() {
-    cuts.close();
-  }
-
-  private void pollCoordinator() {
-    cutIfDue();
-    PollWriterRequest.Builder poll =
-        PollWriterRequest.newBuilder()
-            .setWriter(getWriterId())
-            .setOwner(listener.getOwner())
-            .setMayExceedStagingLimit(!listener.hasStagingLimit())
-            .setPollNumber(++pollNumber)
-            .setHeldCreditBytes(cuts.getHeldCreditBytes())
-            .setBackpressured(pollNumber > 1 && waitingForCapacity && !cuts.hasCredit())
-            .setError(cuts.getError());
-    callCoordinator(
-        Request.newBuilder().setPollWriter(poll),
-        response -> {
-          cuts.setUnusableNodes(response.getPollWriter().getUnusableNodeIdsList());
-          cuts.setMaxBlobBytes(response.getPollWriter().getMaxBlobBytes());
-          cuts.setCreditLimit(response.getPollWriter().getCreditLimitBytes());
-          error =
-              cuts.hasCredit() || !cuts.getError().isEmpty()
-                  ? cuts.getError()
-                  : "the job is paused, or its backlog has reached the cap or the free disk space";
-          if (!response.getPollWriter().getStagingLimitError().isEmpty()) {
-            error = response.getPollWriter().getStagingLimitError();
-            listener.handleStagingLimit(error);
-          }
-          pollCoordinator();
-        },
-        this::pollCoordinator);
+    session.close();
   }
 
   private void cutIfDue() {
@@ -229,26 +191,9 @@ public final class StagingWriter implements AutoCloseable {
     }
   }
 
-  private ReportPhaseRequest createReport(CutReport cut) {
-    WriterId writer = getWriterId();
-    ReportPhaseRequest.Builder report =
-        ReportPhaseRequest.newBuilder()
-            .setWorker(writer.getWorker())
-            .setCut(cut)
-            .setUploadMicros(
-                TimeUnit.NANOSECONDS.toMicros(cuts.loop.getNanoTime() - cutEndNanos.remove()));
-    report
-        .getPhaseBuilder()
-        .setLogId(writer.getLogId())
-        .setKind(PhaseKind.CHECKPOINT)
-        .setGeneration(writer.getGeneration())
-        .setEpoch(cut.getCutNumber());
-    return report.build();
-  }
-
   private void stageOldestCut() {
-    callCoordinator(
-        Request.newBuilder().setStageCut(durableCuts.element()),
+    session.callCoordinator(
+        Request.newBuilder().setStageCut(durableCuts.element()).build(),
         response -> {
           lastStagedCut = durableCuts.remove().getCut().getCutNumber();
           lastCutNanos = cuts.loop.getNanoTime();
@@ -256,37 +201,37 @@ public final class StagingWriter implements AutoCloseable {
             stageOldestCut();
           }
           listener.handleProgress();
-        },
-        this::stageOldestCut);
-  }
-
-  private void callCoordinator(
-      Request.Builder request, Consumer<Response> onResponse, Runnable retry) {
-    cuts.loop.handleOutcome(
-        context.coordinator.call(request.build(), CALL_TIMEOUT),
-        onResponse,
-        failure -> {
-          RpcException cause = RpcException.convertFailure(failure);
-          switch (cause.getCode()) {
-            case FENCED, INVALID_ARGUMENT, FAILED_PRECONDITION, PERMISSION_DENIED ->
-                stopAsRefused(cause);
-            default -> {
-              error = cause.getError().getMessage();
-              cuts.loop.schedule(RETRY_DELAY, retry);
-            }
-          }
         });
   }
 
-  private void stopAsRefused(RpcException refusal) {
-    close();
-    listener.handleRefusal(refusal);
-  }
-
-  private final class CutListener implements CutWriter.Listener {
+  private final class SessionDriver implements CoordinatorSession.Driver {
     @Override
-    public void handleDurableCut(CutReport report, List<Integer> endedActorIds) {
-      durableCuts.add(createReport(report));
+    public boolean isWaitingForCapacity() {
+      return waitingForCapacity;
+    }
+
+    @Override
+    public void completePoll(PollWriterRequest.Builder poll) {
+      poll.setOwner(listener.getOwner()).setMayExceedStagingLimit(!listener.hasStagingLimit());
+    }
+
+    @Override
+    public void handlePollResponse(PollWriterResponse response) {
+      error =
+          cuts.hasCredit() || !cuts.getError().isEmpty()
+              ? cuts.getError()
+              : "the job is paused, or its backlog has reached the cap or the free disk space";
+      if (!response.getStagingLimitError().isEmpty()) {
+        error = response.getStagingLimitError();
+        listener.handleStagingLimit(error);
+      }
+      cutIfDue();
+    }
+
+    @Override
+    public void handleDurableCut(ReportPhaseRequest.Builder report) {
+      long uploadNanos = cuts.loop.getNanoTime() - cutEndNanos.remove();
+      durableCuts.add(report.setUploadMicros(TimeUnit.NANOSECONDS.toMicros(uploadNanos)).build());
       if (durableCuts.size() == 1) {
         stageOldestCut();
       }
@@ -298,12 +243,13 @@ public final class StagingWriter implements AutoCloseable {
     }
 
     @Override
-    public void handleFenced() {
-      stopAsRefused(
-          new RpcException(
-              ErrorCode.FENCED,
-              "writer attempt %d was closed or superseded; restore the last checkpoint and open a new writer"
-                  .formatted(getWriterId().getGeneration())));
+    public void handleRetry(RpcException failure) {
+      error = failure.getError().getMessage();
+    }
+
+    @Override
+    public void handleRefusal(RpcException refusal) {
+      listener.handleRefusal(refusal);
     }
   }
 }

@@ -4,8 +4,12 @@ import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.Schemas;
+import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.Actor;
 import io.epochlog.rpc.proto.BlobPlacement;
+import io.epochlog.rpc.proto.PhaseId;
+import io.epochlog.rpc.proto.WriterAssignment;
 import java.util.List;
 
 /**
@@ -32,5 +36,19 @@ public record WriterPlan(
           "nextSequences has %d entries; expected 0 or one for each vnode of %s"
               .formatted(nextSequences.size(), vnodes));
     }
+  }
+
+  /** Returns the plan of a worker's writer. */
+  public static WriterPlan fromAssignment(WriterAssignment assignment) {
+    PhaseId phase = assignment.getStartPhase();
+    return new WriterPlan(
+        LogId.parse(phase.getLogId()),
+        new Generation(phase.getGeneration()),
+        Schemas.fromMessage(assignment.getJob().getSchema()),
+        VnodeRanges.fromMessage(assignment.getVnodes()),
+        assignment.getActorsList(),
+        phase.getEpoch(),
+        assignment.getNextSequencesList(),
+        List.of());
   }
 }

@@ -63,18 +63,6 @@ class CutTest {
   }
 
   @Test
-  void flushesPartialBuffersShortlyBeforeAnnouncedBarrier() {
-    fixture.appendRow(0, 10);
-    fixture.coordinator.announceBarrier(Duration.ofMillis(900));
-    fixture.runForMillis(800);
-    assertThat(fixture.blobNodes.getAppendCount()).isZero();
-
-    fixture.runForMillis(99);
-    assertThat(fixture.blobNodes.getAppendCount()).isEqualTo(3);
-    fixture.completeCheckpoint();
-  }
-
-  @Test
   void separatesBlocksOfNextCutThatPrecedeIndex() {
     fixture.cutsAtBarrier = false;
     fixture.appendBlocks(2);

@@ -13,8 +13,13 @@ import io.epochlog.fake.write.ScriptedCoordinator;
 import io.epochlog.fake.write.WriterAssignments;
 import io.epochlog.rpc.CoordinatorClient;
 import io.epochlog.rpc.Endpoint;
+import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.BlobExtent;
 import io.epochlog.rpc.proto.CutReport;
+import io.epochlog.rpc.proto.PollWriterRequest;
+import io.epochlog.rpc.proto.PollWriterResponse;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import java.time.Duration;
@@ -28,7 +33,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** A writer with two actors, which the test thread runs, and scripted peers. */
-final class WriterFixture implements BarrierWriter.Listener, AutoCloseable {
+final class WriterFixture implements CoordinatorSession.Driver, AutoCloseable {
   static final BufferOptions BUFFERS =
       new BufferOptions(4096, 1, 1 << 20, 1 << 20, 1 << 20, 64 << 20, 1000);
   static final UploadOptions UPLOADS = createUploadOptions(512 << 20, 256);
@@ -39,12 +44,14 @@ final class WriterFixture implements BarrierWriter.Listener, AutoCloseable {
   final MemoryBlobNodes blobNodes;
   final ScriptedCoordinator coordinator;
   final FakeNode node;
-  final BarrierWriter writer;
+  final CutWriter writer;
   boolean fenced;
   boolean cutsAtBarrier = true;
   private final List<Throwable> failures = new ArrayList<>();
   private final Random payloads = new Random(1);
   private final Map<Long, List<Long>> expectedIdsByEpoch = new TreeMap<>();
+  private final CoordinatorSession session;
+  private long barrierEpoch;
   private long nextId;
   private long nextEpoch = FIRST_EPOCH;
 
@@ -68,7 +75,10 @@ final class WriterFixture implements BarrierWriter.Listener, AutoCloseable {
             uploads,
             failures::add);
     WriterAssignment.Builder assignment = WriterAssignments.createAssignment(3, FIRST_EPOCH, 2);
-    writer = new BarrierWriter(context, assignment.setNextSequences(0, 700).build(), this);
+    session =
+        new CoordinatorSession(
+            context, WriterPlan.fromAssignment(assignment.setNextSequences(0, 700).build()), this);
+    writer = session.getCuts();
     runForMillis(100);
   }
 
@@ -184,31 +194,36 @@ final class WriterFixture implements BarrierWriter.Listener, AutoCloseable {
   }
 
   @Override
-  public void handleBarrier(long epoch) {
-    if (cutsAtBarrier) {
-      writer.getActors().forEach(actor -> actor.endCut(List.of(), false));
-    }
+  public boolean isWaitingForCapacity() {
+    return true;
   }
 
   @Override
-  public void prepareForBarrier(Runnable onFlushed) {
-    writer.getActors().forEach(ActorWriter::flushRows);
-    onFlushed.run();
+  public void completePoll(PollWriterRequest.Builder poll) {
+    poll.setBarrierEpoch(barrierEpoch);
+  }
+
+  @Override
+  public void handlePollResponse(PollWriterResponse response) {
+    if (response.getBarrierEpoch() > barrierEpoch && cutsAtBarrier) {
+      writer.getActors().forEach(actor -> actor.endCut(List.of(), false));
+    }
+    barrierEpoch = response.getBarrierEpoch();
+  }
+
+  @Override
+  public void handleDurableCut(ReportPhaseRequest.Builder report) {
+    session.callCoordinator(Request.newBuilder().setReportPhase(report).build(), response -> {});
   }
 
   @Override
   public void handleCapacity() {}
 
   @Override
-  public void setRowRate(double rowsPerSecond) {}
+  public void handleRetry(RpcException failure) {}
 
   @Override
-  public InputStatus getInputStatus() {
-    return new InputStatus(true, 4, "", false);
-  }
-
-  @Override
-  public void handleFenced() {
+  public void handleRefusal(RpcException refusal) {
     fenced = true;
   }
 

@@ -1,24 +1,17 @@
 package io.epochlog.coordinator.state;
 
 import static io.epochlog.coordinator.state.Refusals.require;
-import static java.util.Objects.requireNonNull;
 
 import io.epochlog.coordinator.phase.PhaseTracker;
 import io.epochlog.coordinator.phase.ReportResult;
-import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.proto.CommitCheckpoint;
-import io.epochlog.rpc.proto.BlobExtent;
 import io.epochlog.rpc.proto.CheckpointRecord;
-import io.epochlog.rpc.proto.CutReport;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
-import io.epochlog.rpc.proto.VnodeCounts;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /** Applies a checkpoint, after checking all of it against the previous one and the plan. */
 final class CheckpointCommitter {
@@ -26,10 +19,7 @@ final class CheckpointCommitter {
   private final BlobTable blobs;
   private final CommitCheckpoint command;
   private final boolean inputEnded;
-  private final CheckpointRecord checkpoint;
-
-  /** In id order, in which the blob table is fastest to update. */
-  private final SortedMap<Long, BlobRecord> grownBlobs = new TreeMap<>();
+  private final PendingEpoch epoch;
 
   /**
    * Checks {@code command}, and computes its records. The state must not change until {@link
@@ -41,22 +31,19 @@ final class CheckpointCommitter {
     this.command = command;
     checkCommand();
     inputEnded = hasInputEnded();
-    checkpoint = createRecord();
-    command.getReportsList().forEach(report -> growBlobs(report.getCut()));
+    epoch =
+        new PendingEpoch(
+            log,
+            blobs,
+            CheckpointRecord.newBuilder()
+                .setEpoch(command.getPhase().getEpoch())
+                .setGeneration(command.getPhase().getGeneration())
+                .setDueAtMs(command.getDueAtMs()),
+            command.getReportsList().stream().map(ReportPhaseRequest::getCut).toList());
   }
 
   void commitCheckpoint() {
-    grownBlobs.values().forEach(blobs::replaceGrownBlob);
-    for (ReportPhaseRequest report : command.getReportsList()) {
-      CutReport cut = report.getCut();
-      log.getSaved().addCounts(cut.getCounts(), 0);
-      cut.getClosedBlobIdsList().forEach(blobs::closeBlob);
-      log.getSplits().setOffsets(cut.getOffsets());
-    }
-    log.recordCheckpoint(checkpoint, command.getNextDueAtMs(), inputEnded);
-    if (log.hasInputEnded()) {
-      blobs.closeBlobs(log);
-    }
+    epoch.commitEpoch(command.getNextDueAtMs(), inputEnded);
   }
 
   private void checkCommand() {
@@ -88,35 +75,6 @@ final class CheckpointCommitter {
         "epoch %d lacks the reports of actors %s",
         phase.getEpoch(),
         tracker.getMissingActors().keySet());
-  }
-
-  private void growBlobs(CutReport cut) {
-    for (BlobExtent extent : cut.getExtentsList()) {
-      BlobRecord previous =
-          grownBlobs.getOrDefault(
-              extent.getBlobId(), requireNonNull(blobs.findBlob(extent.getBlobId())));
-      grownBlobs.put(
-          extent.getBlobId(), BlobTable.growBlob(previous, extent, cut.getCutNumber(), checkpoint));
-    }
-  }
-
-  private CheckpointRecord createRecord() {
-    long rowCount = 0;
-    long storedBytes = 0;
-    for (ReportPhaseRequest report : command.getReportsList()) {
-      VnodeCounts counts = report.getCut().getCounts();
-      for (int i = 0; i < counts.getVnodesCount(); i++) {
-        rowCount += counts.getRowCounts(i);
-        storedBytes += counts.getStoredBytes(i);
-      }
-    }
-    return CheckpointRecord.newBuilder()
-        .setEpoch(command.getPhase().getEpoch())
-        .setGeneration(command.getPhase().getGeneration())
-        .setDueAtMs(command.getDueAtMs())
-        .setRowCount(rowCount)
-        .setStoredBytes(storedBytes)
-        .build();
   }
 
   /** The input ends when every actor has ended, and no split was added after they started. */

@@ -25,6 +25,7 @@ import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.StagedCutMessage;
 import io.epochlog.rpc.proto.VnodeRangeMessage;
 import io.epochlog.rpc.proto.WriterId;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -172,33 +173,20 @@ public final class ExternalLog {
         checkpoint.getCutsList().stream().map(this::getStagingAttempt).toList();
     checkCoverage(checkpoint, committing);
 
-    VnodeCounters saved = log.getSaved();
-    long previousRows = saved.getTotalRows();
-    long previousBytes = saved.getTotalBytes();
-    CheckpointRecord record =
+    CheckpointRecord.Builder header =
         CheckpointRecord.newBuilder()
             .setEpoch(checkpoint.getId().getEpoch())
             .setDigest(checkpoint.getId().getDigest())
             .setGeneration(committing.stream().mapToLong(Attempt::getNumber).max().orElseThrow())
             .setDueAtMs(command.getReceivedAtMs())
-            .setCompletedAtMs(command.getReceivedAtMs())
-            .build();
+            .setCompletedAtMs(command.getReceivedAtMs());
+    List<CutReport> cuts = new ArrayList<>();
     for (int i = 0; i < committing.size(); i++) {
-      for (CutReport cut : committing.get(i).takeCuts(checkpoint.getCuts(i).getCutNumber())) {
-        saved.addCounts(cut.getCounts(), 0);
-        cut.getExtentsList()
-            .forEach(extent -> blobs.commitExtent(extent, cut.getCutNumber(), record));
-        cut.getExtentsList().forEach(blobs::releaseExtent);
-      }
+      cuts.addAll(committing.get(i).takeCuts(checkpoint.getCuts(i).getCutNumber()));
     }
+    new PendingEpoch(log, blobs, header, cuts).commitEpoch(0, false);
+    cuts.forEach(cut -> cut.getExtentsList().forEach(blobs::releaseExtent));
     discardSupersededAttempts(committing);
-    log.recordCheckpoint(
-        record.toBuilder()
-            .setRowCount(saved.getTotalRows() - previousRows)
-            .setStoredBytes(saved.getTotalBytes() - previousBytes)
-            .build(),
-        0,
-        false);
   }
 
   /** A sink that release 0.1.0 stored has no list of requirements. */

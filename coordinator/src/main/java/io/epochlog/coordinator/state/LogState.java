@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.state;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.epochlog.coordinator.state.Refusals.require;
 
 import io.epochlog.coordinator.proto.LogRecord;
@@ -211,6 +212,11 @@ public final class LogState {
   }
 
   void recordCheckpoint(CheckpointRecord checkpoint, long nextDueAtMillis, boolean inputEnded) {
+    checkState(
+        checkpoint.getEpoch() > committedEpoch,
+        "epoch %s is not above the committed epoch %s",
+        checkpoint.getEpoch(),
+        committedEpoch);
     history.addRecord(checkpoint);
     committedEpoch = checkpoint.getEpoch();
     nextEpoch = committedEpoch + 1;

@@ -71,6 +71,15 @@ public final class CommandQueue {
     return result;
   }
 
+  /**
+   * Like {@link #submitCommand}, but shares an entry with later commands of the loop's current
+   * task.
+   */
+  public CompletableFuture<CommandResult> submitBatched(Command.Builder command) {
+    term.getLoop().execute(this::flushCommands);
+    return deferCommand(command);
+  }
+
   /** Like {@link #submitCommand}, for a checkpoint that is serialized as {@code encoded}. */
   public CompletableFuture<CommandResult> submitCheckpoint(
       CommitCheckpoint checkpoint, ByteString encoded) {

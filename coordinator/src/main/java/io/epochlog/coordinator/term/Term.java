@@ -26,6 +26,9 @@ public final class Term {
   /** A gap between ticks counts for at most this many tick intervals. */
   private static final int MAX_TICKS_PER_GAP = 4;
 
+  /** With two, a checkpoint rarely waits for that of another job, and a burst is still batched. */
+  private static final int SHARED_ENTRIES_IN_FLIGHT = 2;
+
   private final EventLoop loop;
   private final RandomGenerator random;
   private final ReplicatedLog log;
@@ -33,6 +36,7 @@ public final class Term {
   private final MetadataStateMachine stateMachine;
   private final Logger eventLogger;
   private final Queue<ClusterEvent> events = EvictingQueue.create(MAX_EVENT_COUNT);
+  private final CommandQueue sharedCommands = new CommandQueue(this, SHARED_ENTRIES_IN_FLIGHT);
   private long lastTickNanos;
   private long activeNanos;
   private long assignmentVersion;
@@ -87,6 +91,14 @@ public final class Term {
 
   public ReplicatedLog getLog() {
     return log;
+  }
+
+  /**
+   * Returns the queue that batches the generations and checkpoints of all jobs. A caller must not
+   * submit a command that depends on one of its own that is still in flight.
+   */
+  public CommandQueue getSharedCommands() {
+    return sharedCommands;
   }
 
   public CoordinatorOptions getOptions() {

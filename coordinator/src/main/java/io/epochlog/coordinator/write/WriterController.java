@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.write;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.epochlog.coordinator.blobs.BlobNodeRegistry;
@@ -14,7 +15,9 @@ import io.epochlog.coordinator.proto.Plan;
 import io.epochlog.coordinator.proto.StartGeneration;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.CommandQueue;
+import io.epochlog.coordinator.term.LongPolls;
 import io.epochlog.coordinator.term.PhaseReports;
+import io.epochlog.coordinator.term.PollTimeouts;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
 import io.epochlog.core.runtime.ScheduledTask;
@@ -30,6 +33,7 @@ import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.rpc.proto.WriterId;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -38,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Drives the writers of one log. With no generation it starts one; with a generation it issues
  * barriers and commits checkpoints. A failure drops the generation, which aborts its open epochs; a
- * rescale drops it just after a checkpoint. One command is in flight at a time.
+ * rescale drops it just after a checkpoint. {@link WriterState} lists the transitions.
  *
  * <p>A controller never adopts a generation that it did not start, because it cannot know which
  * barriers that generation has seen.
@@ -56,11 +60,10 @@ public final class WriterController {
   private final BarrierSchedule schedule;
   private final VnodeLoadMeter loads;
   private final WriterFailureDetector failureDetector;
-  private @Nullable WriterGeneration generation;
+  private final LongPolls reportReplies;
+  private WriterState state = new WriterState.Idle();
   private @Nullable ScheduledTask barrierTimer;
-  private boolean commandInFlight;
-  private boolean finalBarrierIssued;
-  private long barrierCutNanos;
+  private long rollbackCount;
 
   /** Creates a controller that starts a generation on a later {@link #advanceState}. */
   public WriterController(
@@ -76,9 +79,12 @@ public final class WriterController {
     blobNodes = blobs.getNodes();
     disks = blobs.getDisks();
     this.listener = listener;
-    commands = new CommandQueue(term);
+    commands = term.getSharedCommands();
     completions = new CompletionRecorder(term, log, backgroundCommands);
-    polls = new WriterPolls(term, log, blobNodes);
+    polls =
+        new WriterPolls(
+            term, log, blobs, term.getOptions().pollTimeouts()::getWriterTimeout, new PollDriver());
+    reportReplies = new LongPolls(term.getLoop(), PollTimeouts.SHORT_TIMEOUT);
     schedule = new BarrierSchedule(term.getLoop(), log);
     loads = new VnodeLoadMeter(term, log);
     failureDetector = new WriterFailureDetector(term, log, workers, blobNodes);
@@ -88,67 +94,60 @@ public final class WriterController {
    * Checks timeouts and takes the next step. Called on each tick and after a change of settings.
    */
   public void advanceState() {
-    polls.releaseDuePolls(getAvailableBytes());
-    if (generation != null && generation.getSessions().canUnblockAnyWriter(getAvailableBytes())) {
-      polls.releaseLowCreditPolls();
-    }
-    loads.sampleLoads();
-    if (term.isStopped() || commandInFlight) {
+    if (term.isStopped() || !log.getSpec().hasSource()) {
       return;
     }
-    if (generation != null) {
-      failureDetector.detectFailure(generation).ifPresent(this::abortGeneration);
+    polls.releaseDuePolls();
+    reportReplies.releaseExpired();
+    loads.sampleLoads();
+    if (state instanceof WriterState.Active active && !(state instanceof WriterState.Committing)) {
+      failureDetector.detectFailure(active.generation()).ifPresent(this::abortGeneration);
     }
-    if (generation == null) {
-      startGeneration(PhaseKind.RECOVERY);
-    } else if (!generation.hasStarted()) {
-      if (needsRescale()) {
-        startGeneration(PhaseKind.RESCALE);
-      }
-    } else if (generation.areReportsComplete()) {
-      commitCheckpoint(generation);
-    } else if (generation.findOpenPhase() == null) {
-      issueBarrierWhenDue(generation);
+    if (state instanceof WriterState.Starting(WriterGeneration current) && current.hasStarted()) {
+      changeState(new WriterState.Running(current));
+    }
+    switch (state) {
+      case WriterState.Idle _ -> startGeneration(PhaseKind.RECOVERY);
+      case WriterState.Starting _ when needsRescale() -> startGeneration(PhaseKind.RESCALE);
+      case WriterState.Running(WriterGeneration current) -> issueBarrierWhenDue(current);
+      case WriterState.Cutting(WriterGeneration current) when current.areReportsComplete() ->
+          commitCheckpoint(current);
+      default -> {}
     }
   }
 
   /** Ends the controller, because its term or its log has ended. */
   public void stop() {
-    generation = null;
-    commandInFlight = true;
-    cancelBarrierTimer();
+    changeState(new WriterState.Stopped());
     polls.failAll();
+    reportReplies.failAll();
   }
 
   /** Returns the writer that {@code worker} should run, if any. */
   public Optional<WriterAssignment> findAssignment(WorkerIdentity worker) {
-    return Optional.ofNullable(generation)
-        .map(current -> current.getSessions().findSession(worker))
-        .map(WriterSessions.Session::getAssignment);
+    return Optional.ofNullable(findGeneration())
+        .map(current -> current.getSessions().findWriter(worker))
+        .map(WriterSessions.Writer::assignment);
   }
 
   /** Returns the assignment of a running writer, and refuses any other caller. */
   public WriterAssignment getAssignment(WriterId writer) {
-    return getSession(writer).getAssignment();
+    return getWriter(writer).assignment();
   }
 
   /** Answers a writer's poll with the last barrier and its credit. */
   public CompletableFuture<PollWriterResponse> pollWriter(PollWriterRequest poll) {
-    WriterSessions.Session session = getSession(poll.getWriter());
-    WriterGeneration current = requireNonNull(generation);
-    current.getSessions().recordPoll(session, poll);
-    boolean isFirstPoll = poll.getPollNumber() <= 1;
-    return polls.answerPoll(
-        session,
-        isFirstPoll
-            || current.getBarrierEpoch() > poll.getBarrierEpoch()
-            || current.getSessions().canUnblockWriter(session, getAvailableBytes()),
-        () -> createPollResponse(poll.getWriter()));
+    WriterSession session = getWriter(poll.getWriter()).session();
+    WriterGeneration current = requireNonNull(findGeneration());
+    PollWriterRequest previous = session.getLastPoll();
+    polls.recordPoll(session, poll);
+    current.getSessions().countSplits(previous, session.getLastPoll());
+    return polls.answerPoll(session, poll, current.getBarrierEpoch() > poll.getBarrierEpoch());
   }
 
   /** Counts a report of this log's writers. */
   public ReportResult recordReport(ReportPhaseRequest report) {
-    WriterGeneration current = generation;
+    WriterGeneration current = findGeneration();
     if (current == null) {
       return new ReportResult.Rejected(RejectionReason.NO_OPEN_PHASE);
     }
@@ -160,21 +159,30 @@ public final class WriterController {
     return result;
   }
 
-  /** Answers a report that {@link #recordReport} has just accepted for the open checkpoint. */
+  /**
+   * Answers a report that {@link #recordReport} has just accepted for the open checkpoint. In a
+   * large cluster, the reply waits until that checkpoint has ended.
+   */
   public CompletableFuture<ReportPhaseResponse> answerAcceptedCut() {
-    return polls.answerAcceptedCut();
+    return reportReplies.answerPoll(
+        !term.getOptions().pollTimeouts().shouldHoldReportReplies(polls.getCreditHolders().size()),
+        ReportPhaseResponse::getDefaultInstance);
   }
 
   /** Returns whether a checkpoint is between its barrier and its commit. */
   public boolean isCheckpointOpen() {
-    return generation != null && generation.hasStarted() && generation.findOpenPhase() != null;
+    return state instanceof WriterState.Cutting || state instanceof WriterState.Committing;
   }
 
   /** Returns whether the open checkpoint's barrier is about to be cut, or has just been cut. */
   public boolean isCutInProgress() {
-    long elapsedNanos = term.getLoop().getNanoTime() - barrierCutNanos;
+    if (!isCheckpointOpen()) {
+      return false;
+    }
+    long elapsedNanos =
+        term.getLoop().getNanoTime() - requireNonNull(findGeneration()).getBarrierCutNanos();
     long tickNanos = term.getOptions().tickInterval().toNanos();
-    return isCheckpointOpen() && elapsedNanos > -tickNanos / 4 && elapsedNanos < tickNanos;
+    return elapsedNanos > -tickNanos / 4 && elapsedNanos < tickNanos;
   }
 
   /** Returns 0 during a checkpoint, and {@link Long#MAX_VALUE} while no writers are running. */
@@ -192,52 +200,47 @@ public final class WriterController {
 
   /** Returns whether the writers of a generation have all started. */
   public boolean isRunning() {
-    return generation != null && generation.hasStarted();
+    return state instanceof WriterState.Running || isCheckpointOpen();
   }
 
   /** Adds the missing actors and the writers' conditions to {@code status}. */
   public void describeWriters(JobStatus.Builder status) {
-    if (generation != null) {
+    status.setRollbackCount(rollbackCount);
+    if (state instanceof WriterState.Active active) {
       status.addAllWaitingFor(
-          PhaseReports.describeMissingActors(generation.findOpenPhase(), "writer"));
-      generation.getSessions().describeWriters(status);
+          PhaseReports.describeMissingActors(active.generation().findOpenPhase(), "writer"));
+      polls.getCreditHolders().forEach(session -> session.describeWriter(status));
     }
   }
 
-  private WriterSessions.Session getSession(WriterId writer) {
-    WriterSessions.Session session =
-        generation != null && generation.getNumber() == writer.getGeneration()
-            ? generation.getSessions().findSession(writer.getWorker())
+  private void changeState(WriterState next) {
+    checkState(
+        state.canChangeTo(next),
+        "job %s cannot change from %s to %s",
+        log.getSpec().getName(),
+        state,
+        next);
+    state = next;
+    if (barrierTimer != null) {
+      barrierTimer.cancel();
+      barrierTimer = null;
+    }
+  }
+
+  private @Nullable WriterGeneration findGeneration() {
+    return state instanceof WriterState.Active active ? active.generation() : null;
+  }
+
+  private WriterSessions.Writer getWriter(WriterId id) {
+    WriterGeneration current = findGeneration();
+    WriterSessions.Writer writer =
+        current != null && current.getNumber() == id.getGeneration()
+            ? current.getSessions().findWriter(id.getWorker())
             : null;
-    if (session == null) {
-      throw Term.createStaleCallerError(writer.getGeneration(), log.getWriters().getGeneration());
+    if (writer == null) {
+      throw Term.createStaleCallerError(id.getGeneration(), log.getWriters().getGeneration());
     }
-    return session;
-  }
-
-  private PollWriterResponse createPollResponse(WriterId writer) {
-    WriterSessions.Session session = getSession(writer);
-    WriterGeneration current = requireNonNull(generation);
-    return PollWriterResponse.newBuilder()
-        .setBarrierEpoch(current.getBarrierEpoch())
-        .setBarrierDelayUs(
-            Math.max(0, Math.ceilDiv(barrierCutNanos - term.getLoop().getNanoTime(), 1_000)))
-        .setNextBarrierInMs(Math.max(0, TimeUnit.NANOSECONDS.toMillis(schedule.getNanosUntilDue())))
-        .setCreditLimitBytes(current.getSessions().grantCredit(session, getAvailableBytes()))
-        .setMaxBlobBytes(disks.getMaxBlobBytes(log, current.getSessions().getWriterCount()))
-        .addAllUnusableNodeIds(blobNodes.getUnusableNodeIds())
-        .setRowsPerSecond(
-            log.getSpec().getSource().getRowsPerSecond()
-                * current.getSessions().getSourceShare(session))
-        .build();
-  }
-
-  private long getAvailableBytes() {
-    return log.isPaused()
-        ? 0
-        : Math.min(
-            log.getSpec().getBacklogCapBytes() - log.getBacklogBytes(),
-            disks.getAvailableBytes(log));
+    return writer;
   }
 
   private void abortGeneration(String cause) {
@@ -248,15 +251,16 @@ public final class WriterController {
             + log.getCommittedEpoch()
             + ": "
             + cause);
+    rollbackCount += state instanceof WriterState.Active ? 1 : 0;
     schedule.recordAbort();
     dropGeneration();
   }
 
   private void dropGeneration() {
-    generation = null;
-    cancelBarrierTimer();
+    changeState(new WriterState.Idle());
+    polls.setCreditHolders(List.of());
     polls.releaseAll();
-    polls.releaseReportReplies();
+    reportReplies.releaseAll();
   }
 
   private boolean needsRescale() {
@@ -282,7 +286,9 @@ public final class WriterController {
         || workers.isWaitingForWorkers(log.getWriters().getPlan())) {
       return;
     }
-    dropGeneration();
+    if (state instanceof WriterState.Active) {
+      dropGeneration();
+    }
     Plan.Builder plan =
         createPlanner()
             .planWriters(
@@ -290,8 +296,9 @@ public final class WriterController {
             .setColumnCount(log.getSpec().getSchema().getColumnsCount())
             .setSplitCount(log.getSplits().getSplitCount());
     long number = log.getWriters().getGeneration().value() + 1;
+    changeState(new WriterState.Planned());
     awaitCommand(
-        commands.submitCommand(
+        commands.submitBatched(
             Command.newBuilder()
                 .setStartGeneration(
                     StartGeneration.newBuilder()
@@ -299,8 +306,13 @@ public final class WriterController {
                         .setGeneration(number)
                         .setPlan(plan))),
         () -> {
-          generation = new WriterGeneration(term, log, kind);
-          finalBarrierIssued = false;
+          if (log.getWriters().getGeneration().value() != number) {
+            abortGeneration("a change of the job replaced the generation");
+            return;
+          }
+          WriterGeneration started = new WriterGeneration(term, log, kind);
+          changeState(new WriterState.Starting(started));
+          polls.setCreditHolders(started.getSessions().listSessions());
           term.invalidateAssignments();
           term.recordEvent(
               "job "
@@ -318,15 +330,14 @@ public final class WriterController {
   /** A rescale and the end of the input do not wait for the rest of the interval. */
   private void issueBarrierWhenDue(WriterGeneration current) {
     schedule.startIfNew();
-    boolean isFinal = !finalBarrierIssued && current.getSessions().haveSplitsEnded();
+
     int writerCount = current.getSessions().getWriterCount();
     long waitNanos = schedule.getNanosUntilAnnouncement(writerCount);
-    if (isFinal || waitNanos <= 0 || needsRescale()) {
-      cancelBarrierTimer();
-      finalBarrierIssued |= isFinal;
-      barrierCutNanos = schedule.chooseCutNanos(writerCount);
-      schedule.recordBarrier(barrierCutNanos);
-      current.openCheckpoint();
+    if (current.needsFinalBarrier() || waitNanos <= 0 || needsRescale()) {
+      long cutNanos = schedule.chooseCutNanos(writerCount);
+      schedule.recordBarrier(cutNanos);
+      current.openCheckpoint(cutNanos);
+      changeState(new WriterState.Cutting(current));
       polls.releaseAll();
     } else if (barrierTimer == null) {
       barrierTimer =
@@ -340,28 +351,23 @@ public final class WriterController {
     }
   }
 
-  private void cancelBarrierTimer() {
-    if (barrierTimer != null) {
-      barrierTimer.cancel();
-      barrierTimer = null;
-    }
-  }
-
   private void commitCheckpoint(WriterGeneration current) {
     // Before the commit, so that no sweep sees the new lengths without knowing that they are new.
     current
         .getReports()
         .forEach(report -> blobNodes.recordGrowth(report.getCut().getExtentsList()));
+    changeState(new WriterState.Committing(current));
     awaitCommand(current.submitCommit(commands, schedule), () -> completeCheckpoint(current));
   }
 
   private void completeCheckpoint(WriterGeneration current) {
     completions.recordCompletion(current.getBarrierEpoch());
-    current.closeCheckpoint();
+    current.closeCheckpoint(polls);
+    changeState(new WriterState.Running(current));
     schedule.recordCheckpoint();
     listener.recordCheckpoint(
-        log, Duration.ofNanos(term.getLoop().getNanoTime() - barrierCutNanos));
-    polls.releaseReportReplies();
+        log, Duration.ofNanos(term.getLoop().getNanoTime() - current.getBarrierCutNanos()));
+    reportReplies.releaseAll();
     if (log.hasInputEnded()) {
       term.recordEvent(
           "job "
@@ -376,13 +382,14 @@ public final class WriterController {
   }
 
   private void awaitCommand(CompletableFuture<CommandResult> result, Runnable onApplied) {
-    commandInFlight = true;
+
     result.whenComplete(
         (_, failure) -> {
-          if (term.isStopped() || !log.equals(term.getState().findLog(log.getId().toString()))) {
+          if (state instanceof WriterState.Stopped
+              || !log.equals(term.getState().findLog(log.getId().toString()))) {
             return;
           }
-          commandInFlight = false;
+
           if (failure == null) {
             onApplied.run();
             advanceState();
@@ -391,5 +398,35 @@ public final class WriterController {
             term.invalidateAssignments();
           }
         });
+  }
+
+  private final class PollDriver implements WriterPolls.Driver {
+    @Override
+    public WriterSession getSession(WriterId writer) {
+      return getWriter(writer).session();
+    }
+
+    @Override
+    public long getAvailableBytes() {
+      return log.isPaused()
+          ? 0
+          : Math.min(
+              log.getSpec().getBacklogCapBytes() - log.getBacklogBytes(),
+              disks.getAvailableBytes(log));
+    }
+
+    @Override
+    public void completeResponse(WriterSession session, PollWriterResponse.Builder response) {
+      WriterGeneration current = requireNonNull(findGeneration());
+      long cutDelayNanos = current.getBarrierCutNanos() - term.getLoop().getNanoTime();
+      response
+          .setBarrierEpoch(current.getBarrierEpoch())
+          .setBarrierDelayUs(Math.max(0, Math.ceilDiv(cutDelayNanos, 1_000)))
+          .setNextBarrierInMs(
+              Math.max(0, TimeUnit.NANOSECONDS.toMillis(schedule.getNanosUntilDue())))
+          .setRowsPerSecond(
+              log.getSpec().getSource().getRowsPerSecond()
+                  * current.getSessions().getSourceShare(session));
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.write;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -14,6 +15,7 @@ import io.epochlog.coordinator.term.Term;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.VnodeCounts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +39,8 @@ final class WriterGeneration {
   private @Nullable PhaseTracker openCheckpoint;
   private @Nullable PhaseTracker lastCheckpoint;
   private long barrierEpoch;
+  private long barrierCutNanos;
+  private boolean finalBarrierIssued;
   private long phaseStartActiveNanos;
 
   /** Opens the start phase of the log's current generation. */
@@ -51,6 +55,7 @@ final class WriterGeneration {
             .setEpoch(log.getNextEpoch().value())
             .build();
     sessions = new WriterSessions(term, log, startPhase);
+    barrierCutNanos = term.getLoop().getNanoTime();
     startTracker = log.getWriters().createTracker(startPhase);
     phaseStartActiveNanos = term.getActiveNanos();
   }
@@ -85,7 +90,21 @@ final class WriterGeneration {
     return openCheckpoint != null && openCheckpoint.isComplete();
   }
 
-  void openCheckpoint() {
+  /** Returns when the last barrier was or will be cut. */
+  long getBarrierCutNanos() {
+    return barrierCutNanos;
+  }
+
+  /** Returns whether all splits have ended, and no barrier has been issued since. */
+  boolean needsFinalBarrier() {
+    return !finalBarrierIssued && sessions.haveSplitsEnded();
+  }
+
+  void openCheckpoint(long cutNanos) {
+    checkState(
+        findOpenPhase() == null, "a barrier follows epoch %s while a phase is open", barrierEpoch);
+    barrierCutNanos = cutNanos;
+    finalBarrierIssued |= sessions.haveSplitsEnded();
     barrierEpoch = log.getNextEpoch().value();
     openCheckpoint =
         log.getWriters()
@@ -135,8 +154,18 @@ final class WriterGeneration {
         header.toByteString().concat(encodedReports));
   }
 
-  void closeCheckpoint() {
-    reports.forEach(sessions::recordCommit);
+  /** Ends the committed checkpoint, and moves its bytes from the credit to the backlog. */
+  void closeCheckpoint(WriterPolls polls) {
+    checkState(areReportsComplete(), "epoch %s is closed before all its reports", barrierEpoch);
+    for (ReportPhaseRequest report : reports) {
+      VnodeCounts counts = report.getCut().getCounts();
+      long byteCount = 0;
+      for (int i = 0; i < counts.getStoredBytesCount(); i++) {
+        byteCount += counts.getStoredBytes(i);
+      }
+      polls.recordStoredBytes(
+          requireNonNull(sessions.findWriter(report.getWorker())).session(), byteCount);
+    }
     reports.clear();
     encodedReports = ByteString.EMPTY;
     lastCheckpoint = openCheckpoint;

@@ -1,97 +1,162 @@
 package io.epochlog.coordinator.write;
 
 import io.epochlog.coordinator.blobs.BlobNodeRegistry;
+import io.epochlog.coordinator.blobs.BlobService;
+import io.epochlog.coordinator.blobs.DiskController;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.LongPolls;
 import io.epochlog.coordinator.term.PollTimeouts;
 import io.epochlog.coordinator.term.Term;
+import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.PollWriterResponse;
-import io.epochlog.rpc.proto.ReportPhaseResponse;
+import io.epochlog.rpc.proto.WriterId;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 
 /**
- * The held polls of one log's writers. A writer with ample credit is answered at a barrier and when
- * the {@link Conditions} change, and otherwise rarely. Any other needs frequent grants.
+ * Serves the polls of one log's writers, with their credit. A writer with a large grant is answered
+ * at a barrier and when the {@link Conditions} change, and otherwise rarely. Any other gets
+ * frequent grants, and a backpressured one is answered within a tick of a rise in its credit.
  */
 final class WriterPolls {
-  /** What a writer must learn within a tick. */
-  record Conditions(List<String> unusableNodeIds, double rowsPerSecond, boolean hasRoom) {}
+  /** The part of a response that depends on who decides on checkpoints. */
+  interface Driver {
+    /** Returns the session of a running writer, and refuses any other caller. */
+    WriterSession getSession(WriterId writer);
 
-  private final PollTimeouts timeouts;
+    /** Returns how many more bytes the credit holders may store together. */
+    long getAvailableBytes();
+
+    /** Returns a limit that {@code session} gets even if its share is less. */
+    default long computeMinimumLimit(WriterSession session) {
+      return 0;
+    }
+
+    void completeResponse(WriterSession session, PollWriterResponse.Builder response);
+  }
+
+  /** What a writer must learn within a tick. */
+  record Conditions(
+      List<String> unusableNodeIds, double rowsPerSecond, boolean hasAvailableBytes) {}
+
+  /** More than a writer stores during the longest poll. */
+  private static final long LONG_POLL_CREDIT_BYTES = 256L << 20;
+
+  private final Term term;
   private final LogState log;
   private final BlobNodeRegistry blobNodes;
-  private final LongPolls lowCreditPolls;
-  private final LongPolls ampleCreditPolls;
-  private final LongPolls reportReplies;
+  private final DiskController disks;
+  private final Driver driver;
+  private final CreditTable credit = new CreditTable();
+  private final LongPolls shortPolls;
+  private final LongPolls longPolls;
+  private List<WriterSession> creditHolders = List.of();
   private Conditions conditions = new Conditions(List.of(), 0, true);
 
-  WriterPolls(Term term, LogState log, BlobNodeRegistry blobNodes) {
+  /** {@code longTimeouts} maps the writer count to the timeout of a poll with a large grant. */
+  WriterPolls(
+      Term term,
+      LogState log,
+      BlobService blobs,
+      IntFunction<Duration> longTimeouts,
+      Driver driver) {
+    this.term = term;
     this.log = log;
-    this.blobNodes = blobNodes;
-    timeouts = term.getOptions().pollTimeouts();
-    reportReplies = new LongPolls(term.getLoop(), PollTimeouts.SHORT_TIMEOUT);
-    lowCreditPolls = new LongPolls(term.getLoop(), PollTimeouts.SHORT_TIMEOUT);
-    ampleCreditPolls =
-        new LongPolls(term.getLoop(), () -> timeouts.getWriterTimeout(getWriterCount()));
+    this.driver = driver;
+    blobNodes = blobs.getNodes();
+    disks = blobs.getDisks();
+    shortPolls = new LongPolls(term.getLoop(), PollTimeouts.SHORT_TIMEOUT);
+    longPolls = new LongPolls(term.getLoop(), () -> longTimeouts.apply(creditHolders.size()));
   }
 
-  /** In a large cluster, the reply to a cut's report waits until its checkpoint has ended. */
-  CompletableFuture<ReportPhaseResponse> answerAcceptedCut() {
-    return reportReplies.answerPoll(
-        !timeouts.shouldHoldReportReplies(getWriterCount()),
-        ReportPhaseResponse::getDefaultInstance);
+  List<WriterSession> getCreditHolders() {
+    return creditHolders;
   }
 
-  void releaseReportReplies() {
-    reportReplies.releaseAll();
+  void setCreditHolders(List<WriterSession> sessions) {
+    creditHolders = sessions;
+    credit.setHolders(sessions.stream().map(WriterSession::getCredit).toList());
   }
 
-  /** Answers now if {@code hasUpdate}, and otherwise holds the poll. */
+  /** Records bytes of {@code session} that have been committed or staged. */
+  void recordStoredBytes(WriterSession session, long byteCount) {
+    credit.recordStoredBytes(session.getCredit(), byteCount);
+  }
+
+  /** Records {@code poll}, unless a newer one has overtaken it. */
+  void recordPoll(WriterSession session, PollWriterRequest poll) {
+    if (session.recordPoll(poll, term.getActiveNanos())) {
+      credit.confirmLimit(session.getCredit(), poll.getHeldCreditBytes());
+    }
+  }
+
+  /** Answers now if {@code hasUpdate} or the writer can use new credit, and else holds the poll. */
   CompletableFuture<PollWriterResponse> answerPoll(
-      WriterSessions.Session session, boolean hasUpdate, Supplier<PollWriterResponse> response) {
-    return (session.canWaitUntilChange(conditions) ? ampleCreditPolls : lowCreditPolls)
+      WriterSession session, PollWriterRequest poll, boolean hasUpdate) {
+    return (canHoldLong(session) ? longPolls : shortPolls)
         .answerPoll(
-            hasUpdate,
-            () -> {
-              session.recordConditions(conditions);
-              return response.get();
-            });
+            hasUpdate || poll.getPollNumber() <= 1 || canUnblockWriter(session),
+            () -> createResponse(driver.getSession(poll.getWriter())));
   }
 
-  /** Answers the polls that have timed out, or all of them if the conditions have changed. */
-  void releaseDuePolls(long availableBytes) {
+  /** Answers the polls that have timed out or have something to learn. Called on each tick. */
+  void releaseDuePolls() {
     Conditions previous = conditions;
     conditions =
         new Conditions(
             blobNodes.getUnusableNodeIds(),
             log.getSpec().getSource().getRowsPerSecond(),
-            availableBytes > 0);
+            driver.getAvailableBytes() > 0);
     if (!conditions.equals(previous)) {
       releaseAll();
+    } else if (creditHolders.stream().anyMatch(this::canUnblockWriter)) {
+      shortPolls.releaseAll();
     }
-    lowCreditPolls.releaseExpired();
-    ampleCreditPolls.releaseExpired();
-    reportReplies.releaseExpired();
-  }
-
-  void releaseLowCreditPolls() {
-    lowCreditPolls.releaseAll();
+    shortPolls.releaseExpired();
+    longPolls.releaseExpired();
   }
 
   void releaseAll() {
-    lowCreditPolls.releaseAll();
-    ampleCreditPolls.releaseAll();
+    shortPolls.releaseAll();
+    longPolls.releaseAll();
   }
 
   void failAll() {
-    lowCreditPolls.failAll();
-    ampleCreditPolls.failAll();
-    reportReplies.failAll();
+    shortPolls.failAll();
+    longPolls.failAll();
   }
 
-  private int getWriterCount() {
-    return log.getWriters().getPlan().getGroupsCount();
+  /**
+   * Returns whether the writer has confirmed a large grant that came with the current conditions.
+   */
+  private boolean canHoldLong(WriterSession session) {
+    CreditTable.Account account = session.getCredit();
+    return account.getGrantedLimitBytes() - account.getStoredBytes() >= LONG_POLL_CREDIT_BYTES
+        && session.getLastPoll().getHeldCreditBytes() == account.getGrantedLimitBytes()
+        && !session.getLastPoll().getBackpressured()
+        && session.hasReceived(conditions);
+  }
+
+  /** Returns whether a writer waits for credit that it would now get. */
+  private boolean canUnblockWriter(WriterSession session) {
+    return session.getLastPoll().getBackpressured()
+        && Math.max(
+                credit.computeLimit(session.getCredit(), driver.getAvailableBytes()),
+                driver.computeMinimumLimit(session))
+            > session.getLastPoll().getHeldCreditBytes();
+  }
+
+  private PollWriterResponse createResponse(WriterSession session) {
+    session.recordConditions(conditions);
+    long shareLimitBytes = credit.grantCredit(session.getCredit(), driver.getAvailableBytes());
+    PollWriterResponse.Builder response =
+        PollWriterResponse.newBuilder()
+            .setCreditLimitBytes(Math.max(shareLimitBytes, driver.computeMinimumLimit(session)))
+            .setMaxBlobBytes(disks.getMaxBlobBytes(log, creditHolders.size()))
+            .addAllUnusableNodeIds(blobNodes.getUnusableNodeIds());
+    driver.completeResponse(session, response);
+    return response.build();
   }
 }

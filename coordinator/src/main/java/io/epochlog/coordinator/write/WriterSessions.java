@@ -10,69 +10,27 @@ import io.epochlog.coordinator.state.SinkState;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
-import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PollWriterRequest;
-import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.SplitState;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
+import io.epochlog.rpc.proto.WriterId;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The writers of one generation: their assignments, what they last said, and their credit. */
+/** The writers of one generation: their assignments, their sessions and their unfinished splits. */
 final class WriterSessions {
-  /** More than a writer stores during the longest poll. */
-  private static final long AMPLE_CREDIT_BYTES = 256L << 20;
-
   /** One worker's writer. */
-  static final class Session {
-    private final int index;
-    private final WorkerIdentity worker;
-    private final WriterAssignment assignment;
-    private PollWriterRequest lastPoll;
-    private long lastPollActiveNanos;
-    private long lastGrantedLimitBytes;
-    private long lastGrantedCreditBytes;
-    private WriterPolls.@Nullable Conditions sentConditions;
-
-    private Session(int index, WorkerIdentity worker, WriterAssignment assignment) {
-      this.index = index;
-      this.worker = worker;
-      this.assignment = assignment;
-      lastPoll =
-          PollWriterRequest.newBuilder()
-              .setPollNumber(-1)
-              .setUnfinishedSplitCount(assignment.getSplitsCount())
-              .build();
-    }
-
-    WriterAssignment getAssignment() {
-      return assignment;
-    }
-
-    void recordConditions(WriterPolls.Conditions conditions) {
-      sentConditions = conditions;
-    }
-
-    /**
-     * Returns whether the writer has confirmed an ample grant that came with {@code conditions}.
-     */
-    boolean canWaitUntilChange(WriterPolls.Conditions conditions) {
-      return lastGrantedCreditBytes >= AMPLE_CREDIT_BYTES
-          && lastPoll.getHeldCreditBytes() == lastGrantedLimitBytes
-          && !lastPoll.getBackpressured()
-          && conditions.equals(sentConditions);
-    }
-  }
+  record Writer(WriterAssignment assignment, WriterSession session) {}
 
   private final Term term;
-  private final Map<String, Session> sessionsByNodeId = new LinkedHashMap<>();
-  private final CreditAllocator credit;
+  private final Map<String, Writer> writersByNodeId = new LinkedHashMap<>();
   private int unfinishedSplitCount;
 
   /** Fixes the assignments at the log's last checkpoint, where the generation starts. */
@@ -99,62 +57,43 @@ final class WriterSessions {
       unfinishedSplitCount++;
     }
     for (WriterAssignment.Builder assignment : assignmentsByStart.values()) {
-      WorkerIdentity worker = plan.getGroups(sessionsByNodeId.size()).getWorker();
-      Session session = new Session(sessionsByNodeId.size(), worker, assignment.build());
-      session.lastPollActiveNanos = term.getActiveNanos();
-      sessionsByNodeId.put(worker.getNodeId(), session);
+
+      WorkerIdentity worker = plan.getGroups(writersByNodeId.size()).getWorker();
+      WriterId id =
+          WriterId.newBuilder()
+              .setLogId(startPhase.getLogId())
+              .setGeneration(startPhase.getGeneration())
+              .setWorker(worker)
+              .build();
+      WriterSession session =
+          new WriterSession(id, assignment.getSplitsCount(), term.getActiveNanos());
+      writersByNodeId.put(worker.getNodeId(), new Writer(assignment.build(), session));
     }
-    credit = new CreditAllocator(sessionsByNodeId.size());
   }
 
-  @Nullable Session findSession(WorkerIdentity worker) {
-    Session session = sessionsByNodeId.get(worker.getNodeId());
-    return session != null && session.worker.equals(worker) ? session : null;
+  @Nullable Writer findWriter(WorkerIdentity worker) {
+    Writer writer = writersByNodeId.get(worker.getNodeId());
+    return writer != null && writer.session().getId().getWorker().equals(worker) ? writer : null;
+  }
+
+  List<WriterSession> listSessions() {
+    return writersByNodeId.values().stream().map(Writer::session).toList();
   }
 
   int getWriterCount() {
-    return sessionsByNodeId.size();
+    return writersByNodeId.size();
   }
 
-  /** Records a poll, unless a newer one has overtaken it. */
-  void recordPoll(Session session, PollWriterRequest poll) {
-    if (poll.getPollNumber() > session.lastPoll.getPollNumber()) {
-      unfinishedSplitCount +=
-          poll.getUnfinishedSplitCount() - session.lastPoll.getUnfinishedSplitCount();
-      session.lastPoll = poll;
-      session.lastPollActiveNanos = term.getActiveNanos();
-      credit.confirmLimit(session.index, poll.getHeldCreditBytes());
-    }
-  }
-
-  long grantCredit(Session session, long availableBytes) {
-    long limitBytes = credit.grantCredit(session.index, availableBytes);
-    session.lastGrantedLimitBytes = limitBytes;
-    session.lastGrantedCreditBytes = limitBytes - credit.getCommittedBytes(session.index);
-    return limitBytes;
-  }
-
-  /** Returns whether a writer waits for credit that it would now get. */
-  boolean canUnblockWriter(Session session, long availableBytes) {
-    return session.lastPoll.getBackpressured()
-        && credit.computeLimit(session.index, availableBytes)
-            > session.lastPoll.getHeldCreditBytes();
-  }
-
-  boolean canUnblockAnyWriter(long availableBytes) {
-    return sessionsByNodeId.values().stream()
-        .anyMatch(session -> canUnblockWriter(session, availableBytes));
-  }
-
-  void recordCommit(ReportPhaseRequest report) {
-    long bytes =
-        report.getCut().getCounts().getStoredBytesList().stream().mapToLong(Long::longValue).sum();
-    credit.recordCommit(requireNonNull(findSession(report.getWorker())).index, bytes);
+  /**
+   * Records that the last poll of a writer has changed from {@code previous} to {@code current}.
+   */
+  void countSplits(PollWriterRequest previous, PollWriterRequest current) {
+    unfinishedSplitCount += current.getUnfinishedSplitCount() - previous.getUnfinishedSplitCount();
   }
 
   /** Returns the writer's part of the splits that are still being read. */
-  double getSourceShare(Session session) {
-    return (double) Math.max(1, session.lastPoll.getUnfinishedSplitCount())
+  double getSourceShare(WriterSession session) {
+    return (double) Math.max(1, session.getLastPoll().getUnfinishedSplitCount())
         / Math.max(1, unfinishedSplitCount);
   }
 
@@ -164,21 +103,12 @@ final class WriterSessions {
 
   /** Returns the worker of a writer that has stopped polling. */
   Optional<String> findSilentWriter() {
-    return sessionsByNodeId.values().stream()
-        .filter(
-            session ->
-                term.hasElapsed(session.lastPollActiveNanos, term.getOptions().sessionTimeout()))
-        .map(session -> session.worker.getNodeId())
-        .findFirst();
-  }
-
-  void describeWriters(JobStatus.Builder status) {
-    for (Session session : sessionsByNodeId.values()) {
-      PollWriterRequest poll = session.lastPoll;
-      status.setBackpressured(status.getBackpressured() || poll.getBackpressured());
-      if (!poll.getError().isEmpty() && !status.getInputRejected()) {
-        status.setLastError(poll.getError()).setInputRejected(poll.getInputRejected());
+    for (Writer writer : writersByNodeId.values()) {
+      if (term.hasElapsed(
+          writer.session().getLastPollActiveNanos(), term.getOptions().sessionTimeout())) {
+        return Optional.of(writer.session().getId().getWorker().getNodeId());
       }
     }
+    return Optional.empty();
   }
 }

@@ -34,6 +34,7 @@ public final class ScriptedCoordinator {
   private PollAssignmentsResponse assignments = PollAssignmentsResponse.getDefaultInstance();
   private long barrierDueNanos;
   private long minGeneration;
+  private ErrorCode refusalCode = ErrorCode.FENCED;
 
   /** Starts a coordinator that grants unlimited credit. */
   public ScriptedCoordinator(FakeCluster cluster, MemoryBlobNodes blobNodes) {
@@ -88,6 +89,12 @@ public final class ScriptedCoordinator {
     answerPolls();
   }
 
+  /** Refuses the polls of all writers with {@code code}. */
+  public void refuseWriters(ErrorCode code) {
+    refusalCode = code;
+    fenceWritersBefore(Long.MAX_VALUE);
+  }
+
   /** Returns the requests of one type, in the order of their arrival. */
   public List<Request> getRequests(Request.BodyCase type) {
     return requests.stream().filter(request -> request.getBodyCase() == type).toList();
@@ -131,7 +138,7 @@ public final class ScriptedCoordinator {
 
   private PollWriterResponse answerWriter(PollWriterRequest poll) {
     if (poll.getWriter().getGeneration() < minGeneration) {
-      throw new RpcException(ErrorCode.FENCED, "the generation is over");
+      throw new RpcException(refusalCode, "the generation is over");
     }
     long remainingMillis = Duration.ofNanos(barrierDueNanos - cluster.getNanoTime()).toMillis();
     return writerState.setNextBarrierInMs(remainingMillis).build();

@@ -1,4 +1,4 @@
-package io.epochlog.client.writer;
+package io.epochlog.worker;
 
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.core.runtime.ScheduledTask;
