@@ -48,7 +48,12 @@ final class ReportPage {
         """
         .formatted(
             HtmlEscapers.htmlEscaper().escape(title),
-            renderTotals() + renderPlot() + renderMarks() + renderPhases() + renderCatchUps());
+            renderTotals()
+                + renderPlot()
+                + renderMarks()
+                + renderPhases()
+                + renderHealth()
+                + renderCatchUps());
   }
 
   String renderPlot() {
@@ -167,6 +172,30 @@ final class ReportPage {
                         phase.outsideFaults().max(),
                         phase.all().p99(),
                         phase.all().max())));
+  }
+
+  private String renderHealth() {
+    return renderTable(
+        "Degraded nodes",
+        List.of(
+            "Fault",
+            "Seconds",
+            "Longest checkpoint, ms",
+            "p99 from 10 s later, ms",
+            "Rollbacks",
+            "Nodes named",
+            "Seconds until healthy"),
+        summary.healthPeriods().stream()
+            .map(
+                period ->
+                    Arrays.asList(
+                        period.label(),
+                        period.seconds(),
+                        period.maxCheckpointMs(),
+                        period.settledMs().p99(),
+                        period.rollbacks(),
+                        period.unhealthyNodes().size(),
+                        period.secondsUntilHealthy())));
   }
 
   private String renderCatchUps() {

@@ -31,14 +31,9 @@ record RunSummary(
     @Nullable Long maxSaveDelayMs,
     List<PhaseLatencies> phases,
     List<FaultImpact> faults,
+    List<HealthPeriod> healthPeriods,
     List<CatchUp> catchUps) {
-  /** Barriers that are due this long after a fault count as part of it. */
-  static final long FAULT_WINDOW_MILLIS = 10_000;
-
   static final long RECLAIM_MILLIS = 120_000;
-
-  /** A barrier can be open when a fault starts. */
-  private static final long FAULT_LEAD_MILLIS = 1000;
 
   private static final long CAUGHT_UP_LAG_MILLIS = 2000;
   private static final long TREND_WINDOW_MILLIS = 300_000;
@@ -91,8 +86,10 @@ record RunSummary(
                     new FaultImpact(
                         mark.label(),
                         (mark.timeMs() - startMillis) / 1000,
-                        summarizeWindows(history, Set.of(getFaultWindow(mark)), interval).max()))
+                        summarizeWindows(history, Set.of(FaultWindows.getWindow(mark)), interval)
+                            .max()))
             .toList(),
+        HealthPeriod.computePeriods(recording, interval),
         catchUps);
   }
 
@@ -126,8 +123,7 @@ record RunSummary(
   }
 
   /** A checkpoint that was not sampled makes the result too high, never too low. */
-  private static @Nullable Long computeMaxSaveDelay(
-      List<Sample> samples, CheckpointHistory history) {
+  static @Nullable Long computeMaxSaveDelay(List<Sample> samples, CheckpointHistory history) {
     Long maxMillis = null;
     for (int index = 1; index < samples.size(); index++) {
       Sample previous = samples.get(index - 1);
@@ -150,9 +146,7 @@ record RunSummary(
         .forEach(
             (name, window) -> {
               RangeSet<Long> outsideFaults = TreeRangeSet.create(List.of(window));
-              recording.filterMarks(Mark.Kind.FAULT).stream()
-                  .map(RunSummary::getFaultWindow)
-                  .forEach(outsideFaults::remove);
+              outsideFaults.removeAll(FaultWindows.findAll(recording));
               phases.add(
                   new PhaseLatencies(
                       name,
@@ -198,11 +192,7 @@ record RunSummary(
     }
   }
 
-  private static Range<Long> getFaultWindow(Mark mark) {
-    return Range.closedOpen(mark.timeMs() - FAULT_LEAD_MILLIS, mark.timeMs() + FAULT_WINDOW_MILLIS);
-  }
-
-  private static Latencies.Summary summarizeWindows(
+  static Latencies.Summary summarizeWindows(
       CheckpointHistory history, Set<Range<Long>> windows, Duration interval) {
     Latencies latencies = new Latencies();
     for (Range<Long> window : windows) {

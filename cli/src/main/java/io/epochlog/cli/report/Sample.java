@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param usedBytes on all blob nodes that are up
  * @param oldestUnsavedMs the scheduled time of the oldest row that {@code epoch} has not saved;
  *     null unless the source is a paced generator and the job is not paused
+ * @param health null in a recording of the first release
  */
 record Sample(
     int formatVersion,
@@ -26,12 +27,21 @@ record Sample(
     long underReplicatedBlobs,
     long historicalReadBudget,
     @Nullable Long oldestUnsavedMs,
-    List<SinkSample> sinks) {
+    List<SinkSample> sinks,
+    @Nullable HealthSample health) {
   static final int FORMAT_VERSION = 1;
 
   Optional<SinkSample> findSink(String name) {
     return sinks.stream().filter(sink -> sink.name().equals(name)).findFirst();
   }
+
+  /**
+   * The health of the cluster.
+   *
+   * @param rollbackCount the job's rollbacks under {@code leader}
+   * @param unhealthyNodes the nodes that are down, degraded, excluded or being probed
+   */
+  record HealthSample(String leader, long rollbackCount, List<String> unhealthyNodes) {}
 
   /**
    * The state of one sink, by its truncation points.

@@ -48,7 +48,14 @@ final class Sampler {
         cluster.getUnderReplicatedBlobs(),
         cluster.getHistoricalReadBudget(),
         findOldestUnsavedMillis(job),
-        job.getSinksList().stream().map(sink -> createSinkSample(timeMillis, job, sink)).toList());
+        job.getSinksList().stream().map(sink -> createSinkSample(timeMillis, job, sink)).toList(),
+        new Sample.HealthSample(
+            cluster.getLeader(),
+            job.getRollbackCount(),
+            cluster.getNodesList().stream()
+                .filter(node -> !HealthPeriod.isHealthy(node))
+                .map(NodeStatus::getId)
+                .toList()));
   }
 
   private @Nullable Long findOldestUnsavedMillis(JobStatus job) {

@@ -3,11 +3,15 @@ package io.epochlog.cli.report;
 import static io.epochlog.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableSortedSet;
+import io.epochlog.cli.bench.Latencies;
 import io.epochlog.cli.status.StatusJson;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,7 +25,8 @@ class ReportCommandTest {
   void writeRecording() throws IOException {
     for (int second = 1; second <= 200; second++) {
       long dueMillis = second * 1000L;
-      long completionMillis = dueMillis + (second == 31 ? 900 : 20);
+      long completionMillis =
+          dueMillis + Map.of(31, 900, 101, 800, 120, 40).getOrDefault(second, 20);
       RecordingFiles.appendLine(
           directory.resolve(RecordingFiles.CHECKPOINTS),
           StatusJson.formatCheckpoint(
@@ -58,7 +63,11 @@ class ReportCommandTest {
               0,
               0,
               dueMillis,
-              List.of(sink)));
+              List.of(sink),
+              new Sample.HealthSample(
+                  second < 110 ? "coordinator-0" : "coordinator-1",
+                  second > 100 && second < 110 ? 1 : 0,
+                  second > 101 && second < 150 ? List.of("worker-1") : List.of())));
     }
     appendValue(RecordingFiles.MARKS, new Mark(50_000, Mark.Kind.OUTAGE_END, "warehouse"));
     appendValue(RecordingFiles.MARKS, new Mark(20_000, Mark.Kind.OUTAGE_START, "warehouse"));
@@ -78,6 +87,35 @@ class ReportCommandTest {
     assertThat(summary.at("/catch_ups/0/slowest_vnode").asInt()).isEqualTo(7);
     assertThat(summary.at("/max_save_delay_ms").asLong()).isEqualTo(1900);
     assertThat(summary.at("/used_bytes_after_catch_up").asLong()).isEqualTo(1);
+  }
+
+  @Test
+  void separatesLastingFaultFromTimeWithoutFault() throws IOException {
+    appendValue(RecordingFiles.MARKS, new Mark(100_500, Mark.Kind.DEGRADE, "slow worker"));
+    appendValue(RecordingFiles.MARKS, new Mark(130_500, Mark.Kind.REPAIR, "slow worker"));
+
+    assertThat(HealthPeriod.readPeriods(directory, Duration.ofSeconds(1)))
+        .containsExactly(
+            new HealthPeriod(
+                HealthPeriod.NO_FAULT,
+                127,
+                20,
+                new Latencies.Summary(20, 20, 20),
+                1020L,
+                0,
+                0,
+                ImmutableSortedSet.of(),
+                null),
+            new HealthPeriod(
+                "slow worker",
+                30,
+                800,
+                new Latencies.Summary(20, 40, 40),
+                1800L,
+                2,
+                1,
+                ImmutableSortedSet.of("worker-1"),
+                19L));
   }
 
   @Test
