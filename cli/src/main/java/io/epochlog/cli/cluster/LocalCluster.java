@@ -58,7 +58,8 @@ public final class LocalCluster implements AutoCloseable {
       cluster.replaceAuthority();
     }
     // A node that cannot get a certificate must not enter the layout.
-    cluster.files.writeFiles(layout.defineNodes(realDirectory), layout.isPlaintext());
+    cluster.files.writeFiles(
+        layout.defineNodes(realDirectory, options.getZoneCount()), layout.isPlaintext());
     layout.writeFile(realDirectory.resolve(LAYOUT_FILE_NAME));
     if (!options.isDetached()) {
       Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);

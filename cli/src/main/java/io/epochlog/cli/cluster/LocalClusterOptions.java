@@ -18,6 +18,7 @@ public final class LocalClusterOptions {
   private final Map<Role, List<String>> jvmOptions = new EnumMap<>(Role.class);
   private final Map<String, String> environment = new LinkedHashMap<>();
   private @Nullable Integer basePort;
+  private int zoneCount;
   private boolean plaintext;
   private boolean detached;
   private boolean replacesAuthority;
@@ -31,6 +32,12 @@ public final class LocalClusterOptions {
   /** Sets the lowest port. Each node takes two consecutive ports. */
   public LocalClusterOptions setBasePort(int basePort) {
     this.basePort = basePort;
+    return this;
+  }
+
+  /** Makes node number i of each role part of the failure domain {@code zone-(i % zoneCount)}. */
+  public LocalClusterOptions setZoneCount(int zoneCount) {
+    this.zoneCount = zoneCount;
     return this;
   }
 
@@ -73,6 +80,11 @@ public final class LocalClusterOptions {
 
   Optional<Integer> findBasePort() {
     return Optional.ofNullable(basePort);
+  }
+
+  /** Returns 0 if each node is its own failure domain. */
+  int getZoneCount() {
+    return zoneCount;
   }
 
   boolean isPlaintext() {

@@ -85,15 +85,20 @@ record LocalLayout(int basePort, boolean isPlaintext, List<Role> nodeRoles) {
   }
 
   List<NodeDefinition> defineNodes(Path clusterDirectory) {
+    return defineNodes(clusterDirectory, 0);
+  }
+
+  /** With a {@code zoneCount} of 0, each node is its own failure domain. */
+  List<NodeDefinition> defineNodes(Path clusterDirectory, int zoneCount) {
     List<NodeDefinition> nodes = new ArrayList<>();
     for (Role role : nodeRoles) {
-      String id =
-          role.getName() + "-" + Collections.frequency(nodeRoles.subList(0, nodes.size()), role);
+      int number = Collections.frequency(nodeRoles.subList(0, nodes.size()), role);
+      String id = role.getName() + "-" + number;
       nodes.add(
           new NodeDefinition(
               new NodeId(id),
               role,
-              id,
+              zoneCount == 0 ? id : "zone-" + number % zoneCount,
               LocalPorts.HOST,
               LocalPorts.HOST,
               LocalPorts.HOST,

@@ -5,16 +5,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
-import com.google.common.primitives.Longs;
 import io.epochlog.cli.bench.CheckpointHistory;
 import io.epochlog.cli.cluster.LocalCluster;
 import io.epochlog.cli.cluster.LocalClusterOptions;
 import io.epochlog.cli.cluster.LocalNode;
 import io.epochlog.cli.common.Polling;
-import io.epochlog.cli.verify.CheckResult;
-import io.epochlog.cli.verify.DigestChecker;
-import io.epochlog.cli.verify.GeneratorJob;
-import io.epochlog.cli.verify.SinkDatabase;
 import io.epochlog.cli.verify.TemporaryCluster;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.rpc.proto.GetStatusResponse;
@@ -27,7 +22,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -42,13 +36,10 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     description = "Measure the longest checkpoint when one node is killed or frozen.")
 final class FailoverCommand implements Callable<Integer> {
-  private static final String JOB_NAME = "failover";
-  private static final String TABLE_NAME = "digests";
-  private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration OUTAGE = Duration.ofSeconds(5);
   private static final Duration SETTLING_TIME = Duration.ofSeconds(5);
   private static final ImmutableMap<Role, Long> TARGET_MILLIS =
-      ImmutableMap.of(Role.BLOB, 500L, Role.WORKER, 3_000L, Role.COORDINATOR, 3_000L);
+      ImmutableMap.of(Role.BLOB, 500L, Role.WORKER, 1_500L, Role.COORDINATOR, 1_500L);
 
   private enum Fault {
     KILLED,
@@ -86,13 +77,14 @@ final class FailoverCommand implements Callable<Integer> {
     try (TemporaryCluster temporary =
         new TemporaryCluster(directory, "epochlog-failover-", RecordedJob::printEvent)) {
       LocalCluster cluster = temporary.startCluster(new LocalClusterOptions());
-      SinkDatabase database =
-          SinkDatabase.createSqlite(temporary.getDirectory().resolve("sink.db"));
-      GeneratorJob job = createJob(temporary.getDirectory(), database);
       try (AdminClient admin =
           AdminClient.create(cluster.readClientConfig(), JobControl.PROGRESS_TIMEOUT)) {
-        JobControl control = new JobControl(admin, JOB_NAME);
-        admin.submitJob(job.request());
+        DigestJob job =
+            DigestJob.submitJob(
+                admin,
+                temporary.getDirectory(),
+                rowsPerSecond == null ? Map.of() : Map.of("rows_per_second", rowsPerSecond));
+        JobControl control = job.control();
         Polling.sleepFor(SETTLING_TIME.multipliedBy(3));
         measureHealthyCluster(control);
         boolean meetsTargets = true;
@@ -101,12 +93,7 @@ final class FailoverCommand implements Callable<Integer> {
             meetsTargets &= measureFault(cluster, control, role, fault);
           }
         }
-        long[] savedCounts = Longs.toArray(control.pauseAndDrain().getNextSequencesList());
-        CheckResult result =
-            DigestChecker.checkTable(
-                database, TABLE_NAME, job.source().getGenerator(), savedCounts);
-        System.out.println(result);
-        if (!meetsTargets || !result.isCorrect()) {
+        if (!job.drainAndCheck() || !meetsTargets) {
           return 1;
         }
       }
@@ -115,24 +102,6 @@ final class FailoverCommand implements Callable<Integer> {
       }
       return 0;
     }
-  }
-
-  private GeneratorJob createJob(Path jobDirectory, SinkDatabase database) throws IOException {
-    Map<String, Object> fields = new LinkedHashMap<>();
-    fields.put("name", JOB_NAME);
-    fields.put("parallelism", RecordedJob.PARALLELISM);
-    fields.put("backlog_cap", "1TiB");
-    fields.put(
-        "source",
-        rowsPerSecond == null
-            ? Map.of("type", "generator")
-            : Map.of("type", "generator", "rows_per_second", rowsPerSecond));
-    fields.put(
-        "sinks",
-        List.of(
-            Map.of(
-                "name", "check", "type", "digest", "url", database.urls(), "table", TABLE_NAME)));
-    return GeneratorJob.create(jobDirectory.resolve("job.yaml"), fields);
   }
 
   /** Prints the saved rate, which is the peak rate if the source has no limit. */
@@ -151,7 +120,7 @@ final class FailoverCommand implements Callable<Integer> {
 
   private static CheckpointHistory readHistory(JobControl job) {
     CheckpointHistory history = new CheckpointHistory();
-    history.addCheckpoints(job.admin().getHistory(JOB_NAME, 0));
+    history.addCheckpoints(job.admin().getHistory(job.jobName(), 0));
     return history;
   }
 
@@ -166,12 +135,13 @@ final class FailoverCommand implements Callable<Integer> {
       long faultMillis =
           barrierMillis
               + requireNonNullElse(
-                  offsetMillis, CHECKPOINT_INTERVAL.toMillis() * repeat / repeatCount);
+                  offsetMillis, DigestJob.CHECKPOINT_INTERVAL.toMillis() * repeat / repeatCount);
       Polling.sleepFor(
           Duration.ofMillis(
               Math.floorMod(
-                  faultMillis - System.currentTimeMillis(), CHECKPOINT_INTERVAL.toMillis())));
-      long startMillis = System.currentTimeMillis() - CHECKPOINT_INTERVAL.toMillis();
+                  faultMillis - System.currentTimeMillis(),
+                  DigestJob.CHECKPOINT_INTERVAL.toMillis())));
+      long startMillis = System.currentTimeMillis() - DigestJob.CHECKPOINT_INTERVAL.toMillis();
       RecordedJob.printEvent(node.getId() + " is " + Ascii.toLowerCase(fault.name()));
       switch (fault) {
         case KILLED -> node.killProcess();
@@ -199,7 +169,7 @@ final class FailoverCommand implements Callable<Integer> {
 
   private static long computeMaximum(CheckpointHistory history, long fromMillis, long toMillis) {
     return history
-        .computeLatencies(fromMillis, toMillis, CHECKPOINT_INTERVAL)
+        .computeLatencies(fromMillis, toMillis, DigestJob.CHECKPOINT_INTERVAL)
         .computeSummary()
         .max();
   }
@@ -214,7 +184,7 @@ final class FailoverCommand implements Callable<Integer> {
     if (role == Role.WORKER) {
       return cluster.getNodes(role).get(repeat % cluster.getNodes(role).size());
     }
-    Polling.sleepFor(CHECKPOINT_INTERVAL);
+    Polling.sleepFor(DigestJob.CHECKPOINT_INTERVAL);
     Map<String, Long> growth = new HashMap<>();
     for (NodeStatus node : admin.getStatus().getNodesList()) {
       growth.put(node.getId(), node.getCounters().getAppendedBytes());

@@ -11,9 +11,11 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
@@ -47,6 +49,7 @@ final class FaultProxy implements AutoCloseable {
   private final List<Predicate<Route>> blocks = new CopyOnWriteArrayList<>();
   private final List<Predicate<Route>> refusals = new CopyOnWriteArrayList<>();
   private final Set<Link> links = ConcurrentHashMap.newKeySet();
+  private final LinkShaper shaper = new LinkShaper();
   private volatile boolean dropsCommitReplies;
 
   FaultProxy(List<String> nodeIds) throws IOException {
@@ -56,6 +59,10 @@ final class FaultProxy implements AutoCloseable {
 
   int getPort() {
     return listener.getLocalPort();
+  }
+
+  LinkShaper getShaper() {
+    return shaper;
   }
 
   /** Connections to any other port are refused. */
@@ -144,6 +151,7 @@ final class FaultProxy implements AutoCloseable {
 
   private void copyBytes(Link link, Socket source, Socket target, Route direction) {
     byte[] buffer = new byte[64 << 10];
+    CompletableFuture<Void> delayedWrites = CompletableFuture.completedFuture(null);
     try {
       target.setTcpNoDelay(true);
       for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
@@ -154,14 +162,34 @@ final class FaultProxy implements AutoCloseable {
             && ThreadLocalRandom.current().nextBoolean()) {
           break;
         }
-        target.getOutputStream().write(buffer, 0, count);
+        shaper.waitForLink(direction, count);
+        Duration delay = shaper.drawDelay(direction);
+        if (delay.isZero() && delayedWrites.isDone()) {
+          target.getOutputStream().write(buffer, 0, count);
+        } else {
+          byte[] chunk = Arrays.copyOf(buffer, count);
+          long dueNanos = System.nanoTime() + delay.toNanos();
+          delayedWrites =
+              delayedWrites.thenRunAsync(
+                  () -> writeWhenDue(target, chunk, dueNanos), Thread::startVirtualThread);
+        }
       }
     } catch (IOException _) {
       // The other end learns of it below.
     }
+    delayedWrites.join();
     waitUntilUnblocked(direction);
     if (!link.abandoned().get()) {
       closeSockets(source, target);
+    }
+  }
+
+  private static void writeWhenDue(Socket target, byte[] chunk, long dueNanos) {
+    Polling.sleepFor(Duration.ofNanos(Math.max(0, dueNanos - System.nanoTime())));
+    try {
+      target.getOutputStream().write(chunk);
+    } catch (IOException _) {
+      closeSockets(target);
     }
   }
 

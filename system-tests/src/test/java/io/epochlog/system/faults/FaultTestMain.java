@@ -7,7 +7,12 @@ import picocli.CommandLine.Command;
 @Command(
     name = "fault-test",
     mixinStandardHelpOptions = true,
-    subcommands = {RunCommand.class, ObserveCommand.class, FailoverCommand.class})
+    subcommands = {
+      RunCommand.class,
+      ObserveCommand.class,
+      FailoverCommand.class,
+      DegradedCommand.class
+    })
 public final class FaultTestMain {
   private FaultTestMain() {}
 
