@@ -55,7 +55,8 @@ public final class Planner {
     int groupCount = countWriterWorkers(parallelism, splitRangeCount);
     addGroups(
         plan,
-        RangeBalancer.divideUnits(boundaries, computeWeights(vnodeLoads), parallelism, groupCount),
+        RangeBalancer.divideUnits(
+            boundaries, computeWeights(vnodeLoads), parallelism, computeCapacities(groupCount)),
         0);
     return assignWorkers(plan);
   }
@@ -84,6 +85,7 @@ public final class Planner {
   /** Plans lanes within the sink's connection limit. Every shard gets at least one actor. */
   public Plan.Builder planReaders(int parallelism, SinkSpec sink, long[] vnodeLoads) {
     double[] weights = computeWeights(vnodeLoads);
+    double[] capacities = computeCapacities(countReaderLanes(parallelism, sink));
     Plan.Builder plan = Plan.newBuilder().setParallelism(parallelism);
     for (int shard = 0; shard < sink.getShardCount(); shard++) {
       VnodeRange range = getShardRange(sink, shard);
@@ -94,7 +96,10 @@ public final class Planner {
               boundaries,
               weights,
               countActors(parallelism, sink, shard),
-              countLanes(parallelism, sink, shard)),
+              Arrays.copyOfRange(
+                  capacities,
+                  plan.getGroupsCount(),
+                  plan.getGroupsCount() + countLanes(parallelism, sink, shard))),
           shard);
     }
     return assignWorkers(plan);
@@ -140,12 +145,25 @@ public final class Planner {
     }
   }
 
+  private double[] computeCapacities(int groupCount) {
+    return IntStream.range(0, groupCount)
+        .mapToDouble(index -> getWorker(index, groupCount).weight())
+        .toArray();
+  }
+
   /** Adjacent groups share a worker, so that a worker's vnodes form one range. */
+  private AvailableWorker getWorker(int groupIndex, int groupCount) {
+    return workers.get((int) ((long) groupIndex * workers.size() / groupCount));
+  }
+
   private Plan.Builder assignWorkers(Plan.Builder plan) {
     int groupCount = plan.getGroupsCount();
     for (int i = 0; i < groupCount; i++) {
-      plan.getGroupsBuilder(i)
-          .setWorker(workers.get((int) ((long) i * workers.size() / groupCount)).identity());
+      AvailableWorker worker = getWorker(i, groupCount);
+      plan.getGroupsBuilder(i).setWorker(worker.identity());
+      if (worker.weight() < 1) {
+        plan.getGroupsBuilder(i).setWeight(worker.weight());
+      }
     }
     return plan;
   }

@@ -5,6 +5,7 @@ import static io.epochlog.coordinator.state.Refusals.require;
 
 import com.google.common.collect.EvictingQueue;
 import io.epochlog.coordinator.proto.BlobNodeRecord;
+import io.epochlog.coordinator.proto.NodeHealthRecord;
 import io.epochlog.coordinator.proto.SnapshotHeader;
 import io.epochlog.coordinator.proto.WorkerRecord;
 import io.epochlog.rpc.proto.DrainNodeRequest;
@@ -32,6 +33,7 @@ public final class ClusterState {
   private final NavigableMap<String, BlobNodeRecord> blobNodes = new TreeMap<>();
   private final NavigableMap<String, WorkerRecord> workers = new TreeMap<>();
   private final SortedSet<String> drainingNodeIds = new TreeSet<>();
+  private final NavigableMap<String, NodeHealthRecord> nodeHealth = new TreeMap<>();
   private final BlobTable blobs;
   private final JobCatalog catalog;
   private String metadataId;
@@ -42,6 +44,7 @@ public final class ClusterState {
     catalog = new JobCatalog(stored);
     stored.getBlobNodesList().forEach(this::putBlobNode);
     stored.getWorkersList().forEach(this::putWorker);
+    stored.getNodeHealthList().forEach(this::putNodeHealth);
     retiredIds.addAll(stored.getRetiredIdsList());
     drainingNodeIds.addAll(stored.getDrainingNodeIdsList());
   }
@@ -52,6 +55,7 @@ public final class ClusterState {
             .setMetadataId(metadataId)
             .addAllBlobNodes(blobNodes.values())
             .addAllWorkers(workers.values())
+            .addAllNodeHealth(nodeHealth.values())
             .addAllDrainingNodeIds(drainingNodeIds)
             .addAllRetiredIds(retiredIds)
             .setLogCount(logsById.size());
@@ -114,6 +118,11 @@ public final class ClusterState {
     return Collections.unmodifiableNavigableMap(workers);
   }
 
+  /** Returns a view of the verdicts on nodes, by node id. */
+  public NavigableMap<String, NodeHealthRecord> getNodeHealth() {
+    return Collections.unmodifiableNavigableMap(nodeHealth);
+  }
+
   /** Returns whether an administrator has taken a node out of service. */
   public boolean isDraining(String nodeId) {
     return drainingNodeIds.contains(nodeId);
@@ -161,6 +170,14 @@ public final class ClusterState {
 
   void putWorker(WorkerRecord worker) {
     workers.put(worker.getNodeId(), worker);
+  }
+
+  void putNodeHealth(NodeHealthRecord record) {
+    if (record.toBuilder().clearNodeId().build().getSerializedSize() == 0) {
+      nodeHealth.remove(record.getNodeId());
+    } else {
+      nodeHealth.put(record.getNodeId(), record);
+    }
   }
 
   void setDraining(DrainNodeRequest request) {

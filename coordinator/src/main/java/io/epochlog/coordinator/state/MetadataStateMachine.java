@@ -136,6 +136,7 @@ public final class MetadataStateMachine {
       case REMOVE_NODE -> state.removeNode(command.getRemoveNode().getNodeId());
       case REGISTER_BLOB_NODE -> state.putBlobNode(command.getRegisterBlobNode());
       case REGISTER_WORKER -> state.putWorker(command.getRegisterWorker());
+      case SET_NODE_HEALTH -> state.putNodeHealth(command.getSetNodeHealth());
       case START_GENERATION -> startGeneration(command.getStartGeneration());
       case ADD_SPLITS -> addSplits(command.getAddSplits());
       case COMMIT_CHECKPOINT -> checkCheckpoint(command.getCommitCheckpoint()).commitCheckpoint();

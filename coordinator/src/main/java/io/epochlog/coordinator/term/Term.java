@@ -4,6 +4,7 @@ import static io.epochlog.coordinator.state.Refusals.createError;
 
 import com.google.common.collect.EvictingQueue;
 import io.epochlog.coordinator.consensus.ReplicatedLog;
+import io.epochlog.coordinator.health.NodeHealth;
 import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.state.MetadataStateMachine;
 import io.epochlog.core.id.Generation;
@@ -35,6 +36,7 @@ public final class Term {
   private final CoordinatorOptions options;
   private final MetadataStateMachine stateMachine;
   private final Logger eventLogger;
+  private final NodeHealth health = new NodeHealth(this::getActiveNanos, this::recordEvent);
   private final Queue<ClusterEvent> events = EvictingQueue.create(MAX_EVENT_COUNT);
   private final CommandQueue sharedCommands = new CommandQueue(this, SHARED_ENTRIES_IN_FLIGHT);
   private long lastTickNanos;
@@ -103,6 +105,10 @@ public final class Term {
 
   public CoordinatorOptions getOptions() {
     return options;
+  }
+
+  public NodeHealth getHealth() {
+    return health;
   }
 
   public ClusterState getState() {

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -49,7 +50,7 @@ public final class WorkerRegistry {
   private final SortedMap<String, Session> sessions = new TreeMap<>();
   private final LaneMemoryShares laneMemoryShares = new LaneMemoryShares();
   private List<AvailableWorker> availableWorkers = List.of();
-  private Set<WorkerIdentity> availableIdentities = Set.of();
+  private Map<WorkerIdentity, Double> availableWeights = Map.of();
   private long lastChangeActiveNanos;
 
   /** Creates a registry that has heard from no worker. */
@@ -131,8 +132,7 @@ public final class WorkerRegistry {
     List<AvailableWorker> next = preferred.isEmpty() ? up : preferred;
     if (!next.equals(availableWorkers)) {
       availableWorkers = next;
-      availableIdentities =
-          next.stream().map(AvailableWorker::identity).collect(Collectors.toSet());
+      availableWeights = indexWeights(next);
       lastChangeActiveNanos = term.getActiveNanos();
     }
   }
@@ -140,6 +140,50 @@ public final class WorkerRegistry {
   /** Returns the workers for a new plan, in node id order. */
   public List<AvailableWorker> getAvailableWorkers() {
     return availableWorkers;
+  }
+
+  /** Returns the workers for a new plan of the log or sink {@code ownerId}, in node id order. */
+  public List<AvailableWorker> getAvailableWorkers(String ownerId) {
+    Set<String> excludedIds = term.getHealth().getConnectors().getExcludedNodeIds(ownerId);
+    if (excludedIds.isEmpty()) {
+      return availableWorkers;
+    }
+    List<AvailableWorker> remaining =
+        availableWorkers.stream()
+            .filter(worker -> !excludedIds.contains(worker.identity().getNodeId()))
+            .toList();
+    return remaining.isEmpty() ? availableWorkers : remaining;
+  }
+
+  /**
+   * Returns whether {@code plan} uses a worker that is not available to the log or sink {@code
+   * ownerId}, or whose weight has fallen. Once the set of workers is stable, it also returns
+   * whether a new plan would use more capacity.
+   */
+  public boolean needsRebalance(String ownerId, Plan plan, int expectedWorkerCount) {
+    List<AvailableWorker> available = getAvailableWorkers(ownerId);
+    Map<WorkerIdentity, Double> weights =
+        available.size() == availableWorkers.size() ? availableWeights : indexWeights(available);
+    Set<WorkerIdentity> planned = new HashSet<>();
+    boolean hasUnusedWeight = false;
+    for (ActorGroup group : plan.getGroupsList()) {
+      double weight = weights.getOrDefault(group.getWorker(), 0.0);
+      double plannedWeight = group.hasWeight() ? group.getWeight() : 1;
+      if (weight < plannedWeight) {
+        return true;
+      }
+      hasUnusedWeight |= weight > plannedWeight;
+      planned.add(group.getWorker());
+    }
+    return (hasUnusedWeight
+            || planned.size() < expectedWorkerCount
+            || term.getHealth().isUnbalanced(ownerId))
+        && term.hasElapsed(lastChangeActiveNanos, term.getOptions().rebalanceDelay());
+  }
+
+  private static Map<WorkerIdentity, Double> indexWeights(List<AvailableWorker> workers) {
+    return workers.stream()
+        .collect(Collectors.toMap(AvailableWorker::identity, AvailableWorker::weight));
   }
 
   public LaneMemoryShares getLaneMemoryShares() {
@@ -186,7 +230,7 @@ public final class WorkerRegistry {
   public boolean needsRebalance(Plan plan, int expectedWorkerCount) {
     Set<WorkerIdentity> planned =
         plan.getGroupsList().stream().map(ActorGroup::getWorker).collect(Collectors.toSet());
-    return !availableIdentities.containsAll(planned)
+    return !availableWeights.keySet().containsAll(planned)
         || (planned.size() < expectedWorkerCount
             && term.hasElapsed(lastChangeActiveNanos, term.getOptions().rebalanceDelay()));
   }

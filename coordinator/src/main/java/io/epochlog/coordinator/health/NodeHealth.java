@@ -1,0 +1,445 @@
+package io.epochlog.coordinator.health;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochlog.coordinator.proto.NodeHealthRecord;
+import io.epochlog.rpc.proto.NodeStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The health of the workers and blob nodes. Confined to the coordinator thread.
+ *
+ * <ul>
+ *   <li>healthy to degraded: a worker is somewhat slower than its peers, or is much slower and
+ *       cannot be spared. Plans give it less work.
+ *   <li>healthy or degraded to excluded: a node fails or is much slower than its peers, or a new
+ *       process joins running jobs. It gets no work, and is shown as probing while it passes
+ *       probes.
+ *   <li>excluded to degraded: the other workers cannot keep up without a slow one.
+ *   <li>degraded or excluded to healthy: it has completed its {@link Probation}.
+ * </ul>
+ */
+public final class NodeHealth {
+  /** At most one in this many workers, and at least one, is excluded although it can work. */
+  private static final int WORKERS_PER_EXCLUSION = 3;
+
+  /** The second rollback gets the longest probation, so that a flapping node causes no third. */
+  private static final int ROLLBACK_FACTOR =
+      (int) (Probation.MAX_DURATION_NANOS / Probation.FIRST_DURATION_NANOS);
+
+  /** Each change of a weight is a rescale, so a reduced weight lasts at least this long. */
+  private static final long DEGRADED_NANOS = Duration.ofSeconds(60).toNanos();
+
+  private static final int FULL_WEIGHT_PERCENT = 100;
+  private static final int MIN_WEIGHT_PERCENT = 10;
+
+  /** The part of its measured capacity that a slow worker is given. */
+  private static final double TARGET_UTILIZATION = 0.7;
+
+  /** A node that is not healthy, or recently was not. */
+  private static final class Entry {
+    private @Nullable Probation probation;
+    private boolean excluded;
+
+    /** For an excluded worker, its weight if it is needed; 0 if it cannot work. */
+    private int weightPercent = FULL_WEIGHT_PERCENT;
+
+    private String evidence = "";
+    private String probeEvidence = "";
+    private long lastProbationNanos;
+    private long returnNanos;
+  }
+
+  private final LongSupplier clock;
+  private final Consumer<String> eventListener;
+  private final ConnectorHealth connectors;
+  private final SortedMap<String, Entry> entries = new TreeMap<>();
+  private final Map<String, Long> heartbeatNanos = new HashMap<>();
+  private final Map<String, Long> diskNanos = new HashMap<>();
+  private final Set<String> unbalancedLogIds = new HashSet<>();
+  private List<String> upWorkerIds = List.of();
+  private long version;
+
+  /** Creates a model in which every node is healthy. {@code clock} omits the leader's pauses. */
+  public NodeHealth(LongSupplier clock, Consumer<String> eventListener) {
+    this.clock = clock;
+    this.eventListener = eventListener;
+    connectors = new ConnectorHealth(clock, this::recordChange);
+  }
+
+  public ConnectorHealth getConnectors() {
+    return connectors;
+  }
+
+  /** Returns a value that changes with every verdict. */
+  public long getVersion() {
+    return version;
+  }
+
+  /** Records that a node is alive. */
+  public void recordHeartbeat(String nodeId) {
+    heartbeatNanos.put(nodeId, getNanoTime());
+  }
+
+  /** Returns the time since a node's last heartbeat, or since the start of the term. */
+  public Duration getSilence(String nodeId) {
+    return Duration.ofNanos(getNanoTime() - heartbeatNanos.getOrDefault(nodeId, 0L));
+  }
+
+  /** Records how long a blob node's disk takes for a write and its fsync; zero if it is idle. */
+  public void recordDiskTime(String nodeId, Duration duration) {
+    if (duration.isZero()) {
+      diskNanos.remove(nodeId);
+    } else {
+      diskNanos.put(nodeId, duration.toNanos());
+    }
+  }
+
+  /** Sets the workers that send heartbeats and are not draining. */
+  public void setUpWorkerIds(List<String> nodeIds) {
+    upWorkerIds = nodeIds;
+  }
+
+  /** Excludes a node, unless it is excluded already. */
+  public void recordFault(String nodeId, String evidence) {
+    excludeNode(nodeId, Probation.BACKOFF_FACTOR, 0, evidence);
+  }
+
+  /** Excludes a worker that has crashed or has missed a deadline, which costs a rollback. */
+  public void recordFailedWorker(String nodeId, String evidence) {
+    if (isExcluded(nodeId)) {
+      getEntry(nodeId).weightPercent = 0;
+      recordProbeOutcome(nodeId, ProbeOutcome.FAILED, "");
+    }
+    excludeNode(nodeId, ROLLBACK_FACTOR, 0, evidence);
+  }
+
+  /**
+   * Excludes a worker for its missing heartbeats, and returns true, unless those of most workers
+   * are overdue. It is then the leader that is slow or cut off.
+   */
+  public boolean recordSilentWorker(String nodeId) {
+    Duration silence = getSilence(nodeId);
+    Duration overdue = silence.multipliedBy(3).dividedBy(5);
+    long silentCount =
+        upWorkerIds.stream().filter(id -> getSilence(id).compareTo(overdue) > 0).count();
+    if (2 * silentCount > upWorkerIds.size()) {
+      return false;
+    }
+    recordFailedWorker(nodeId, "no heartbeat for " + silence.toMillis() + " ms");
+    return true;
+  }
+
+  /**
+   * Excludes a worker that is much slower than its peers, or reduces its weight if too many are
+   * excluded.
+   *
+   * @param relativeRate the highest rate that it has reached, as a part of its peers' rate
+   */
+  public void recordSlowWorker(String nodeId, double relativeRate, String evidence) {
+    if (countExcludedWorkers() < getMaxExcludedCount()) {
+      excludeNode(nodeId, Probation.BACKOFF_FACTOR, computeWeightPercent(relativeRate), evidence);
+    } else {
+      reduceWeight(nodeId, relativeRate, evidence);
+    }
+  }
+
+  /** Gives less work to a worker that has reached {@code relativeRate} of its peers' rate. */
+  void reduceWeight(String nodeId, double relativeRate, String evidence) {
+    if (isHealthy(nodeId)) {
+      Entry entry = getEntry(nodeId);
+      entry.weightPercent = computeWeightPercent(relativeRate);
+      entry.evidence = evidence;
+      degradeWorker(nodeId, entry);
+    }
+  }
+
+  /**
+   * Records a worker's new process. A restart counts as the repair of a first fault, but not of a
+   * repeated one.
+   *
+   * @param needsWarmUp whether it gets no work until it has passed one probe
+   */
+  public void recordNewProcess(String nodeId, boolean needsWarmUp) {
+    if (isExcluded(nodeId)
+        && getEntry(nodeId).lastProbationNanos > Probation.FIRST_DURATION_NANOS) {
+      return;
+    }
+    if (needsWarmUp) {
+      Entry entry = getEntry(nodeId);
+      entry.excluded = true;
+      entry.weightPercent = 0;
+      entry.evidence = "";
+      entry.probeEvidence = "";
+      entry.probation = new Probation(0, getNanoTime());
+      version++;
+    } else if (!isHealthy(nodeId)) {
+      readmitNode(nodeId, "it has restarted");
+    }
+  }
+
+  /** Withdraws a verdict, because the slowness has followed the data. One probe must confirm it. */
+  void clearWorker(String nodeId, String reason) {
+    Entry entry = getEntry(nodeId);
+    entry.lastProbationNanos = 0;
+    if (entry.probation != null) {
+      entry.probation = new Probation(0, getNanoTime());
+      recordChange(nodeId + " is cleared: " + reason);
+    }
+  }
+
+  /** Gives work to every excluded worker that can do any, because the others cannot keep up. */
+  void recordCapacityShortage() {
+    for (String nodeId : upWorkerIds) {
+      Entry entry = entries.get(nodeId);
+      if (entry == null || !entry.excluded) {
+        continue;
+      }
+      if (requireNonNull(entry.probation).isPassing()) {
+        readmitNode(nodeId, "it passes probes, and the other workers cannot keep up");
+      } else if (entry.weightPercent > 0) {
+        entry.evidence += "; the other workers cannot keep up without it";
+        degradeWorker(nodeId, entry);
+      }
+    }
+  }
+
+  /** Returns whether a node should get no work. */
+  public boolean isExcluded(String nodeId) {
+    Entry entry = entries.get(nodeId);
+    return entry != null && entry.excluded;
+  }
+
+  /** Returns a worker's capacity as a part of a healthy one's. */
+  public double getWeight(String nodeId) {
+    Entry entry = entries.get(nodeId);
+    return entry == null || entry.excluded ? 1 : (double) entry.weightPercent / FULL_WEIGHT_PERCENT;
+  }
+
+  /** Returns whether a node that is not healthy should be probed now. */
+  public boolean isProbeDue(String nodeId) {
+    Probation probation = findProbation(nodeId);
+    return probation != null && probation.isProbeDue(getNanoTime());
+  }
+
+  /** Records a probe, and readmits the node if that completes its probation. */
+  public void recordProbeResult(String nodeId, boolean passed) {
+    recordProbeOutcome(nodeId, passed ? ProbeOutcome.PASSED : ProbeOutcome.SLOW, "");
+  }
+
+  void recordProbeOutcome(String nodeId, ProbeOutcome outcome, String evidence) {
+    Probation probation = findProbation(nodeId);
+    if (probation == null) {
+      return;
+    }
+    getEntry(nodeId).probeEvidence = evidence;
+    if (probation.recordOutcome(outcome, getNanoTime())) {
+      readmitNode(nodeId, "it has passed its probes");
+    } else if (outcome == ProbeOutcome.PASSED
+        && upWorkerIds.contains(nodeId)
+        && countExcludedWorkers() > getMaxExcludedCount()) {
+      readmitNode(nodeId, "it has passed a probe, and too many workers are excluded");
+    }
+  }
+
+  /** Returns whether one of a log's writers cannot keep up with more than its share of the load. */
+  public boolean isUnbalanced(String logId) {
+    return unbalancedLogIds.contains(logId);
+  }
+
+  void setUnbalanced(String logId, boolean unbalanced) {
+    if (unbalanced) {
+      unbalancedLogIds.add(logId);
+    } else {
+      unbalancedLogIds.remove(logId);
+    }
+  }
+
+  /** Judges connector errors and expires the history of healthy nodes. Called on each tick. */
+  public void advanceState() {
+    connectors.advanceState();
+    if (entries
+        .values()
+        .removeIf(
+            entry ->
+                entry.probation == null
+                    && (entry.lastProbationNanos == 0
+                        || getNanoTime() - entry.returnNanos > Probation.HISTORY_NANOS))) {
+      version++;
+    }
+  }
+
+  /** Forgets a node that has been removed from the cluster. */
+  public void removeNode(String nodeId) {
+    entries.remove(nodeId);
+    heartbeatNanos.remove(nodeId);
+    diskNanos.remove(nodeId);
+    connectors.removeExclusions(use -> use.nodeId().equals(nodeId));
+    version++;
+  }
+
+  /** Sets the health and the evidence of {@code status}, whose id and state are set. */
+  public void describeNode(NodeStatus.Builder status) {
+    List<String> evidence = new ArrayList<>();
+    String health = "healthy";
+    Entry entry = entries.get(status.getId());
+    if (entry != null && entry.probation != null) {
+      boolean isNew = entry.evidence.isEmpty();
+      String inactive = isNew || entry.probation.isPassing() ? "probing" : "excluded";
+      health = entry.excluded ? inactive : "degraded";
+      evidence.add(isNew ? "a new process gets work once it has passed a probe" : entry.evidence);
+      if (!entry.probeEvidence.isEmpty()) {
+        evidence.add("last probe: " + entry.probeEvidence);
+      }
+    }
+    if (evidence.addAll(connectors.listEvidence(status.getId())) && health.equals("healthy")) {
+      health = "degraded";
+    }
+    if (status.getState().equals("down")) {
+      status.setHealth("excluded").setEvidence("the leader receives no heartbeat");
+    } else {
+      status.setHealth(health).setEvidence(String.join("; ", evidence));
+    }
+  }
+
+  /** Returns, by node id, what the next leader needs to continue. */
+  public SortedMap<String, NodeHealthRecord> createRecords() {
+    SortedMap<String, NodeHealthRecord.Builder> records = new TreeMap<>();
+    entries.forEach(
+        (nodeId, entry) ->
+            records.put(
+                nodeId,
+                NodeHealthRecord.newBuilder()
+                    .setExcluded(entry.excluded)
+                    .setWeightPercent(entry.weightPercent)
+                    .setEvidence(entry.evidence)
+                    .setProbationMs(TimeUnit.NANOSECONDS.toMillis(entry.lastProbationNanos))));
+    connectors.addRecords(records);
+    SortedMap<String, NodeHealthRecord> built = new TreeMap<>();
+    records.forEach((nodeId, record) -> built.put(nodeId, record.setNodeId(nodeId).build()));
+    return built;
+  }
+
+  /** Continues from an earlier leader's record. The node's probation starts again. */
+  public void restoreRecord(NodeHealthRecord record) {
+    Entry entry = getEntry(record.getNodeId());
+    entry.excluded = record.getExcluded();
+    entry.evidence = record.getEvidence();
+    entry.lastProbationNanos = TimeUnit.MILLISECONDS.toNanos(record.getProbationMs());
+    if (entry.excluded || !entry.evidence.isEmpty()) {
+      entry.weightPercent = record.getWeightPercent();
+      entry.probation =
+          entry.excluded
+              ? new Probation(entry.lastProbationNanos, 0)
+              : new Probation(0, DEGRADED_NANOS);
+    }
+    connectors.restoreRecord(record);
+    version++;
+  }
+
+  long getNanoTime() {
+    return clock.getAsLong();
+  }
+
+  List<String> getUpWorkerIds() {
+    return upWorkerIds;
+  }
+
+  /** Returns the nodes that are not healthy, or recently were not. */
+  Set<String> getTrackedNodeIds() {
+    return entries.keySet();
+  }
+
+  boolean isHealthy(String nodeId) {
+    return findProbation(nodeId) == null;
+  }
+
+  boolean hasLastProbeFailed(String nodeId) {
+    Probation probation = findProbation(nodeId);
+    return probation != null && probation.hasLastProbeFailed();
+  }
+
+  /** Returns whether another worker could take over the work of {@code nodeId}. */
+  boolean hasAlternativeTo(String nodeId) {
+    return upWorkerIds.stream().anyMatch(id -> !id.equals(nodeId) && !isExcluded(id));
+  }
+
+  /**
+   * Returns the time of a write and its fsync that most replica sets have on their slowest disk.
+   */
+  long estimateDiskNanos() {
+    return Quantiles.findUpperValue(diskNanos.values().stream().mapToLong(Long::longValue));
+  }
+
+  private void excludeNode(String nodeId, int backoffFactor, int weightPercent, String evidence) {
+    Entry entry = getEntry(nodeId);
+    if (!entry.excluded) {
+      entry.excluded = true;
+      entry.weightPercent = weightPercent;
+      entry.evidence = evidence;
+      entry.lastProbationNanos = Probation.extendDuration(entry.lastProbationNanos, backoffFactor);
+      entry.probation = new Probation(entry.lastProbationNanos, getNanoTime());
+      recordChange(nodeId + " is excluded: " + evidence);
+    }
+  }
+
+  private void degradeWorker(String nodeId, Entry entry) {
+    entry.excluded = false;
+    entry.probation = new Probation(0, getNanoTime() + DEGRADED_NANOS);
+    recordChange(
+        "%s is degraded and gets %d%% of a worker's share: %s"
+            .formatted(nodeId, entry.weightPercent, entry.evidence));
+  }
+
+  private void readmitNode(String nodeId, String reason) {
+    Entry entry = new Entry();
+    entry.lastProbationNanos = getEntry(nodeId).lastProbationNanos;
+    entry.returnNanos = getNanoTime();
+    entries.put(nodeId, entry);
+    recordChange(nodeId + " is healthy: " + reason);
+  }
+
+  private void recordChange(String message) {
+    version++;
+    eventListener.accept(message);
+  }
+
+  private Entry getEntry(String nodeId) {
+    return entries.computeIfAbsent(nodeId, _ -> new Entry());
+  }
+
+  private @Nullable Probation findProbation(String nodeId) {
+    Entry entry = entries.get(nodeId);
+    return entry == null ? null : entry.probation;
+  }
+
+  /** A new process does not count, because no plan has relied on it. */
+  private long countExcludedWorkers() {
+    return upWorkerIds.stream()
+        .filter(id -> isExcluded(id) && !getEntry(id).evidence.isEmpty())
+        .count();
+  }
+
+  private int getMaxExcludedCount() {
+    return Math.min(
+        upWorkerIds.size() - 1, Math.max(1, upWorkerIds.size() / WORKERS_PER_EXCLUSION));
+  }
+
+  private static int computeWeightPercent(double relativeRate) {
+    return Math.max(
+        MIN_WEIGHT_PERCENT,
+        (int) (Math.min(1, relativeRate) * TARGET_UTILIZATION * FULL_WEIGHT_PERCENT));
+  }
+}

@@ -1,0 +1,9 @@
+package io.epochlog.coordinator.health;
+
+/** The verdict on one probe. */
+enum ProbeOutcome {
+  PASSED,
+  /** Slower than on a peer, by no more than noise can explain once. */
+  SLOW,
+  FAILED
+}
