@@ -48,6 +48,7 @@ final class ActorScheduler {
   private final RowAllowance allowance;
   private final PollMemory memory;
   private final PollWatchdog watchdog = new PollWatchdog();
+  private final Runnable onStatusChange;
   private final long originNanos;
 
   /** Actors with a cut or a flush due. None of them is running. */
@@ -66,17 +67,26 @@ final class ActorScheduler {
   private @Nullable ScheduledTask timer;
   private long timerNanos;
   private long burstStartNanos = NO_BURST;
+
+  /** Whether credit or the row rate has delayed a poll since the last barrier. */
+  private boolean throttled;
+
   private boolean checkScheduled;
   private boolean closed;
 
-  /** Creates a scheduler that handles barriers at once. */
+  /**
+   * Creates a scheduler that handles barriers at once. {@code onStatusChange} runs on any thread
+   * when an actor's input ends, or its errors appear or clear.
+   */
   ActorScheduler(
       GuardedLoop loop,
       JobResources resources,
       String threadName,
       CutWriter writer,
       List<SourceActor> actors,
-      SourceOptions options) {
+      SourceOptions options,
+      Runnable onStatusChange) {
+    this.onStatusChange = onStatusChange;
     this.loop = loop;
     this.threadCount = Math.clamp(actors.size(), 1, resources.runtime().getProcessorCount());
     // Threads start on demand. However many polls hang, threadCount threads remain for the cuts.
@@ -108,15 +118,24 @@ final class ActorScheduler {
     return watchdog.describeSlowPoll();
   }
 
-  synchronized void requestCuts(long epoch) {
+  /**
+   * Returns whether an actor was never drained in this cut, although credit and the row rate
+   * allowed more.
+   */
+  synchronized boolean requestCuts(long epoch) {
+    boolean saturated = false;
     barrierEpoch = epoch;
     onFlushed = null;
     for (ScheduledActor actor : actors) {
+      saturated |= actor.saturated && !throttled;
+      actor.saturated = actor.hasInput();
       actor.cutDue = true;
       actor.flushDue = false;
       queueIfUrgent(actor);
     }
+    throttled = false;
     dispatchTasks();
+    return saturated;
   }
 
   /** Polls the sleeping actors once more, flushes every actor, and then runs {@code callback}. */
@@ -356,6 +375,12 @@ final class ActorScheduler {
   private void scheduleNextPoll(ScheduledActor actor, PollResult result) {
     actor.recordPolledBytes(result.byteCount());
     readyActors.chargePoll(actor, result.byteCount());
+    actor.saturated &= result.outcome() == PollOutcome.MORE_AVAILABLE;
+    boolean hasErrors = !actor.actor.getErrors().isEmpty();
+    if (hasErrors != actor.hadErrors || result.outcome() == PollOutcome.ENDED) {
+      actor.hadErrors = hasErrors;
+      onStatusChange.run();
+    }
     switch (result.outcome()) {
       case MORE_AVAILABLE -> makeReady(actor);
       case TRICKLING ->
@@ -372,6 +397,7 @@ final class ActorScheduler {
 
   /** Returns how many more polls may start now, and sets the timer if only the rate forbids one. */
   private int countAllowedPolls() {
+    throttled |= !writer.hasCredit();
     if (!writer.hasCapacity()
         || memory.isWaiting()
         || watchdog.getPollCount() >= getMaxPollCount()) {
@@ -380,6 +406,7 @@ final class ActorScheduler {
     long nowNanos = getElapsedNanos();
     long delayNanos = allowance.computeDelayNanos(nowNanos);
     if (delayNanos > 0) {
+      throttled = true;
       scheduleWakeUp(nowNanos + delayNanos);
       return 0;
     }

@@ -16,6 +16,8 @@ import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.WriterAssignment;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,8 +29,12 @@ import org.slf4j.LoggerFactory;
 final class BarrierWriter implements AutoCloseable {
   /** Runs the writer's actors. Called on the loop, so no method may block. */
   interface Listener {
-    /** Every actor must call {@link ActorWriter#endCut} until it has ended cut {@code epoch}. */
-    void handleBarrier(long epoch);
+    /**
+     * Every actor must call {@link ActorWriter#endCut} until it has ended cut {@code epoch}.
+     *
+     * @return whether this worker could not keep up with its sources during the cut
+     */
+    boolean handleBarrier(long epoch);
 
     /**
      * A barrier is close. Actors should call {@link ActorWriter#flushRows}, and the last of them
@@ -53,14 +59,20 @@ final class BarrierWriter implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(BarrierWriter.class);
 
+  /** Lets the changes of many actors share one poll. */
+  private static final Duration STATUS_DELAY = Duration.ofMillis(10);
+
   private final CoordinatorSession session;
   private final WriterAssignment assignment;
   private final Listener listener;
   private final GuardedLoop loop;
   private final CutWriter cuts;
   private final EarlyFlushTimer earlyFlush;
+  private final AtomicBoolean statusCheckScheduled = new AtomicBoolean();
+  private @Nullable InputStatus sentStatus;
   private long announcedEpoch;
   private long barrierEpoch;
+  private boolean saturated;
 
   /** Creates a writer that calls {@code listener} only from later tasks of the loop. */
   BarrierWriter(WriterContext context, WriterAssignment assignment, Listener listener) {
@@ -86,6 +98,16 @@ final class BarrierWriter implements AutoCloseable {
     return cuts;
   }
 
+  /**
+   * Replaces the held poll if an error has appeared or cleared, or the input has ended.
+   * Thread-safe.
+   */
+  void reportInputStatus() {
+    if (statusCheckScheduled.compareAndSet(false, true)) {
+      loop.schedule(STATUS_DELAY, this::checkInputStatus);
+    }
+  }
+
   /** Tells the coordinator of the source's splits, and runs {@code onAccepted} once it has them. */
   void addSplits(List<String> splitIds, Runnable onAccepted) {
     AddSplitsRequest.Builder request =
@@ -98,6 +120,16 @@ final class BarrierWriter implements AutoCloseable {
   @Override
   public void close() {
     session.close();
+  }
+
+  private void checkInputStatus() {
+    statusCheckScheduled.set(false);
+    InputStatus status = listener.getInputStatus();
+    if (sentStatus != null
+        && (status.error().isEmpty() != sentStatus.error().isEmpty()
+            || (status.unfinishedSplitCount() == 0 && sentStatus.unfinishedSplitCount() > 0))) {
+      session.pollCoordinator();
+    }
   }
 
   /** The next reply may come with the next barrier, which is too late for its early flush. */
@@ -116,7 +148,7 @@ final class BarrierWriter implements AutoCloseable {
   private void startBarrier() {
     barrierEpoch = announcedEpoch;
     earlyFlush.recordBarrier();
-    listener.handleBarrier(barrierEpoch);
+    saturated = listener.handleBarrier(barrierEpoch);
   }
 
   private void startEarlyFlush() {
@@ -158,6 +190,7 @@ final class BarrierWriter implements AutoCloseable {
     @Override
     public void completePoll(PollWriterRequest.Builder poll) {
       InputStatus input = listener.getInputStatus();
+      sentStatus = input;
       String separator = poll.getError().isEmpty() || input.error().isEmpty() ? "" : "; ";
       poll.setBarrierEpoch(announcedEpoch)
           .setError(input.error() + separator + poll.getError())
@@ -183,7 +216,7 @@ final class BarrierWriter implements AutoCloseable {
 
     @Override
     public void handleDurableCut(ReportPhaseRequest.Builder report) {
-      sendReport(report);
+      sendReport(report.setSaturated(saturated));
     }
 
     @Override

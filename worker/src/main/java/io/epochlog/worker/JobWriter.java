@@ -57,7 +57,14 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
     actors = createActors(writer.getCuts().getActors(), assignment.getSplitsList());
     String jobName = assignment.getJob().getName();
     scheduler =
-        new ActorScheduler(loop, resources, "write-" + jobName, writer.getCuts(), actors, options);
+        new ActorScheduler(
+            loop,
+            resources,
+            "write-" + jobName,
+            writer.getCuts(),
+            actors,
+            options,
+            writer::reportInputStatus);
     caller = new SourceCaller(loop, resources, "source-" + jobName);
     evictor = new ReaderEvictor(loop, resources, "evict-" + jobName, actors);
   }
@@ -92,13 +99,14 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
             LOG.warn("Job {}: {}", assignment.getJob().getName(), error);
           }
           creationError = error;
+          writer.reportInputStatus();
           loop.schedule(options.retryDelay(), () -> startSource(sourceCreator));
         });
   }
 
   @Override
-  public void handleBarrier(long epoch) {
-    scheduler.requestCuts(epoch);
+  public boolean handleBarrier(long epoch) {
+    return scheduler.requestCuts(epoch);
   }
 
   @Override
@@ -171,6 +179,7 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
   void startPolling(CreatedSource newSource) {
     source = newSource;
     creationError = "";
+    writer.reportInputStatus();
     setRowRate(rowsPerSecond);
     scheduler.startPolling(newSource);
     evictor.scheduleCheck();

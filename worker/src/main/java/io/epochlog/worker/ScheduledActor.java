@@ -51,6 +51,11 @@ final class ScheduledActor {
   /** Whether the reader has announced input since the last poll began. */
   boolean inputAnnounced;
 
+  /** Whether the actor has had rows to poll ever since the last barrier. */
+  boolean saturated;
+
+  boolean hadErrors;
+
   private int earlyWakeCount;
   private long lastSleepNanos;
   private long intervalNanos;
@@ -58,6 +63,13 @@ final class ScheduledActor {
 
   ScheduledActor(SourceActor actor) {
     this.actor = actor;
+  }
+
+  /** Returns whether the source is expected to have rows now. */
+  boolean hasInput() {
+    return pollState == PollState.READY
+        || pollState == PollState.DEFERRED
+        || pollState == PollState.POLLING;
   }
 
   void recordPolledBytes(long byteCount) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.client.connector.SplitError;
 import io.epochlog.core.row.Operation;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.WriterAssignment;
 import java.time.Duration;
@@ -24,6 +25,47 @@ class SourcePollingTest {
       fixture.runForMillis(10);
       assertThat(fixture.completeCheckpoint().getCut().getCounts().getVnodesList()).hasSize(5);
     }
+  }
+
+  @Test
+  void reportsSaturationOnlyWhileCreditAllowsMoreRows() {
+    fixture.startGeneration(1, 2);
+    assertThat(completeSecondCheckpoint().getSaturated()).as("drained").isFalse();
+
+    source.rowsPerSplit = Long.MAX_VALUE;
+    source.inputListener.run();
+    assertThat(completeSecondCheckpoint().getSaturated()).as("endless input").isTrue();
+
+    fixture.coordinator.updateWriters(state -> state.setCreditLimitBytes(0));
+    assertThat(completeSecondCheckpoint().getSaturated()).as("no credit").isFalse();
+  }
+
+  private ReportPhaseRequest completeSecondCheckpoint() {
+    fixture.runForMillis(5);
+    fixture.completeCheckpoint();
+    fixture.runForMillis(5);
+    return fixture.completeCheckpoint();
+  }
+
+  @Test
+  void replacesHeldPollWhenASourceErrorAppearsOrClears() {
+    fixture.startGeneration(1, 1);
+
+    source.errors = List.of(new SplitError("a.csv is missing", false));
+    source.inputListener.run();
+    fixture.runForMillis(20);
+    assertThat(fixture.coordinator.getLastWriterPoll().getError()).contains("a.csv");
+
+    source.errors = List.of();
+    source.inputListener.run();
+    fixture.runForMillis(20);
+    assertThat(fixture.coordinator.getLastWriterPoll().getError()).isEmpty();
+
+    long pollNumber = fixture.coordinator.getLastWriterPoll().getPollNumber();
+    fixture.runForMillis(1000);
+    assertThat(fixture.coordinator.getLastWriterPoll().getPollNumber() - pollNumber)
+        .as("polls of 200 ms in one second")
+        .isBetween(4L, 5L);
   }
 
   @Test

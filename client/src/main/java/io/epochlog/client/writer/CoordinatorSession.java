@@ -88,7 +88,11 @@ public final class CoordinatorSession implements AutoCloseable {
     cuts.close();
   }
 
-  private void pollCoordinator() {
+  /**
+   * Sends a poll. The response to any earlier one is ignored, because its credit limit may be
+   * stale.
+   */
+  public void pollCoordinator() {
     PollWriterRequest.Builder poll =
         PollWriterRequest.newBuilder()
             .setWriter(cuts.getWriterId())
@@ -99,8 +103,16 @@ public final class CoordinatorSession implements AutoCloseable {
     driver.completePoll(poll);
     sendRequest(
         Request.newBuilder().setPollWriter(poll).build(),
-        response -> handlePollResponse(response.getPollWriter()),
-        this::pollCoordinator);
+        response -> {
+          if (poll.getPollNumber() == pollNumber) {
+            handlePollResponse(response.getPollWriter());
+          }
+        },
+        () -> {
+          if (poll.getPollNumber() == pollNumber) {
+            pollCoordinator();
+          }
+        });
   }
 
   private void handlePollResponse(PollWriterResponse response) {

@@ -62,7 +62,9 @@ final class WriterSession {
   void describeWriter(JobStatus.Builder status) {
     status.setBackpressured(status.getBackpressured() || lastPoll.getBackpressured());
     if (!lastPoll.getError().isEmpty() && !status.getInputRejected()) {
-      status.setLastError(lastPoll.getError()).setInputRejected(lastPoll.getInputRejected());
+      status
+          .setLastError(id.getWorker().getNodeId() + ": " + lastPoll.getError())
+          .setInputRejected(lastPoll.getInputRejected());
     }
   }
 }
