@@ -25,3 +25,18 @@ The cost: a sink that has connected once can no longer be updated to an empty da
 ## What cannot be known
 
 D ≠ P with P ≥ T, as when rows and progress are copied at different times. Only the rows could show it, and they do not: `_vnode` and `_seq` are optional, several sinks may share a table, users delete old rows, and keyed modes overwrite them. The runbook states this limit.
+
+## A SQLite table that is restored alone
+
+An audit dropped the target table, loaded an older `.dump` of it, and lost 6,001 of 20,000 rows without an error. PostgreSQL shows that by a new OID. SQLite has no id: a dropped table's root page is reused, and `VACUUM` moves it.
+
+| Option | Verdict |
+|---|---|
+| Check the last committed row whenever `schema_version` changes | Not built. `DELETE` followed by `VACUUM` is ordinary pruning, and would stop the sink. |
+| A constant trigger on the table | Not built. A dump that includes triggers brings it back. |
+| The order of two objects in `sqlite_schema` | Not built. Tools dump a whole database in different orders. |
+| A trigger whose name holds ids and the sum of the committed sequences, renamed in each commit | Chosen (`TableMarkers`). The ids go into `StoreIdentity`, so the verdicts and `--trust-target` are PostgreSQL's. |
+
+The cost is a schema change in each commit, after which every connection prepares its statements again.
+
+`TRUNCATE` with a data-only restore in PostgreSQL, or `DELETE` and `INSERT` in either database, stays undetected. The rows' `xmin` would tell it from `VACUUM FULL`, but not from pruning: to save some rows, truncate and load them again is the same sequence of statements, and between the two steps of a restore the table is one that was emptied on purpose. Which rows are missing would show only in `_epoch`, which is optional and has no index.

@@ -221,7 +221,7 @@ final class PostgresSession implements SqlSession {
   }
 
   @Override
-  public void verifyTables() throws SQLException {
+  public void prepareCommit() throws SQLException {
     requireNonNull(guard).verifyBeforeCommit();
   }
 

@@ -62,7 +62,7 @@ public interface SqlSession {
       throws SQLException;
 
   /** Runs before each commit of rows, and throws if their tables have become unsuitable. */
-  default void verifyTables() throws SQLException {}
+  default void prepareCommit() throws SQLException {}
 
   /** Runs after each commit, and throws if the commit may not be durable. */
   default void verifyCommit() throws SQLException {}

@@ -220,7 +220,7 @@ public final class SqlSinkConnection implements SinkConnection {
   }
 
   private void commitTransaction() throws SQLException {
-    session.verifyTables();
+    session.prepareCommit();
     // This commits. Connection.commit would make the SQLite driver take the write lock again.
     requireNonNull(connection).setAutoCommit(true);
     session.verifyCommit();

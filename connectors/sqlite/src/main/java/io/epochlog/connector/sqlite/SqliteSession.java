@@ -49,6 +49,7 @@ final class SqliteSession implements SqlSession {
   private volatile @Nullable Connection connection;
   private @Nullable DatabaseFile openedFile;
   private @Nullable SqliteTable targetTable;
+  private @Nullable TableMarkers markers;
   private @Nullable SqliteRowWriter rowWriter;
   private List<TableColumn> targetColumns = List.of();
   private long describedSchemaVersion = Long.MIN_VALUE;
@@ -147,6 +148,7 @@ final class SqliteSession implements SqlSession {
       throws SQLException, SinkException {
     Connection opened = requireNonNull(connection);
     targetTable = SqliteTable.readTable(opened, tables.target());
+    markers = new TableMarkers(opened, tables);
     rowWriter = new SqliteRowWriter(opened, targetTable, columns, options);
     RowWriter writer =
         options.mode() == WriteMode.APPEND
@@ -191,26 +193,37 @@ final class SqliteSession implements SqlSession {
     verifyCommit();
     Connection opened = requireNonNull(connection);
     opened.setAutoCommit(false);
-    int progressRowCount = progressUpdate.executeUpdate(opened);
-    Statements.executeSql(opened, "SAVEPOINT " + ROWS_SAVEPOINT);
-    long schemaVersion =
-        Statements.queryRows(opened, "PRAGMA schema_version", row -> row.getLong(1)).getFirst();
-    if (schemaVersion != describedSchemaVersion) {
+
+    if (readSchemaVersion() != describedSchemaVersion) {
+      requireNonNull(markers).verifyTables();
       if (!SqliteTable.readTable(opened, table).equals(targetTable)) {
         throw new SQLException("the definition of table " + table + " has changed");
       }
       requireNonNull(rowWriter).prepareStatements();
       targetColumns = describeTable(table);
-      describedSchemaVersion = schemaVersion;
     }
+    int progressRowCount = progressUpdate.executeUpdate(opened);
+    Statements.executeSql(opened, "SAVEPOINT " + ROWS_SAVEPOINT);
     return new TransactionStart(progressRowCount, targetColumns);
+  }
+
+  @Override
+  public void prepareCommit() throws SQLException {
+    requireNonNull(markers).renewMarkers();
+    describedSchemaVersion = readSchemaVersion();
+  }
+
+  private long readSchemaVersion() throws SQLException {
+    return Statements.queryRows(
+            requireNonNull(connection), "PRAGMA schema_version", row -> row.getLong(1))
+        .getFirst();
   }
 
   /** Follows each read of the progress, which must not confirm the rows of a replaced file. */
   @Override
   public StoreIdentity identifyStore(TableName table, TableName progressTable) throws SQLException {
     requireNonNull(openedFile).verifyIdentity();
-    return StoreIdentity.UNKNOWN;
+    return markers == null ? StoreIdentity.UNKNOWN : markers.identifyTables();
   }
 
   @Override

@@ -147,8 +147,8 @@ public final class SqliteSinkFactory implements SinkFactory {
         return Files.isDirectory(file.resolveSibling("."));
       }
       String sql =
-          "SELECT 1 FROM sqlite_schema WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE UNION ALL SELECT 1 FROM %s LIMIT 1"
-              .formatted(options.table());
+          "SELECT 1 FROM sqlite_schema WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE AND %s UNION ALL SELECT 1 FROM %s LIMIT 1"
+              .formatted(TableMarkers.EXCLUDING_FILTER, options.table());
       try (Connection connection = openExistingFile(file)) {
         return SqliteTable.readColumns(connection, options.table()).isEmpty()
             || Statements.queryRows(connection, sql, row -> row.getInt(1), options.table().name())

@@ -102,7 +102,9 @@ record SqliteTable(
 
   private static List<String> readDefinitions(Connection connection, TableName table, String type)
       throws SQLException {
-    String sql = "SELECT sql FROM sqlite_schema WHERE type = ? AND tbl_name = ? COLLATE NOCASE";
+    String sql =
+        "SELECT sql FROM sqlite_schema WHERE type = ? AND tbl_name = ? COLLATE NOCASE AND "
+            + TableMarkers.EXCLUDING_FILTER;
     return Statements.queryRows(connection, sql, row -> row.getString(1), type, table.name());
   }
 }

@@ -8,9 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Splitter;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.Sink;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.SinkDriver;
@@ -24,6 +27,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -114,6 +118,80 @@ final class SqliteSinkTest extends SqlUpsertContract {
     driver.addRow(0, 1, "a").commitRows();
     backup.close();
     assertFailure(RETRYABLE, driver.getConnection()::identifyStore).contains("was replaced");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "VACUUM",
+        "DELETE FROM events; VACUUM; ANALYZE",
+        "ALTER TABLE events ADD extra; ALTER TABLE events RENAME extra TO other; ALTER TABLE events DROP other",
+        "ALTER TABLE events RENAME TO other; ALTER TABLE other RENAME TO Events"
+      })
+  void keepsTableIdsThroughMaintenance(String script) throws Exception {
+    SinkDriver driver = openDriver(1);
+    StoreIdentity expected = driver.getConnection().identifyStore();
+    driver.addRow(0, 1, "a").commitRows();
+
+    executeScript(Splitter.on(';').splitToList(script));
+
+    driver.addRow(0, 2, "b").commitRows();
+    assertThat(expected.tableId()).isNotEmpty();
+    assertThat(identifyStore()).isEqualTo(expected);
+  }
+
+  @Test
+  void keepsTableIdsThroughRestoreOfTheWholeDatabase() throws Exception {
+    SinkDriver driver = openDriver(1);
+    driver.addRow(0, 1, "a").commitRows();
+    StoreIdentity expected = driver.getConnection().identifyStore();
+    List<String> script = new ArrayList<>(dumpTable("events", /* includesTriggers= */ true));
+    script.addAll(dumpTable("epochlog_progress", /* includesTriggers= */ true));
+    driver.addRow(0, 2, "b").commitRows();
+
+    executeScript(script);
+
+    assertThat(identifyStore()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"events,false", "events,true", "epochlog_progress,false", "epochlog_progress,true"})
+  void changesOnlyTheIdOfARestoredTable(String table, boolean includesTriggers) throws Exception {
+    SinkDriver driver = openDriver(1);
+    driver.addRow(0, 1, "a").commitRows();
+    StoreIdentity before = driver.getConnection().identifyStore();
+    List<String> script = dumpTable(table, includesTriggers);
+    driver.addRow(0, 2, "b").commitRows();
+
+    executeScript(script);
+
+    assertFailure(RETRYABLE, driver.addRow(0, 3, "c")::commitRows).contains("was replaced");
+    StoreIdentity after = identifyStore();
+    assertThat(after.tableId().equals(before.tableId())).isNotEqualTo(table.equals("events"));
+    assertThat(after.progressId().equals(before.progressId())).isEqualTo(table.equals("events"));
+    assertThat(identifyStore()).isEqualTo(after);
+  }
+
+  private StoreIdentity identifyStore() throws SinkException {
+    return openDriver(2).getConnection().identifyStore();
+  }
+
+  /** Returns the statements that replace {@code table} with its present state. */
+  private List<String> dumpTable(String table, boolean includesTriggers) throws SQLException {
+    executeSql("CREATE TABLE dump_%1$s AS SELECT * FROM %1$s".formatted(table));
+    List<String> script = new ArrayList<>(List.of("DROP TABLE " + table));
+    script.addAll(
+        queryText(
+            "SELECT sql FROM sqlite_schema WHERE tbl_name = '%s' AND (type = 'table' OR type = 'trigger' AND %b)"
+                .formatted(table, includesTriggers)));
+    script.add("INSERT INTO %1$s SELECT * FROM dump_%1$s".formatted(table));
+    return script;
+  }
+
+  private void executeScript(List<String> statements) throws SQLException {
+    for (String sql : statements) {
+      executeSql(sql);
+    }
   }
 
   @Test
