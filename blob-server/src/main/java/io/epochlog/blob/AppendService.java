@@ -26,11 +26,18 @@ final class AppendService {
   private final SequencedSet<BlobId> sealedIds = new LinkedHashSet<>();
   private long pendingBytes;
   private long appendedBytes;
+  private long lastAppendNanos;
 
   AppendService(BlobContext context, TaskExecutor executor, DiskMonitor monitor) {
     this.context = context;
     this.executor = executor;
     this.monitor = monitor;
+    this.lastAppendNanos = context.loop().getNanoTime();
+  }
+
+  /** Returns when the last append arrived, or when the node started. */
+  long getLastAppendNanos() {
+    return lastAppendNanos;
   }
 
   long getLastWriteNanos() {
@@ -48,6 +55,7 @@ final class AppendService {
    * @throws RpcException if the append is refused
    */
   CompletableFuture<Void> appendFrames(BlobId id, long offset, ByteBuf frames) {
+    lastAppendNanos = context.loop().getNanoTime();
     verifyRequest(id, offset, frames);
     LocalReplica replica = context.inventory().findReplica(id);
     if (replica == null ? sealedIds.contains(id) : !replica.isAppendable()) {

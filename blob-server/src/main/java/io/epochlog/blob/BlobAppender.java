@@ -107,14 +107,14 @@ final class BlobAppender {
     batch.forEach(append -> buffers.add(append.bytes().nioBuffer()));
     long offset = replica.getLength();
     long byteCount = acceptedLength - offset;
-    long startNanos = context.loop().getNanoTime();
+    long startNanos = monitor.startWrite();
     busy = true;
     context
         .submitTask(executor, () -> writeDurably(offset, buffers))
         .whenComplete(
             (ignored, failure) -> {
+              monitor.finishWrite(startNanos);
               if (failure == null) {
-                monitor.recordWrite(context.loop().getNanoTime() - startNanos);
                 context.inventory().extendReplica(replica, byteCount);
                 completeAppends(batch, null);
               } else {

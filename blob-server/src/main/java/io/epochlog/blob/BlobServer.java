@@ -39,6 +39,7 @@ public final class BlobServer {
   private final BlobHeartbeatRequest identity;
   private final DiskMonitor monitor;
   private final AppendService appends;
+  private final ProbeService probes;
   private final ReadScheduler scheduler;
   private final ReadService reads;
   private final Verifier verifier;
@@ -67,6 +68,7 @@ public final class BlobServer {
             context,
             runtime.createExecutor("blob-append", options.appends().threadCount()),
             monitor);
+    probes = new ProbeService(context, runtime.createExecutor("blob-probe", 1), monitor);
     scheduler = new ReadScheduler(context.loop(), options.reads());
     int readThreadCount =
         options.reads().tailConcurrency() + options.reads().backgroundConcurrency();
@@ -84,7 +86,10 @@ public final class BlobServer {
             statusExecutor,
             new ReplicaMaintainer(
                 context, runtime, appends, reads, monitor, new BlobClient(endpoint)),
-            this::describeStatus);
+            () ->
+                describeStatus()
+                    .setMaxTailReadWaitMs(
+                        TimeUnit.NANOSECONDS.toMillis(scheduler.takeMaxTailWaitNanos())));
   }
 
   /** Loads the disk's inventory, binds the listen address and starts the heartbeats. */
@@ -141,6 +146,7 @@ public final class BlobServer {
       }
       return switch (request.getBodyCase()) {
         case APPEND_BLOB -> handleAppend(request.getAppendBlob(), payload);
+        case PROBE_BLOB_NODE -> probes.writePayload(payload).thenApply(_ -> createProbeReply());
         case READ_BLOB -> handleRead(request.getReadBlob());
         case VERIFY_BLOB -> {
           verifier.requestVerification(new BlobId(request.getVerifyBlob().getBlobId()));
@@ -172,6 +178,12 @@ public final class BlobServer {
                         .build()));
   }
 
+  private Reply createProbeReply() {
+    BlobHeartbeatRequest.Builder status = describeStatus();
+    status.addReplicasBuilder().setBlobId(context.inventory().getLastId().value());
+    return new Reply(Response.newBuilder().setProbeBlobNode(status).build());
+  }
+
   private CompletableFuture<Reply> handleRead(ReadBlobRequest request) {
     return reads
         .serveRead(request)
@@ -199,9 +211,10 @@ public final class BlobServer {
   private BlobHeartbeatRequest.Builder describeStatus() {
     return identity.toBuilder()
         .setFreeBytes(monitor.getFreeBytes())
+        .setUsedBytes(context.inventory().getUsedBytes())
+        .setDiskMicros(monitor.measureDiskNanos() / 1_000)
         .setDiskFull(monitor.isFull())
         .setDiskError(monitor.describeError())
-        .setCounters(getCounters())
-        .setMaxTailReadWaitMs(TimeUnit.NANOSECONDS.toMillis(scheduler.takeMaxTailWaitNanos()));
+        .setCounters(getCounters());
   }
 }

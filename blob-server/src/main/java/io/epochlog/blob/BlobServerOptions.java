@@ -16,7 +16,7 @@ public record BlobServerOptions(
           256 << 20,
           new Appends(32, 128 << 20, Duration.ofSeconds(10), Duration.ofSeconds(10)),
           new Reads(8, 8, 8 << 20, 4096, Duration.ofSeconds(2), 48 << 20),
-          new Maintenance(Duration.ofMillis(250), 2, 2 << 20, 8 << 20, Duration.ofSeconds(60)));
+          new Maintenance(Duration.ofMillis(250), 2, 1 << 20, 8 << 20, Duration.ofSeconds(60)));
 
   /**
    * Limits of appends.

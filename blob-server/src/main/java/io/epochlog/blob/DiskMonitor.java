@@ -6,12 +6,17 @@ import io.epochlog.core.runtime.TaskExecutor;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Admits writes against the free space and the capacity, and remembers write failures. */
 final class DiskMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
+
+  private static final long IDLE_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final BlobContext context;
   private final TaskExecutor executor;
@@ -25,7 +30,11 @@ final class DiskMonitor {
   /** The size of the refused append while it still would not fit, and otherwise 0. */
   private long refusedBytes;
 
+  /** When each running write started, oldest first. */
+  private final Queue<Long> writeStartNanos = new ArrayDeque<>();
+
   private long lastWriteNanos;
+  private long lastWriteEndNanos;
   private String writeError = "";
   private long writeErrorAtNanos;
 
@@ -62,9 +71,26 @@ final class DiskMonitor {
     reservedBytes -= byteCount;
   }
 
-  /** Records the duration of a successful write and its fsync. */
-  void recordWrite(long durationNanos) {
-    lastWriteNanos = durationNanos;
+  /** Records the start of a write, and returns the argument for {@link #finishWrite}. */
+  long startWrite() {
+    long nowNanos = context.loop().getNanoTime();
+    writeStartNanos.add(nowNanos);
+    return nowNanos;
+  }
+
+  /** Records the end of a write and its fsync. */
+  void finishWrite(long startNanos) {
+    writeStartNanos.remove(startNanos);
+    lastWriteEndNanos = context.loop().getNanoTime();
+    lastWriteNanos = lastWriteEndNanos - startNanos;
+  }
+
+  /** Returns the longer of the last write and the oldest running one, or 0 for an idle disk. */
+  long measureDiskNanos() {
+    long nowNanos = context.loop().getNanoTime();
+    return Math.max(
+        nowNanos - lastWriteEndNanos < IDLE_NANOS ? lastWriteNanos : 0,
+        writeStartNanos.isEmpty() ? 0 : nowNanos - writeStartNanos.element());
   }
 
   long getLastWriteNanos() {

@@ -64,7 +64,6 @@ final class HeartbeatSender {
             .setMetadataId(metadataId)
             .setInventoryToken(inventoryToken)
             .addAllDiskFullBlobIds(maintainer.listDiskFullBlobIds())
-            .setUsedBytes(inventory.getUsedBytes())
             .setFullInventory(fullInventoryNeeded)
             .addAllReplicas(
                 fullInventoryNeeded

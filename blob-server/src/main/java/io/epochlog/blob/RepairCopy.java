@@ -5,6 +5,8 @@ import io.epochlog.core.id.BlobId;
 import io.epochlog.core.runtime.TaskExecutor;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.RepairPriority;
+import io.epochlog.rpc.proto.RepairTask;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,6 +22,8 @@ final class RepairCopy {
 
   private final BlobContext context;
   private final TaskExecutor executor;
+  private final RepairPacer pacer;
+  private final RepairPriority priority;
   private final BlobId id;
   private final long length;
 
@@ -34,13 +38,15 @@ final class RepairCopy {
   RepairCopy(
       BlobContext context,
       TaskExecutor executor,
-      BlobId id,
-      long length,
+      RepairPacer pacer,
+      RepairTask task,
       List<NamedSource> sources) {
     this.context = context;
     this.executor = executor;
-    this.id = id;
-    this.length = length;
+    this.pacer = pacer;
+    this.priority = task.getPriority();
+    this.id = new BlobId(task.getBlobId());
+    this.length = task.getLength();
     this.sources = new ArrayList<>(sources);
   }
 
@@ -80,27 +86,30 @@ final class RepairCopy {
               + String.join("; ", chunkFailures);
       closeWriter(writer, new RpcException(ErrorCode.DATA_CORRUPT, message));
     } else {
-      NamedSource source = sources.getFirst();
-      source
-          .frames()
-          .readFrames(copiedBytes, length, context.options().maintenance().chunkBytes())
-          .whenComplete(
-              (frames, failure) -> {
-                if (failure == null) {
-                  chunkFailures.clear();
-                  writeChunk(writer, frames);
-                } else {
-                  chunkFailures.add(
-                      source.name() + ": " + RpcException.convertFailure(failure).getMessage());
-                  Collections.rotate(sources, -1);
-                  copyChunk(writer);
-                }
-              });
+      pacer.scheduleChunk(priority, () -> transferChunk(writer));
     }
   }
 
-  private void writeChunk(BlobDisk.Writer writer, ByteBuf frames) {
-    context
+  private CompletableFuture<?> transferChunk(BlobDisk.Writer writer) {
+    NamedSource source = sources.getFirst();
+    return source
+        .frames()
+        .readFrames(copiedBytes, length, context.options().maintenance().chunkBytes())
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                chunkFailures.add(
+                    source.name() + ": " + RpcException.convertFailure(failure).getMessage());
+                Collections.rotate(sources, -1);
+                copyChunk(writer);
+              }
+            })
+        .thenCompose(frames -> writeChunk(writer, frames));
+  }
+
+  private CompletableFuture<?> writeChunk(BlobDisk.Writer writer, ByteBuf frames) {
+    chunkFailures.clear();
+    return context
         .submitTask(executor, () -> writeDurably(writer, frames))
         .whenComplete(
             (ignored, failure) -> {

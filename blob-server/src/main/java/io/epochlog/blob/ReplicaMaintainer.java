@@ -34,6 +34,7 @@ final class ReplicaMaintainer {
   private final ReadService reads;
   private final DiskMonitor monitor;
   private final BlobClient client;
+  private final RepairPacer pacer;
   private final TaskExecutor copyExecutor;
 
   /** One thread, so that a blob's replacement and deletion reach disk and inventory in order. */
@@ -56,6 +57,7 @@ final class ReplicaMaintainer {
     this.reads = reads;
     this.monitor = monitor;
     this.client = client;
+    this.pacer = new RepairPacer(context.loop(), appends::getLastAppendNanos);
     this.copyExecutor =
         runtime.createExecutor("blob-repair", context.options().maintenance().repairConcurrency());
     this.directoryExecutor = runtime.createExecutor("blob-directory", 1);
@@ -134,8 +136,7 @@ final class ReplicaMaintainer {
   }
 
   private void repairReplica(BlobId id, RepairTask task) {
-    RepairCopy copy =
-        new RepairCopy(context, copyExecutor, id, task.getLength(), listSources(id, task));
+    RepairCopy copy = new RepairCopy(context, copyExecutor, pacer, task, listSources(id, task));
     runningCopies.put(id, copy);
     appends
         .sealBlob(id)
@@ -184,9 +185,7 @@ final class ReplicaMaintainer {
   private List<NamedSource> listSources(BlobId id, RepairTask task) {
     List<NamedSource> sources = new ArrayList<>();
     sources.add(new NamedSource("local replica", reads.createFrameSource(id, ReadClass.REPAIR)));
-    int sourceCount = task.getSourcesCount();
-    for (int index = 0; index < sourceCount; index++) {
-      Replica source = task.getSources(Math.floorMod(id.value() + index, sourceCount));
+    for (Replica source : task.getSourcesList()) {
       sources.add(
           new NamedSource(
               source.getNodeId(),

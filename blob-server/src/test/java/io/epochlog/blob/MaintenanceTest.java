@@ -4,14 +4,19 @@ import static io.epochlog.blob.TestCluster.assertFailure;
 import static io.epochlog.blob.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.proto.BlobHeartbeatResponse;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.ProbeBlobNodeRequest;
 import io.epochlog.rpc.proto.ReadPriority;
 import io.epochlog.rpc.proto.Replica;
+import io.epochlog.rpc.proto.Request;
+import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,6 +91,65 @@ class MaintenanceTest {
     assertThat(cluster.readFrames(1, blob.frames().subList(6, 9), ReadPriority.TAIL, node).join())
         .isEqualTo(blob.copyFrames(6, 9));
     assertFailure(cluster.appendFrames(node, blob, 9, 10), ErrorCode.FAILED_PRECONDITION);
+  }
+
+  @Test
+  void scrubReturnsToOldReplicasWhileNewOnesArriveFasterThanItVerifies() {
+    BlobServerOptions options = TestCluster.OPTIONS;
+    Duration interval = Duration.ofMillis(10);
+    // At this rate, the scrub spends 250 ms on each replica.
+    BlobServerOptions.Maintenance slowScrub =
+        new BlobServerOptions.Maintenance(interval, 2, 1 << 20, 512 << 10, interval);
+    disk.putBlob(1, blob.content());
+    Replica node =
+        cluster.startServer(
+            disk,
+            new BlobServerOptions(
+                Long.MAX_VALUE, 0, options.appends(), options.reads(), slowScrub));
+    AtomicLong lastBlobId = new AtomicLong(1);
+    Runnable appendBlob =
+        () ->
+            cluster
+                .appendFrames(node, TestBlob.create(lastBlobId.incrementAndGet(), 1, 100), 0, 1)
+                .join();
+    waitUntil(
+        () -> {
+          appendBlob.run();
+          return !disk.listOperations("read 2").isEmpty();
+        });
+
+    disk.flipBit(1, blob.getOffset(5) + 20);
+
+    waitUntil(
+        () -> {
+          appendBlob.run();
+          return coordinator.getLengths(node).get(1L) == blob.getOffset(5);
+        });
+  }
+
+  @Test
+  void answersProbeOnlyAfterFsyncAndKeepsNoFile() {
+    Replica node = cluster.startServer(disk, blob);
+    CompletableFuture<Void> gate = disk.blockOperation("sync 0");
+    Request request =
+        Request.newBuilder().setProbeBlobNode(ProbeBlobNodeRequest.getDefaultInstance()).build();
+    CompletableFuture<Reply> reply =
+        cluster.callOnLoop(
+            () ->
+                cluster.endpoint.call(
+                    node.getAddress(),
+                    request,
+                    Unpooled.wrappedBuffer(new byte[1000]),
+                    TestCluster.TIMEOUT));
+    waitUntil(() -> !disk.listOperations("sync 0").isEmpty());
+    cluster.waitForDelivery(node);
+    assertThat(reply).isNotDone();
+
+    gate.complete(null);
+
+    assertThat(reply.join().response().getProbeBlobNode().getUsedBytes())
+        .isEqualTo(blob.content().length);
+    assertThat(disk.listOperations("discard 0")).hasSize(1);
   }
 
   @Test

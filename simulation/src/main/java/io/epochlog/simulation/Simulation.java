@@ -20,6 +20,7 @@ import io.epochlog.simulation.invariant.PhasesNeedPlannedActors;
 import io.epochlog.simulation.invariant.ReadersResumeAtTruncation;
 import io.epochlog.simulation.invariant.ReclamationFollowsCommit;
 import io.epochlog.simulation.invariant.RepairsKeepTheReserve;
+import io.epochlog.simulation.invariant.ReplicasDoNotOscillate;
 import io.epochlog.simulation.invariant.RowsCommitOnceInOrder;
 import io.epochlog.simulation.invariant.SavedRowsAreDurable;
 import io.epochlog.simulation.invariant.SinksSeeOnlySavedRows;
@@ -85,6 +86,7 @@ final class Simulation {
         .forEach(world::addObserver);
     if (!hasInfrastructureFaults) {
       world.addObserver(new CheckpointsIgnoreSinks(world));
+      world.addObserver(new ReplicasDoNotOscillate(world));
       world.addObserver(new HistoricalReadsObeyBudget(world));
     }
     recovery = new RecoveryCheck(world, cluster, admin, output);

@@ -32,6 +32,16 @@ final class ClusterMetrics {
         labels,
         (double) status.getUnderReplicatedBlobs());
     metrics.addGauge(
+        "reduced_spread_blobs",
+        "Blobs whose three replicas lie in only two failure domains.",
+        labels,
+        (double) status.getReducedSpreadBlobs());
+    metrics.addGauge(
+        "spread_reduced",
+        "1 if new blobs go to only two failure domains.",
+        labels,
+        status.getSpreadWarning().isEmpty() ? 0 : 1);
+    metrics.addGauge(
         "unavailable_blobs",
         "Blobs with saved rows and no complete replica on a node that is up.",
         labels,

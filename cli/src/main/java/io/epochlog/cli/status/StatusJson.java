@@ -51,6 +51,8 @@ public final class StatusJson {
     writeOptionalString("leader", status.getLeader());
     json.writeNumberProperty("under_replicated_blobs", status.getUnderReplicatedBlobs());
     json.writeNumberProperty("unavailable_blobs", status.getUnavailableBlobs());
+    json.writeNumberProperty("reduced_spread_blobs", status.getReducedSpreadBlobs());
+    writeOptionalString("spread_warning", status.getSpreadWarning());
     json.writeNumberProperty("blob_count", status.getBlobCount());
     writeOptionalString("repair_error", status.getRepairError());
     json.writeNumberProperty("disk_capacity_bytes", status.getDiskCapacityBytes());

@@ -90,9 +90,9 @@ public final class StatusText {
             .addRow("nodes up", nodeCounts)
             .addRow("replication", formatReplication(status));
     addProblems(facts, "repair ", List.of(), status.getRepairError());
-    if (!status.getDiskWarning().isEmpty()) {
-      facts.addRow("warning", status.getDiskWarning());
-    }
+    Stream.of(status.getSpreadWarning(), status.getDiskWarning())
+        .filter(warning -> !warning.isEmpty())
+        .forEach(warning -> facts.addRow("warning", warning));
     return "Cluster: leader %s\n".formatted(status.getLeader()) + facts.formatRows(INDENT);
   }
 
@@ -115,6 +115,10 @@ public final class StatusText {
     if (status.getUnderReplicatedBlobs() > 0) {
       return "DEGRADED: %s of %s blobs are under-replicated; all saved rows are readable"
           .formatted(formatCount(status.getUnderReplicatedBlobs()), blobCount);
+    }
+    if (status.getReducedSpreadBlobs() > 0) {
+      return "REDUCED SPREAD: %s of %s blobs have 3 replicas in only 2 failure domains"
+          .formatted(formatCount(status.getReducedSpreadBlobs()), blobCount);
     }
     return "healthy: %s blobs, none under-replicated".formatted(blobCount);
   }

@@ -13,6 +13,10 @@ export function describeReplication(status) {
     const detail = `${formatCount(status.under_replicated_blobs)} of ${total} blobs are under-replicated. All saved rows are readable.`;
     return { level: "warning", headline: "Degraded", detail };
   }
+  if (status.reduced_spread_blobs > 0) {
+    const detail = `${formatCount(status.reduced_spread_blobs)} of ${total} blobs have 3 replicas in only 2 failure domains.`;
+    return { level: "warning", headline: "Reduced spread", detail };
+  }
   return { level: "ok", headline: "Nothing lost", detail: `${total} blobs, none under-replicated.` };
 }
 

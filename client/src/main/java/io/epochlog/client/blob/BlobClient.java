@@ -1,5 +1,7 @@
 package io.epochlog.client.blob;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.epochlog.core.id.BlobId;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.Reply;
@@ -15,6 +17,7 @@ import io.epochlog.rpc.proto.VerifyBlobRequest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +35,7 @@ public final class BlobClient {
   private final Endpoint endpoint;
   private final BlobClientOptions options;
   private final Map<String, NodeMonitor> monitorsByAddress = new HashMap<>();
+  private final ListMultimap<String, NodeMonitor> monitorsByDomain = ArrayListMultimap.create();
   private int readCount;
 
   /** Creates a client with the default timeouts. */
@@ -126,9 +130,27 @@ public final class BlobClient {
             });
   }
 
+  /** Orders replicas by the expected latency of a read, with those that may be lost last. */
+  Comparator<Replica> getReadOrder() {
+    return Comparator.<Replica, Boolean>comparing(replica -> getMonitor(replica).isUnresponsive())
+        .thenComparing(replica -> replica.getDegraded() || hasDomainFailed(replica))
+        .thenComparingLong(replica -> getMonitor(replica).estimateCost());
+  }
+
+  /** A location may predate the loss of a zone, and no read should wait for each of its nodes. */
+  private boolean hasDomainFailed(Replica replica) {
+    List<NodeMonitor> monitors = monitorsByDomain.get(replica.getFailureDomain());
+    return monitors.stream().filter(NodeMonitor::hasRecentlyStalled).count() > 1;
+  }
+
   NodeMonitor getMonitor(Replica replica) {
     return monitorsByAddress.computeIfAbsent(
-        replica.getAddress(), address -> new NodeMonitor(endpoint, address, options));
+        replica.getAddress(),
+        address -> {
+          NodeMonitor monitor = new NodeMonitor(endpoint, address, options);
+          monitorsByDomain.put(replica.getFailureDomain(), monitor);
+          return monitor;
+        });
   }
 
   static Request createReadRequest(BlobId blobId, List<FrameRange> ranges, ReadPriority priority) {

@@ -26,6 +26,7 @@ final class NodeMonitor {
   private static final long LATENCY_FLOOR_NANOS = Duration.ofMillis(20).toNanos();
 
   private static final long UNRESPONSIVE_COST = Long.MAX_VALUE;
+  private static final long RECENT_STALL_NANOS = Duration.ofSeconds(60).toNanos();
 
   private final Endpoint endpoint;
   private final String address;
@@ -35,6 +36,7 @@ final class NodeMonitor {
   private long replyCount;
   private long latencyNanos;
   private long latencyMeasuredAtNanos;
+  private long stallNanos;
   private boolean unresponsive;
   private boolean probeActive;
 
@@ -52,6 +54,15 @@ final class NodeMonitor {
     long ageNanos = endpoint.getLoop().getNanoTime() - latencyMeasuredAtNanos;
     long recentNanos = ageNanos < options.penaltyDuration().toNanos() ? latencyNanos : 0;
     return (pendingReadCount + 1) * Math.max(recentNanos, LATENCY_FLOOR_NANOS);
+  }
+
+  boolean isUnresponsive() {
+    return unresponsive;
+  }
+
+  /** Returns whether the node became unresponsive after blob locations that may still be in use. */
+  boolean hasRecentlyStalled() {
+    return unresponsive && endpoint.getLoop().getNanoTime() - stallNanos < RECENT_STALL_NANOS;
   }
 
   /** Probes an unresponsive node in the background, so that no read waits to see it return. */
@@ -80,7 +91,7 @@ final class NodeMonitor {
   private void recordRead(long startNanos, @Nullable Throwable failure) {
     ErrorCode code = failure == null ? null : RpcException.convertFailure(failure).getCode();
     if (code == ErrorCode.UNAVAILABLE) {
-      unresponsive = true;
+      markAsUnresponsive();
       return;
     }
     if (code != ErrorCode.TIMEOUT) {
@@ -88,6 +99,13 @@ final class NodeMonitor {
     }
     latencyMeasuredAtNanos = endpoint.getLoop().getNanoTime();
     latencyNanos = (latencyNanos + latencyMeasuredAtNanos - startNanos) / 2;
+  }
+
+  private void markAsUnresponsive() {
+    if (!unresponsive) {
+      unresponsive = true;
+      stallNanos = endpoint.getLoop().getNanoTime();
+    }
   }
 
   private void recordReply() {
@@ -124,7 +142,7 @@ final class NodeMonitor {
   }
 
   private void reportStall() {
-    unresponsive = true;
+    markAsUnresponsive();
     List<Runnable> listeners = List.copyOf(stallListeners);
     stallListeners.clear();
     listeners.forEach(Runnable::run);

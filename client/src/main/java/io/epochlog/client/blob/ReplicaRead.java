@@ -12,7 +12,6 @@ import io.epochlog.rpc.proto.Request;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -74,10 +73,7 @@ final class ReplicaRead {
       return;
     }
     if (!untriedReplicas.isEmpty()) {
-      Replica replica =
-          Collections.min(
-              untriedReplicas,
-              Comparator.comparingLong(candidate -> client.getMonitor(candidate).estimateCost()));
+      Replica replica = Collections.min(untriedReplicas, client.getReadOrder());
       untriedReplicas.remove(replica);
       new Attempt(replica).sendRequest();
     } else if (pendingAttemptCount == 0) {

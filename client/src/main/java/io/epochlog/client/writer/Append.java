@@ -34,7 +34,7 @@ final class Append {
   int missingReplicaCount;
   long lastAcknowledgementNanos;
 
-  /** Whether a hedge was postponed because this process had been paused. */
+  /** Whether a switch was postponed because this process had been paused. */
   boolean deferred;
 
   /** Whether the frames are durable or queued again. Replies are then ignored. */

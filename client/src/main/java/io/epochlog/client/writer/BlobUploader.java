@@ -1,10 +1,17 @@
 package io.epochlog.client.writer;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
+import io.epochlog.client.writer.SlowReplicaPolicy.Decision;
+import io.epochlog.client.writer.SlowReplicaPolicy.Rotate;
+import io.epochlog.client.writer.SlowReplicaPolicy.Switch;
+import io.epochlog.client.writer.SlowReplicaPolicy.Wait;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.BlobPlacement;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.Replica;
 import io.epochlog.rpc.proto.WriterId;
 import io.netty.buffer.CompositeByteBuf;
 import java.time.Duration;
@@ -23,6 +30,7 @@ import org.slf4j.LoggerFactory;
  * <p>A frame is durable once all replicas have acknowledged it and every earlier frame is durable.
  * A <em>rotation</em> ends the open blob and lets its appends finish. A <em>switch</em> ends every
  * blob with an append in flight and queues those frames again. An ended blob gets no more appends.
+ * {@link SlowReplicaPolicy} decides when a replica is the reason for either.
  */
 final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener {
   /** Receives the progress of an uploader. */
@@ -42,15 +50,17 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   private final UploadOptions options;
   private final GuardedLoop loop;
   private final Listener listener;
-  private final SuspectedNodes suspects;
+  private final SlowReplicaPolicy policy;
   private final StandbyBlobs standbys;
   private final AppendSender sender;
-  private final HedgeTimer hedgeTimer;
+
   private final Deque<Frame> queuedFrames = new ArrayDeque<>();
   private final Deque<Append> inFlightAppends = new ArrayDeque<>();
   private final List<TargetBlob> endedBlobs = new ArrayList<>();
   private @Nullable TargetBlob openBlob;
   private @Nullable ScheduledTask lingerTimer;
+  private @Nullable ScheduledTask policyTimer;
+  private long policyDueNanos;
   private long maxBlobBytes;
   private long queuedBytes;
   private long inFlightBytes;
@@ -66,14 +76,15 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     this.maxBlobBytes = options.maxBlobBytes();
     this.loop = loop;
     this.listener = listener;
-    this.suspects = new SuspectedNodes(loop);
-    this.standbys = new StandbyBlobs(context, loop, writer, suspects, this);
+    this.policy = context.replicaPolicy;
+    this.standbys = new StandbyBlobs(context, loop, writer, this);
     this.sender = new AppendSender(context, loop, inFlightAppends, this);
-    this.hedgeTimer = new HedgeTimer(loop, context, inFlightAppends, this::switchFromSlowReplicas);
   }
 
   /** Allocates the first blob ahead of the first frame, unless {@code recorded} has one. */
   void prepareBlobs(List<BlobPlacement> recorded) {
+    policy.recordWriterStart();
+    context.blobNodeReporter.offerToObserve();
     recorded.forEach(standbys::addStandby);
     standbys.requestStandbys();
   }
@@ -134,6 +145,8 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   }
 
   void setUnusableNodes(List<String> nodeIds) {
+    policy.recordUnusableNodes(nodeIds);
+    context.blobNodeReporter.recordUnusableNodes(nodeIds);
     standbys.setUnusableNodes(nodeIds);
     if ((openBlob != null && openBlob.hasReplicaOn(nodeIds))
         || inFlightAppends.stream().anyMatch(append -> append.blob.hasReplicaOn(nodeIds))) {
@@ -165,7 +178,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
       findOpenBlob();
     }
     sendFrames();
-    hedgeTimer.restartTimer();
+    restartPolicyTimer();
   }
 
   @Override
@@ -243,7 +256,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     blob.inFlightAppendCount++;
     sender.sendAppend(append);
     if (append.endsCut) {
-      hedgeTimer.restartTimer();
+      restartPolicyTimer();
     }
   }
 
@@ -269,27 +282,30 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   @Override
   public void handleAcknowledgement(Append acknowledged, int replicaIndex) {
     long nowNanos = loop.getNanoTime();
-    boolean late = false;
+    detectPause();
+    Rotate rotation = null;
     for (Append append : inFlightAppends) {
       if (append.blob == acknowledged.blob
           && append.endOffset <= acknowledged.endOffset
           && append.isAwaiting(replicaIndex)) {
-        if (--append.missingReplicaCount == 0) {
-          late |= hedgeTimer.recordLastAcknowledgement(append);
+        if (--append.missingReplicaCount == 0
+            && policy.evaluateCompletedAppend(append, replicaIndex, nowNanos)
+                instanceof Rotate decision) {
+          rotation = decision;
         }
         append.lastAcknowledgementNanos = nowNanos;
       }
     }
     acknowledged.blob.acknowledgedLengths[replicaIndex] = acknowledged.endOffset;
     acknowledged.blob.acknowledgementNanos[replicaIndex] = nowNanos;
-    if (late) {
-      rotateFromSlowReplica(acknowledged.blob, replicaIndex);
+    if (rotation != null) {
+      rotateFromSlowReplica(acknowledged.blob, rotation.replica());
     }
     while (!inFlightAppends.isEmpty() && inFlightAppends.element().missingReplicaCount == 0) {
       completeAppend(inFlightAppends.remove(), nowNanos);
     }
     endOpenBlobIfDue();
-    hedgeTimer.restartTimer();
+    restartPolicyTimer();
   }
 
   private void completeAppend(Append append, long nowNanos) {
@@ -318,7 +334,13 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   @Override
   public void handleAppendFailure(Append append, int replicaIndex, RpcException failure) {
     String nodeId = append.blob.nodeIds.get(replicaIndex);
-    suspects.recordFailedNodes(List.of(nodeId));
+    Replica replica = append.blob.replicas.get(replicaIndex);
+    if (failure.getCode() == ErrorCode.TIMEOUT || failure.getCode() == ErrorCode.UNAVAILABLE) {
+      reportSuspicion(replica, /* failed= */ true);
+    } else {
+      // The node's own heartbeats report a restart, a full disk or a failed one.
+      policy.suspectReplica(replica, /* failed= */ true, loop.getNanoTime());
+    }
     standbys.discardStandbysOn(List.of(nodeId));
     switchBlob(
         "an append to blob %s on %s failed: %s"
@@ -326,41 +348,82 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     flushFrames();
   }
 
-  /** A replica that keeps acknowledging late gets no more appends, and nothing is sent again. */
-  private void rotateFromSlowReplica(TargetBlob blob, int replicaIndex) {
-    List<String> slowNodes = List.of(blob.nodeIds.get(replicaIndex));
-    suspects.recordSlowNodes(slowNodes);
+  private void reportSuspicion(Replica replica, boolean failed) {
+    policy.suspectReplica(replica, failed, loop.getNanoTime());
+    context.blobNodeReporter.recordSuspicion(replica);
+  }
+
+  private void detectPause() {
+    if (policyTimer != null) {
+      policy.recordPendingTimer(policyDueNanos, loop.getNanoTime());
+    }
+  }
+
+  /** A switch runs in a task of its own, after the replies that have already arrived. */
+  private void restartPolicyTimer() {
+    if (policyTimer != null) {
+      policyTimer.cancel();
+      policyTimer = null;
+    }
+    Append oldest = inFlightAppends.peek();
+    if (oldest != null && oldest.missingReplicaCount < oldest.blob.replicas.size()) {
+      schedulePolicyTimer(
+          oldest, evaluateAppend(oldest) instanceof Wait wait ? wait.delayNanos() : 0);
+    }
+  }
+
+  private void schedulePolicyTimer(Append append, long delayNanos) {
+    policyDueNanos = loop.getNanoTime() + delayNanos;
+    policyTimer = loop.schedule(Duration.ofNanos(delayNanos), () -> handlePolicyTimer(append));
+  }
+
+  private void handlePolicyTimer(Append append) {
+    detectPause();
+    policyTimer = null;
+    Decision decision = evaluateAppend(append);
+    if (decision instanceof Wait wait) {
+      schedulePolicyTimer(append, wait.delayNanos());
+    } else if (decision instanceof Switch slow) {
+      switchFromSlowReplicas(append, slow);
+    }
+  }
+
+  private Decision evaluateAppend(Append append) {
+    return policy.evaluatePendingAppend(
+        append,
+        inFlightAppends.stream().anyMatch(other -> other.endsCut),
+        replica -> context.endpoint.getSilenceNanos(replica.getAddress()),
+        loop.getNanoTime());
+  }
+
+  private void rotateFromSlowReplica(TargetBlob blob, Replica replica) {
+    reportSuspicion(replica, /* failed= */ false);
     TargetBlob standby =
-        blob == openBlob ? standbys.takeWarmStandby(suspects.listNodesToAvoid(slowNodes)) : null;
+        blob == openBlob ? standbys.takeAlternative(List.of(replica), /* silent= */ false) : null;
     if (standby != null) {
+      LOG.info("Rotating from blob {}, because {} is slow", blob.id, replica.getNodeId());
       endOpenBlob();
       openBlob = standby;
     }
   }
 
   /** Without a standby that avoids the slow replicas, waiting for them is the fastest option. */
-  private void switchFromSlowReplicas(HedgeTimer.SlowReplicas slow) {
-    Append append = slow.append();
-    List<String> slowNodes = slow.nodeIds();
-    if (slow.silent()) {
-      suspects.recordFailedNodes(slowNodes);
-    } else {
-      suspects.recordSlowNodes(slowNodes);
-    }
-    // A node that failed earlier may be back, so it is a better choice than one that is silent now.
-    List<String> avoidedNodes = slow.silent() ? slowNodes : suspects.listNodesToAvoid(slowNodes);
-    TargetBlob standby = standbys.takeWarmStandby(avoidedNodes);
+  private void switchFromSlowReplicas(Append append, Switch slow) {
+    long nowNanos = loop.getNanoTime();
+    List<String> nodeIds = Lists.transform(slow.replicas(), Replica::getNodeId);
+    slow.replicas().forEach(replica -> reportSuspicion(replica, slow.isFailure()));
+    TargetBlob standby = standbys.takeAlternative(slow.replicas(), slow.silent());
     if (standby == null) {
-      standbys.requestStandbyAvoiding(avoidedNodes);
+      standbys.requestStandbyAvoiding(nodeIds);
+      schedulePolicyTimer(append, options.maxHedgeDelay().toNanos());
       return;
     }
-    long nowNanos = loop.getNanoTime();
-    hedgeTimer.recordSwitch(slow);
+    policy.recordSwitch(slow, append, nowNanos);
     switchBlob(
         "%s lagged %d ms behind the other replicas of blob %s%s"
             .formatted(
-                slowNodes,
-                Duration.ofNanos(nowNanos - append.lastAcknowledgementNanos).toMillis(),
+                nodeIds,
+                Duration.ofNanos(slow.lagNanos()).toMillis(),
                 append.blob.id,
                 slow.silent() ? " and sent no keepalive" : ""));
     openBlob = standby;
@@ -372,7 +435,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     lastSwitchReason = reason;
     endOpenBlob();
     requeueInFlightFrames();
-    hedgeTimer.restartTimer();
+    restartPolicyTimer();
     if (progressedSinceSwitch) {
       standbys.resetBackoff();
       progressedSinceSwitch = false;

@@ -8,17 +8,17 @@ import io.epochlog.rpc.proto.AllocateBlobsRequest;
 import io.epochlog.rpc.proto.BlobConstraint;
 import io.epochlog.rpc.proto.BlobPlacement;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.Replica;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.WriterId;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Recorded, empty blobs with warm connections: for each replica of the open blob, one that avoids
- * it. Blobs are allocated only after {@link #requestStandbys}, so an idle writer allocates none.
- * Confined to the writer's loop.
+ * it, and one that avoids all suspected nodes. Blobs are allocated only after {@link
+ * #requestStandbys}, so an idle writer allocates none. Confined to the writer's loop.
  */
 final class StandbyBlobs {
   /** Receives the outcomes of allocations. */
@@ -45,7 +45,7 @@ final class StandbyBlobs {
   private final WriterContext context;
   private final GuardedLoop loop;
   private final WriterId writer;
-  private final SuspectedNodes suspects;
+  private final SlowReplicaPolicy policy;
   private final Listener listener;
   private final Backoff backoff;
   private final List<TargetBlob> standbys = new ArrayList<>();
@@ -60,21 +60,19 @@ final class StandbyBlobs {
   private boolean allocating;
   private @Nullable ScheduledTask cooldown;
 
-  /** False after an unmet constraint: a blob on a suspected node is better than none. */
-  private boolean avoidSuspects = true;
+  /** The suspicion version for which the open blob's successor was last requested, or -1. */
+  private long successorVersion = -1;
+
+  /** Whether failed nodes that only this writer knew of may have lowered a standby's spread. */
+  private boolean avoidedFailedNodes;
 
   private String allocationError = "";
 
-  StandbyBlobs(
-      WriterContext context,
-      GuardedLoop loop,
-      WriterId writer,
-      SuspectedNodes suspects,
-      Listener listener) {
+  StandbyBlobs(WriterContext context, GuardedLoop loop, WriterId writer, Listener listener) {
     this.context = context;
     this.loop = loop;
     this.writer = writer;
-    this.suspects = suspects;
+    this.policy = context.replicaPolicy;
     this.listener = listener;
     this.preferredReplicaSets = new ArrayDeque<>(context.warmReplicaSets);
     this.backoff = new Backoff(Duration.ofMillis(10), Duration.ofMillis(500), context.random);
@@ -91,7 +89,12 @@ final class StandbyBlobs {
 
   /** Adds an empty blob that the coordinator has recorded. */
   void addStandby(BlobPlacement placement) {
+    addStandby(placement, -1);
+  }
+
+  private void addStandby(BlobPlacement placement, long suspicionVersion) {
     TargetBlob standby = new TargetBlob(placement, context.uploadOptions.maxCutsPerBlob());
+    standby.suspicionVersion = suspicionVersion;
     standbys.add(standby);
     connectToReplicas(standby);
   }
@@ -101,25 +104,26 @@ final class StandbyBlobs {
     return takeBestStandby(standby -> true);
   }
 
-  /**
-   * Like {@link #takeStandby}, for a standby that is likely to be faster than {@code slowNodes}.
-   */
-  @Nullable TargetBlob takeWarmStandby(Collection<String> slowNodes) {
-    return takeBestStandby(standby -> standby.warm && !standby.hasReplicaOn(slowNodes));
+  /** Like {@link #takeStandby}, for a standby that is likely to be faster than {@code replicas}. */
+  @Nullable TargetBlob takeAlternative(List<Replica> replicas, boolean silent) {
+    return takeBestStandby(
+        standby -> policy.isAlternative(standby, replicas, silent, loop.getNanoTime()));
+  }
+
+  private Comparator<TargetBlob> createPreferenceOrder() {
+    long nowNanos = loop.getNanoTime();
+    return Comparator.<TargetBlob>comparingLong(
+            blob -> policy.computeSuspicionScore(blob, nowNanos))
+        .thenComparing(blob -> blob.reducedSpread)
+        .thenComparing(blob -> !blob.warm);
   }
 
   private @Nullable TargetBlob takeBestStandby(Predicate<TargetBlob> filter) {
-    TargetBlob best = null;
-    for (TargetBlob standby : standbys) {
-      if (filter.test(standby)
-          && (best == null
-              || suspects.getSuspicionAgeNanos(standby) > suspects.getSuspicionAgeNanos(best))) {
-        best = standby;
-      }
-    }
+    TargetBlob best = standbys.stream().filter(filter).min(createPreferenceOrder()).orElse(null);
     if (best != null) {
       standbys.remove(best);
       openNodeIds = best.nodeIds;
+      successorVersion = -1;
       standbys.forEach(this::connectToReplicas);
       recordWarmReplicaSets();
       requestStandbys();
@@ -142,7 +146,7 @@ final class StandbyBlobs {
   /** Ends the delay between attempts, because the writer is about to need a blob. */
   void resetBackoff() {
     backoff.resetDelay();
-    avoidSuspects = true;
+
     if (cooldown != null) {
       cooldown.cancel();
       cooldown = null;
@@ -150,13 +154,21 @@ final class StandbyBlobs {
   }
 
   void setUnusableNodes(List<String> nodeIds) {
+    if (!nodeIds.equals(unusableNodeIds) && !nodeIds.containsAll(unusableNodeIds)) {
+      // A third domain may be usable again.
+      discardStandbys(standby -> standby.reducedSpread);
+    }
     unusableNodeIds = nodeIds;
     discardStandbysOn(nodeIds);
   }
 
   void discardStandbysOn(Collection<String> nodeIds) {
+    discardStandbys(standby -> standby.hasReplicaOn(nodeIds));
+  }
+
+  private void discardStandbys(Predicate<TargetBlob> filter) {
     for (TargetBlob standby : List.copyOf(standbys)) {
-      if (standby.hasReplicaOn(nodeIds)) {
+      if (filter.test(standby)) {
         standbys.remove(standby);
         listener.handleDiscardedStandby(standby);
       }
@@ -168,7 +180,13 @@ final class StandbyBlobs {
       return;
     }
     requested = false;
-    List<BlobConstraint> constraints = listMissingConstraints();
+    BlobConstraint suspects = policy.describeSuspects(loop.getNanoTime());
+    if (avoidedFailedNodes && suspects.getFailedNodeIdsCount() == 0 && unusableNodeIds.isEmpty()) {
+      discardStandbys(standby -> standby.reducedSpread);
+    }
+    avoidedFailedNodes = suspects.getFailedNodeIdsCount() > 0;
+    long suspicionVersion = policy.getSuspicionVersion();
+    List<BlobConstraint> constraints = listMissingConstraints(suspects);
     slowNodeIds = List.of();
     if (constraints.isEmpty()) {
       return;
@@ -181,54 +199,70 @@ final class StandbyBlobs {
             .build();
     loop.handleOutcome(
         context.coordinator.call(request, ALLOCATION_TIMEOUT),
-        response -> addStandbys(response.getAllocateBlobs().getBlobsList(), constraints.size()),
+        response -> addStandbys(response.getAllocateBlobs().getBlobsList(), suspicionVersion),
         failure -> handleFailure(RpcException.convertFailure(failure)));
   }
 
-  private List<BlobConstraint> listMissingConstraints() {
+  private List<BlobConstraint> listMissingConstraints(BlobConstraint suspects) {
     if (standbys.isEmpty() && (openNodeIds.isEmpty() || !allocationError.isEmpty())) {
-      // Three failure domains allow no blob that avoids a replica, but rotation still needs one.
-      return List.of(createConstraint(List.of()));
+      // Three nodes allow no blob that avoids a replica, but rotation still needs one.
+      return List.of(createConstraint(suspects, List.of()));
     }
+    long version = policy.getSuspicionVersion();
     List<BlobConstraint> constraints = new ArrayList<>();
+    if (successorVersion != version
+        && !standbys.isEmpty()
+        && standbys.stream().allMatch(this::isSuspected)) {
+      successorVersion = version;
+      constraints.add(createConstraint(suspects, List.of()));
+    }
+    // A suspected standby is the best possible one if the coordinator knew of the suspicion.
+    List<TargetBlob> adequate =
+        standbys.stream()
+            .filter(standby -> standby.suspicionVersion == version || !isSuspected(standby))
+            .toList();
     List<List<String>> nodeSets =
         slowNodeIds.isEmpty() ? openNodeIds.stream().map(List::of).toList() : List.of(slowNodeIds);
     for (List<String> nodeIds : nodeSets) {
-      if (standbys.stream().allMatch(standby -> standby.hasReplicaOn(nodeIds))) {
-        constraints.add(createConstraint(nodeIds));
+      if (adequate.stream().allMatch(standby -> standby.hasReplicaOn(nodeIds))) {
+        constraints.add(createConstraint(suspects, nodeIds));
       }
     }
     return constraints;
   }
 
-  private BlobConstraint createConstraint(List<String> nodeIds) {
-    Set<String> avoided = new TreeSet<>(nodeIds);
-    avoided.addAll(unusableNodeIds);
-    if (avoidSuspects) {
-      avoided.addAll(suspects.listSuspectedNodes());
-    }
-    return BlobConstraint.newBuilder()
-        .addAllAvoidedNodeIds(avoided)
+  private boolean isSuspected(TargetBlob blob) {
+    return policy.computeSuspicionScore(blob, loop.getNanoTime()) > 0;
+  }
+
+  private BlobConstraint createConstraint(BlobConstraint suspects, List<String> nodeIds) {
+    return suspects.toBuilder()
+        .addAllAvoidedNodeIds(nodeIds)
+        .addAllAvoidedNodeIds(unusableNodeIds)
         .addAllPreferredNodeIds(Objects.requireNonNullElse(preferredReplicaSets.poll(), List.of()))
         .build();
   }
 
-  private void addStandbys(List<BlobPlacement> placements, int constraintCount) {
-    placements.forEach(this::addStandby);
+  private void addStandbys(List<BlobPlacement> placements, long suspicionVersion) {
+    placements.forEach(placement -> addStandby(placement, suspicionVersion));
     discardStandbysOn(unusableNodeIds);
     while (standbys.size() > MAX_STANDBY_COUNT) {
-      listener.handleDiscardedStandby(standbys.remove(0));
+      TargetBlob outdated =
+          standbys.stream()
+              .filter(
+                  standby -> standby.suspicionVersion != suspicionVersion && isSuspected(standby))
+              .findFirst()
+              .orElse(standbys.get(0));
+      discardStandbys(outdated::equals);
     }
     recordWarmReplicaSets();
-    boolean met = placements.size() == constraintCount;
     // The retry with weaker constraints is part of the same request, so it has no delay.
     boolean needsRetry = standbys.isEmpty() && allocationError.isEmpty();
     requested |= needsRetry;
-    avoidSuspects = met;
     finishAllocation(
         placements.isEmpty()
-            ? "fewer than 3 failure domains have a usable blob node (unusable: %s; recently slow or failed: %s); start or add blob nodes, or free disk space"
-                .formatted(unusableNodeIds, suspects.listSuspectedNodes())
+            ? "a blob needs 3 usable blob nodes in at least 2 failure domains (unusable: %s); start or add blob nodes, or free disk space"
+                .formatted(unusableNodeIds)
             : "",
         needsRetry && placements.isEmpty());
   }

@@ -14,6 +14,9 @@ final class TargetBlob {
   final List<Replica> replicas;
   final List<String> nodeIds;
 
+  /** Whether two replicas share a failure domain. */
+  final boolean reducedSpread;
+
   /** By replica index, the length that the replica has fsynced. */
   final long[] acknowledgedLengths;
 
@@ -43,6 +46,9 @@ final class TargetBlob {
   /** Whether the warm-up of the connections to its replicas has ended. */
   boolean warm;
 
+  /** {@link SlowReplicaPolicy#getSuspicionVersion} when the blob was requested. */
+  long suspicionVersion;
+
   boolean expired;
 
   TargetBlob(BlobPlacement placement, int maxCutCount) {
@@ -50,6 +56,8 @@ final class TargetBlob {
     id = new BlobId(placement.getBlobId());
     replicas = placement.getReplicasList();
     nodeIds = replicas.stream().map(Replica::getNodeId).toList();
+    reducedSpread =
+        replicas.stream().map(Replica::getFailureDomain).distinct().count() < replicas.size();
     acknowledgedLengths = new long[replicas.size()];
     acknowledgementNanos = new long[replicas.size()];
     diskNanos = new long[replicas.size()];
@@ -58,16 +66,5 @@ final class TargetBlob {
 
   boolean hasReplicaOn(Collection<String> otherNodeIds) {
     return nodeIds.stream().anyMatch(otherNodeIds::contains);
-  }
-
-  /** Returns the nodes that have not acknowledged the first {@code length} bytes. */
-  List<String> findLaggingNodes(long length) {
-    List<String> lagging = new ArrayList<>();
-    for (int index = 0; index < acknowledgedLengths.length; index++) {
-      if (acknowledgedLengths[index] < length) {
-        lagging.add(nodeIds.get(index));
-      }
-    }
-    return lagging;
   }
 }

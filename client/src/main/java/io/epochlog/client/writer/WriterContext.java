@@ -21,6 +21,8 @@ public final class WriterContext {
   final BufferOptions bufferOptions;
   final UploadOptions uploadOptions;
   final EncoderPool encoders;
+  final SlowReplicaPolicy replicaPolicy;
+  final BlobNodeReporter blobNodeReporter;
   final AtomicInteger writerCount = new AtomicInteger();
   final AtomicLong retainedBufferBytes = new AtomicLong();
   final AtomicLong freeBufferBytes = new AtomicLong();
@@ -53,8 +55,10 @@ public final class WriterContext {
     this.random = random;
     this.bufferOptions = bufferOptions;
     this.uploadOptions = uploadOptions;
+    this.replicaPolicy = new SlowReplicaPolicy(uploadOptions, endpoint.getLoop().getNanoTime());
     this.encoders = new EncoderPool(endpoint.getAllocator(), bufferOptions);
     this.failureHandler = failureHandler;
+    this.blobNodeReporter = new BlobNodeReporter(this);
   }
 
   /** Creates a view of the writers' loop whose failures reach this context's handler. */

@@ -308,7 +308,7 @@ class BlobSwitchTest {
     fixture.coordinator.updateWriters(state -> state.addUnusableNodeIds("blob-2"));
     fixture.runForMillis(2000);
     assertThat(fixture.coordinator.getLastWriterPoll().getError())
-        .contains("fewer than 3 failure domains", "blob-2");
+        .contains("needs 3 usable blob nodes", "blob-2");
     assertThat(fixture.coordinator.getRequests(Request.BodyCase.ALLOCATE_BLOBS))
         .as("only the first retry has no delay")
         .hasSizeLessThan(30);

@@ -1,7 +1,13 @@
 package io.epochlog.coordinator.blobs;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Range;
+import com.google.common.collect.SetMultimap;
 import io.epochlog.coordinator.proto.BlobRecord;
+import io.epochlog.coordinator.state.BlobTable;
 import io.epochlog.coordinator.term.Term;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,87 +18,136 @@ import java.util.Objects;
 /**
  * Moves replicas from fuller nodes to emptier ones. A blob needs space on three nodes, so the free
  * space of one added node is usable only once it has taken replicas from the others.
+ *
+ * <p>Small disks fill and empty within seconds as delivered blobs come and go. A difference
+ * therefore counts only if it has lasted for a whole period, and no replica returns to a node that
+ * it has left.
  */
 final class BlobBalancer {
   private static final int BLOBS_PER_SWEEP = 500;
-  private static final int MAX_TARGET_COUNT = 8;
+  private static final int MAX_TARGET_COUNT = 4;
 
   /** A replica moves if its node's free fraction is below this multiple of the target's. */
   private static final double MAX_FREE_RATIO = 0.9;
 
+  /** Nearly full disks reach that ratio with a single blob. */
+  private static final double MIN_FREE_DIFFERENCE = 0.03;
+
+  /** A node's space as it will be after the running copies and deletions. */
+  private static final class Projection {
+    final StorageNode reported;
+    long minFreeBytes;
+    long maxFreeBytes;
+
+    Projection(StorageNode reported, Range<Long> freeBytes) {
+      this.reported = reported;
+      minFreeBytes = freeBytes.lowerEndpoint();
+      maxFreeBytes = freeBytes.upperEndpoint();
+    }
+
+    double getFreeFractionAsSource(long movedBytes) {
+      return (double) (maxFreeBytes + movedBytes) / Math.max(1, reported.totalBytes());
+    }
+
+    double getFreeFractionAsTarget(long movedBytes) {
+      return (double) (minFreeBytes - movedBytes) / Math.max(1, reported.totalBytes());
+    }
+  }
+
   private final Term term;
+  private final BlobTable blobs;
   private final BlobNodeRegistry nodes;
   private final BlobRepairer repairer;
+  private final SetMultimap<Long, String> formerNodeIds = HashMultimap.create();
+
+  /** By node, the range of its projected free bytes in the current and the previous period. */
+  private Map<String, Range<Long>> currentFreeBytes = new HashMap<>();
+
+  private Map<String, Range<Long>> previousFreeBytes = new HashMap<>();
   private long lastSweptBlobId;
 
   /** Newer blobs are likely to be deleted soon, so moving them would be wasted. */
   private long firstRecentBlobId;
 
   private long sampledNextBlobId;
-  private long sampleActiveNanos;
+  private long periodActiveNanos;
 
   BlobBalancer(Term term, BlobNodeRegistry nodes, BlobRepairer repairer) {
     this.term = term;
     this.nodes = nodes;
     this.repairer = repairer;
-    sampleNextBlobId();
+    blobs = term.getState().getBlobs();
+    startPeriod();
   }
 
   /** Starts moves among the next blobs of a sweep, unless a repair is running. */
   void startMoves() {
-    if (term.hasElapsed(sampleActiveNanos, term.getOptions().repairDelay().dividedBy(2))) {
-      sampleNextBlobId();
+    if (term.hasElapsed(periodActiveNanos, term.getOptions().repairDelay().dividedBy(2))) {
+      startPeriod();
     }
-    Map<String, StorageNode> projected = new HashMap<>();
-    nodes.getPlaceableNodes().forEach(node -> projectNode(node, projected));
-    List<String> targetIds =
-        projected.values().stream()
+    Map<String, Projection> projections = new HashMap<>();
+    nodes.getUpNodes().stream()
+        .filter(node -> nodes.hasCurrentInventory(node.nodeId()))
+        .forEach(node -> projections.put(node.nodeId(), projectNode(node)));
+    List<Projection> targets =
+        nodes.getTargets().nodes().stream()
             .filter(node -> !term.getState().isDraining(node.nodeId()))
-            .sorted(
-                Comparator.comparingDouble(StorageNode::getFreeFraction)
-                    .reversed()
-                    .thenComparing(StorageNode::nodeId))
-            .limit(MAX_TARGET_COUNT)
-            .map(StorageNode::nodeId)
+            .map(node -> projections.get(node.nodeId()))
+            .filter(Objects::nonNull)
+            .sorted(Comparator.comparingDouble(target -> -target.getFreeFractionAsTarget(0)))
             .toList();
-    nodes.getUpNodes().forEach(node -> projectNode(node, projected));
-    if (targetIds.isEmpty() || repairer.isRestoringReplicas()) {
-      return;
-    }
-    StorageNode emptiest = Objects.requireNonNull(projected.get(targetIds.getFirst()));
-    if (projected.values().stream().anyMatch(node -> shouldMove(node, emptiest, 0))) {
-      sweepBlobs(targetIds, projected);
+    if (!targets.isEmpty() && !repairer.isRestoringReplicas()) {
+      projections.values().removeIf(source -> !shouldMove(source, targets.getFirst(), 0));
+      if (!projections.isEmpty()) {
+        sweepBlobs(projections, targets);
+      }
     }
   }
 
-  private void sampleNextBlobId() {
-    sampleActiveNanos = term.getActiveNanos();
+  private void startPeriod() {
+    periodActiveNanos = term.getActiveNanos();
+    previousFreeBytes = currentFreeBytes;
+    currentFreeBytes = new HashMap<>();
+    formerNodeIds.keySet().removeIf(blobs::isDeleted);
     firstRecentBlobId = sampledNextBlobId;
-    for (BlobRecord blob : term.getState().getBlobs().getBlobsAfter(sampledNextBlobId - 1)) {
+    for (BlobRecord blob : blobs.getBlobsAfter(sampledNextBlobId - 1)) {
       sampledNextBlobId = blob.getBlobId() + 1;
     }
   }
 
-  /** Adds a node's space as it will be after the running copies and deletions. */
-  private void projectNode(StorageNode node, Map<String, StorageNode> projected) {
-    if (nodes.hasCurrentInventory(node.nodeId())) {
-      projected.computeIfAbsent(
-          node.nodeId(),
-          nodeId ->
-              node.addFreeBytes(
-                  nodes.getPendingDeletionBytes(nodeId)
-                      + repairer.getOutgoingBytes(nodeId)
-                      - repairer.getIncomingBytes(nodeId)));
-    }
+  private Projection projectNode(StorageNode node) {
+    String nodeId = node.nodeId();
+    long freeBytes =
+        node.freeBytes()
+            + nodes.getPendingDeletionBytes(nodeId)
+            + repairer.getOutgoingBytes(nodeId)
+            - repairer.getIncomingBytes(nodeId);
+    Range<Long> range = currentFreeBytes.merge(nodeId, Range.singleton(freeBytes), Range::span);
+    return new Projection(node, range.span(previousFreeBytes.getOrDefault(nodeId, range)));
   }
 
-  private void sweepBlobs(List<String> targetIds, Map<String, StorageNode> projected) {
+  /** With three domains a replica can move only within its own, so each domain has targets. */
+  private void sweepBlobs(Map<String, Projection> sources, List<Projection> emptiestFirst) {
+    ListMultimap<String, Projection> targetsByDomain =
+        Multimaps.index(emptiestFirst, target -> target.reported.failureDomain());
     int sweptCount = 0;
-    for (BlobRecord blob :
-        Iterables.limit(
-            term.getState().getBlobs().getBlobsAfter(lastSweptBlobId), BLOBS_PER_SWEEP)) {
-      if (blob.getBlobId() < firstRecentBlobId && repairer.canMoveBlob(blob)) {
-        moveReplica(blob, targetIds, projected);
+    for (BlobRecord blob : Iterables.limit(blobs.getBlobsAfter(lastSweptBlobId), BLOBS_PER_SWEEP)) {
+      List<Projection> fullestFirst =
+          blob.getNodeIdsList().stream()
+              .map(sources::get)
+              .filter(Objects::nonNull)
+              .sorted(Comparator.comparingDouble(source -> source.getFreeFractionAsSource(0)))
+              .toList();
+      for (Projection source : fullestFirst) {
+        if (blob.getBlobId() < firstRecentBlobId && repairer.canMoveBlob(blob)) {
+          moveReplica(
+              blob,
+              source,
+              Iterables.concat(
+                  Iterables.limit(emptiestFirst, MAX_TARGET_COUNT),
+                  Iterables.limit(
+                      targetsByDomain.get(source.reported.failureDomain()), MAX_TARGET_COUNT)));
+        }
       }
       lastSweptBlobId = blob.getBlobId();
       sweptCount++;
@@ -102,32 +157,25 @@ final class BlobBalancer {
     }
   }
 
-  private void moveReplica(
-      BlobRecord blob, List<String> targetIds, Map<String, StorageNode> projected) {
+  private void moveReplica(BlobRecord blob, Projection source, Iterable<Projection> targets) {
     long length = blob.getCommittedLength();
-    List<StorageNode> fullestFirst =
-        blob.getNodeIdsList().stream()
-            .map(projected::get)
-            .filter(Objects::nonNull)
-            .sorted(Comparator.comparingDouble(StorageNode::getFreeFraction))
-            .toList();
-    for (String targetId : targetIds) {
-      StorageNode target = Objects.requireNonNull(projected.get(targetId));
-      for (StorageNode source : fullestFirst) {
-        if (shouldMove(source, target, length)
-            && repairer.tryStartMove(blob, source.nodeId(), targetId)) {
-          projected.put(source.nodeId(), source.addFreeBytes(length));
-          projected.put(targetId, target.addFreeBytes(-length));
-          return;
-        }
+    for (Projection target : targets) {
+      if (shouldMove(source, target, length)
+          && !formerNodeIds.containsEntry(blob.getBlobId(), target.reported.nodeId())
+          && repairer.tryStartMove(blob, source.reported.nodeId(), target.reported)) {
+        formerNodeIds.put(blob.getBlobId(), source.reported.nodeId());
+        source.maxFreeBytes += length;
+        target.minFreeBytes -= length;
+        return;
       }
     }
   }
 
-  /** The target must remain the emptier node, so that no replica moves back and forth. */
-  private static boolean shouldMove(StorageNode source, StorageNode target, long length) {
-    return source.getFreeFraction() < MAX_FREE_RATIO * target.getFreeFraction()
-        && source.addFreeBytes(length).getFreeFraction()
-            <= target.addFreeBytes(-length).getFreeFraction();
+  /** The target must remain the emptier node. */
+  private static boolean shouldMove(Projection source, Projection target, long length) {
+    double targetFraction = target.getFreeFractionAsTarget(0);
+    return source.getFreeFractionAsSource(0)
+            < Math.min(MAX_FREE_RATIO * targetFraction, targetFraction - MIN_FREE_DIFFERENCE)
+        && source.getFreeFractionAsSource(length) <= target.getFreeFractionAsTarget(length);
   }
 }

@@ -3,6 +3,10 @@ package io.epochlog.coordinator.blobs;
 import static io.epochlog.coordinator.state.Refusals.require;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
+import io.epochlog.coordinator.health.NodeHealth;
 import io.epochlog.coordinator.proto.BlobNodeRecord;
 import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.proto.Command;
@@ -27,30 +31,38 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** Which blob nodes are alive, what they hold and how much room they have. */
+/** What the blob nodes hold and how much room they have. {@link NodeHealth} says which work. */
 public final class BlobNodeRegistry {
   /** After this long, a node's heartbeats are expected to show a committed length. */
   private static final Duration MAX_INVENTORY_LAG = Duration.ofSeconds(5);
 
+  /** Exceeds the longest interval between heartbeats. A new leader lowers no spread before. */
+  private static final Duration MAX_HEARTBEAT_GAP = Duration.ofMillis(700);
+
   private final Term term;
+  private final BlobNodeEvidence evidence;
   private final CommandQueue commands;
   private final NavigableMap<String, BlobNodeSession> sessions = new TreeMap<>();
   private final Set<String> upNodeIds = new HashSet<>();
   private final Set<String> registeringNodeIds = new HashSet<>();
   private final LinkedHashMap<Long, Long> growthActiveNanos = new LinkedHashMap<>();
-  private List<StorageNode> placeableNodes = List.of();
+  private final Multiset<String> domainSizes = TreeMultiset.create();
+  private PlacementTargets targets = PlacementTargets.NONE;
   private List<String> unusableNodeIds = List.of();
   private List<StorageNode> upNodes = List.of();
   private DiskSpace space = new DiskSpace(0, 0, 0, 0, 0, 0);
   private boolean spaceKnown;
+  private boolean allowsReducedSpread;
   private String metadataError = "";
 
   /** Creates a registry that has heard from no node. */
-  public BlobNodeRegistry(Term term) {
+  BlobNodeRegistry(Term term, BlobNodeEvidence evidence) {
+    this.evidence = evidence;
     this.term = term;
     commands = new CommandQueue(term);
   }
@@ -80,9 +92,12 @@ public final class BlobNodeRegistry {
         || session.getLastHeartbeat().getIncarnation() != heartbeat.getIncarnation()) {
       session = new BlobNodeSession(heartbeat, term.getActiveNanos(), new InventoryToken(term));
       sessions.put(nodeId, session);
+      evidence.recordRestart(nodeId);
     }
+    term.getHealth().recordHeartbeat(nodeId);
     if (session.recordHeartbeat(heartbeat, term.getActiveNanos(), state.getBlobs())) {
       registerNode(heartbeat);
+      term.getHealth().recordDiskTime(nodeId, Duration.ofNanos(heartbeat.getDiskMicros() * 1_000));
     }
     if (!state.getBlobs().isAllocated(session.getHighestBlobId())) {
       recordMetadataError(
@@ -99,6 +114,40 @@ public final class BlobNodeRegistry {
         .setInventoryToken(session.getToken().getValue());
   }
 
+  /**
+   * Records a node's answer to a writer's ping, in place of its overdue heartbeat. It must come
+   * from the known disk and process, because the node's replicas are then presumed to be complete.
+   */
+  void recordRelayedStatus(BlobHeartbeatRequest status) {
+    String nodeId = status.getNode().getNodeId();
+    BlobNodeRecord stored = term.getState().getBlobNodes().get(nodeId);
+    if (stored == null
+        || !stored.getDiskId().equals(status.getDiskId())
+        || !isHeartbeatOverdue(nodeId)
+        || !status.getReplicasList().stream()
+            .allMatch(newest -> term.getState().getBlobs().isAllocated(newest.getBlobId()))) {
+      return;
+    }
+    BlobNodeSession session =
+        sessions.computeIfAbsent(
+            nodeId, _ -> new BlobNodeSession(status, 0, new InventoryToken(term)));
+    if (session.getLastHeartbeat().getIncarnation() == status.getIncarnation()) {
+      session.recordRelayedStatus(status);
+      term.getHealth().recordHeartbeat(nodeId);
+    }
+  }
+
+  boolean isHeartbeatOverdue(String nodeId) {
+    BlobNodeSession session = sessions.get(nodeId);
+    return term.hasElapsed(
+        session == null ? 0 : session.getLastHeartbeatActiveNanos(), MAX_HEARTBEAT_GAP);
+  }
+
+  /** Returns whether a node is up only by the account of writers, so that it gets no commands. */
+  private boolean isRelayed(String nodeId) {
+    return isUp(nodeId) && getSession(nodeId).isRelayed();
+  }
+
   /** Marks silent nodes as down and recomputes where blobs may go. */
   void updateNodes() {
     Map<String, Long> unreportedBytes = sumUnreportedBytes();
@@ -107,35 +156,34 @@ public final class BlobNodeRegistry {
         (nodeId, session) -> {
           boolean up =
               term.getState().getBlobNodes().containsKey(nodeId)
-                  && !term.hasElapsed(
-                      session.getLastHeartbeatActiveNanos(), term.getOptions().blobNodeTimeout());
+                  && !hasBeenSilentFor(nodeId, term.getOptions().blobNodeTimeout());
           if (up ? upNodeIds.add(nodeId) : upNodeIds.remove(nodeId)) {
             term.recordEvent(nodeId + (up ? " is up" : " is down"));
+            if (up) {
+              evidence.recordReturn(nodeId);
+            } else {
+              evidence.recordOutage(nodeId);
+            }
           }
           if (term.getState().getBlobNodes().containsKey(nodeId)) {
             known.add(session.describeSpace(unreportedBytes.getOrDefault(nodeId, 0L)));
           }
         });
     upNodes = known.stream().filter(node -> isUp(node.nodeId())).toList();
-    List<StorageNode> writable =
-        upNodes.stream()
-            .filter(
-                node ->
-                    getHeartbeat(node).getDiskError().isEmpty()
-                        && node.freeBytes() > 0
-                        && metadataError.isEmpty())
-            .toList();
-    List<StorageNode> preferred =
-        writable.stream()
-            .filter(
-                node ->
-                    !term.getState().isDraining(node.nodeId())
-                        && node.getFreeBytesAboveReserve() > 0)
-            .toList();
-    // Rows that already have credit must still be saved, so the reserve is used as a last resort.
-    placeableNodes = hasEnoughDomains(preferred) ? preferred : writable;
+    List<StorageNode> working = upNodes.stream().filter(this::hasWorkingDisk).toList();
+    domainSizes.clear();
+    term.getState()
+        .getBlobNodes()
+        .values()
+        .forEach(node -> domainSizes.add(node.getFailureDomain()));
+    allowsReducedSpread =
+        term.hasElapsed(0, MAX_HEARTBEAT_GAP)
+            && (domainSizes.elementSet().size() < BlobTable.REPLICA_COUNT
+                || working.stream().filter(node -> !isExcluded(node.nodeId())).count()
+                    < domainSizes.size());
+    targets = chooseTargets();
     Set<String> placeableIds =
-        placeableNodes.stream().map(StorageNode::nodeId).collect(Collectors.toSet());
+        targets.nodes().stream().map(StorageNode::nodeId).collect(Collectors.toSet());
     boolean allHadTimeToReport = term.hasElapsed(0, term.getOptions().blobNodeTimeout());
     unusableNodeIds =
         term.getState().getBlobNodes().keySet().stream()
@@ -148,11 +196,41 @@ public final class BlobNodeRegistry {
     spaceKnown =
         metadataError.isEmpty()
             && (allHadTimeToReport || known.size() == term.getState().getBlobNodes().size())
-            && hasEnoughDomains(upNodes.stream().filter(this::hasWorkingDisk).toList());
+            && PlacementTargets.canHoldBlob(working, getMinDomainCount());
     while (!growthActiveNanos.isEmpty()
         && term.hasElapsed(growthActiveNanos.firstEntry().getValue(), MAX_INVENTORY_LAG)) {
       growthActiveNanos.pollFirstEntry();
     }
+  }
+
+  /** Rows that have credit must be saved, so excluded nodes and the reserve are a last resort. */
+  private PlacementTargets chooseTargets() {
+    List<StorageNode> writable =
+        upNodes.stream()
+            .filter(
+                node ->
+                    getHeartbeat(node).getDiskError().isEmpty()
+                        && node.freeBytes() > 0
+                        && metadataError.isEmpty())
+            .toList();
+    List<StorageNode> preferred = writable.stream().filter(this::acceptsReplicas).toList();
+    List<StorageNode> healthy =
+        preferred.stream().filter(node -> !isExcluded(node.nodeId())).toList();
+    return PlacementTargets.chooseTargets(
+        List.of(healthy, preferred, writable), domainSizes, allowsReducedSpread);
+  }
+
+  private boolean acceptsReplicas(StorageNode node) {
+    return !term.getState().isDraining(node.nodeId()) && node.getFreeBytesAboveReserve() > 0;
+  }
+
+  private boolean isExcluded(String nodeId) {
+    return term.getHealth().isExcluded(nodeId);
+  }
+
+  /** Returns the fewest domains that a blob may span: two, if a node is missing or excluded. */
+  int getMinDomainCount() {
+    return allowsReducedSpread ? PlacementTargets.MIN_DOMAIN_COUNT : BlobTable.REPLICA_COUNT;
   }
 
   /**
@@ -177,19 +255,30 @@ public final class BlobNodeRegistry {
 
   /** A node that is draining or stays down counts only while no other can take its replicas. */
   private DiskSpace measureSpace(List<StorageNode> known) {
-    List<StorageNode> present =
-        filterIfEnoughRemain(
-            known,
-            node ->
-                isUp(node.nodeId())
-                    || !hasBeenSilentFor(node.nodeId(), term.getOptions().repairDelay()));
     List<StorageNode> members =
-        filterIfEnoughRemain(present, node -> !term.getState().isDraining(node.nodeId()));
+        removeDrainingNodes(
+            filterIfEnoughRemain(
+                known,
+                getMinDomainCount(),
+                node ->
+                    !hasBeenSilentFor(node.nodeId(), term.getOptions().repairDelay())
+                        || isUp(node.nodeId())));
     return DiskSpace.measureNodes(
         members,
-        filterIfEnoughRemain(members, node -> isUp(node.nodeId())),
-        placeableNodes,
+        filterIfEnoughRemain(members, getMinDomainCount(), node -> isUp(node.nodeId())),
+        targets.nodes(),
+        getMinDomainCount(),
+        allowsReducedSpread && known.size() == domainSizes.size()
+            ? DiskSpace.computeCapacityBytes(known, PlacementTargets.countDomains(known))
+            : Long.MAX_VALUE,
         upNodeIds.stream().map(sessions::get).mapToLong(BlobNodeSession::getDeletedBytes).sum());
+  }
+
+  private List<StorageNode> removeDrainingNodes(List<StorageNode> nodes) {
+    return filterIfEnoughRemain(
+        nodes,
+        PlacementTargets.countDomains(nodes),
+        node -> !term.getState().isDraining(node.nodeId()));
   }
 
   private BlobHeartbeatRequest getHeartbeat(StorageNode node) {
@@ -220,7 +309,7 @@ public final class BlobNodeRegistry {
 
   /** Returns whether nodes in enough failure domains can take a new blob. */
   public boolean canPlaceBlobs() {
-    return hasEnoughDomains(placeableNodes);
+    return targets.domainCount() > 0;
   }
 
   /** Returns whether only a lack of space prevents new blobs. */
@@ -234,11 +323,24 @@ public final class BlobNodeRegistry {
       return metadataError;
     }
     return (areDisksFull() ? "disk full: " : "")
-        + "blob nodes in "
-        + BlobTable.REPLICA_COUNT
-        + " failure domains are needed, but only "
-        + placeableNodes.stream().map(StorageNode::nodeId).toList()
-        + " are up and have free space";
+        + "%d blob nodes in %d failure domains are needed, but only %s are up and have free space"
+            .formatted(
+                BlobTable.REPLICA_COUNT,
+                getMinDomainCount(),
+                Lists.transform(targets.nodes(), StorageNode::nodeId));
+  }
+
+  /** Returns why new blobs span only two failure domains, or an empty string. */
+  String getSpreadWarning() {
+    if (targets.domainCount() != PlacementTargets.MIN_DOMAIN_COUNT) {
+      return "";
+    }
+    Set<String> unusable = new TreeSet<>(domainSizes.elementSet());
+    PlacementTargets.listUsableDomains(targets.nodes(), domainSizes).forEach(unusable::remove);
+    return "new blobs have 3 replicas in only 2 failure domains; "
+        + (unusable.isEmpty()
+            ? "add blob nodes in a third domain"
+            : "too few blob nodes of " + unusable + " are usable; start or replace them");
   }
 
   /** Returns the nodes to which writers should stop appending. */
@@ -273,20 +375,44 @@ public final class BlobNodeRegistry {
             .orElse(0));
   }
 
-  /** Returns the replicas of {@code blob}, with the complete ones first. */
+  /** Returns the replicas of {@code blob}, with the degraded ones marked and last. */
   public List<Replica> getReplicas(BlobRecord blob) {
     return blob.getNodeIdsList().stream()
-        .sorted(Comparator.comparing(nodeId -> !hasCompleteReplica(nodeId, blob)))
-        .map(this::getReplica)
+        .map(
+            nodeId ->
+                describeReplica(nodeId)
+                    .setDegraded(!hasCompleteReplica(nodeId, blob) || isExcluded(nodeId))
+                    .build())
+        .sorted(Comparator.comparing(Replica::getDegraded))
         .toList();
   }
 
-  Replica getReplica(String nodeId) {
-    return requireNonNull(term.getState().getBlobNodes().get(nodeId)).getNode();
+  Replica.Builder describeReplica(String nodeId) {
+    BlobNodeRecord node = getRecord(nodeId);
+    return node.getNode().toBuilder().setFailureDomain(node.getFailureDomain());
   }
 
-  List<StorageNode> getPlaceableNodes() {
-    return placeableNodes;
+  /** Returns the domains of the replicas of {@code blob}, apart from that on {@code omittedId}. */
+  Set<String> listDomains(BlobRecord blob, String omittedId) {
+    Set<String> domains = new HashSet<>();
+    for (String nodeId : blob.getNodeIdsList()) {
+      if (!nodeId.equals(omittedId)) {
+        domains.add(getRecord(nodeId).getFailureDomain());
+      }
+    }
+    return domains;
+  }
+
+  int countDomains(BlobRecord blob) {
+    return listDomains(blob, "").size();
+  }
+
+  private BlobNodeRecord getRecord(String nodeId) {
+    return requireNonNull(term.getState().getBlobNodes().get(nodeId));
+  }
+
+  PlacementTargets getTargets() {
+    return targets;
   }
 
   /** Returns whether a blob node named {@code nodeId} is up. */
@@ -319,8 +445,7 @@ public final class BlobNodeRegistry {
   }
 
   boolean hasBeenSilentFor(String nodeId, Duration duration) {
-    BlobNodeSession session = sessions.get(nodeId);
-    return term.hasElapsed(session == null ? 0 : session.getLastHeartbeatActiveNanos(), duration);
+    return term.getHealth().getSilence(nodeId).compareTo(duration) > 0;
   }
 
   /** Returns the length that a node has reported for its replica, or 0 if the node is down. */
@@ -330,7 +455,8 @@ public final class BlobNodeRegistry {
 
   /** A replica that acknowledged the last append counts until a later heartbeat contradicts it. */
   boolean hasCompleteReplica(String nodeId, BlobRecord blob) {
-    if (getReportedLength(nodeId, blob.getBlobId()) >= blob.getCommittedLength()) {
+    if (getReportedLength(nodeId, blob.getBlobId()) >= blob.getCommittedLength()
+        || isRelayed(nodeId)) {
       return true;
     }
     Long grownActiveNanos = growthActiveNanos.get(blob.getBlobId());
@@ -351,10 +477,20 @@ public final class BlobNodeRegistry {
                                 && !term.getState().isDraining(nodeId)
                                 && getReportedLength(nodeId, blob.getBlobId())
                                     >= blob.getCommittedLength());
-    upNodes.forEach(
-        node ->
-            getSession(node.nodeId())
-                .evictSurplusReplicas(term.getState().getBlobs(), safeElsewhere));
+    for (StorageNode node : upNodes) {
+      getSession(node.nodeId())
+          .evictSurplusReplicas(
+              term.getState().getBlobs(), safeElsewhere.and(blob -> !canRestoreSpread(node, blob)));
+    }
+  }
+
+  /** A returning domain still holds its replicas, so restoring their spread needs no copy. */
+  private boolean canRestoreSpread(StorageNode node, BlobRecord blob) {
+    Set<String> domains = listDomains(blob, "");
+    return domains.size() < BlobTable.REPLICA_COUNT
+        && !domains.contains(node.failureDomain())
+        && acceptsReplicas(node)
+        && getReportedLength(node.nodeId(), blob.getBlobId()) >= blob.getCommittedLength();
   }
 
   /** Finds the replicas that a deletion or a move of {@code blobIds} has made unnecessary. */
@@ -391,7 +527,14 @@ public final class BlobNodeRegistry {
                     .setFreeBytes(heartbeat.getFreeBytes())
                     .setUsedBytes(heartbeat.getUsedBytes())
                     .setCounters(heartbeat.getCounters())
-                    .setError(heartbeat.getDiskError());
+                    .setError(
+                        heartbeat.getDiskError().isEmpty()
+                                && isRelayed(nodeId)
+                                && term.hasElapsed(
+                                    session.getLastHeartbeatActiveNanos(),
+                                    term.getOptions().blobNodeTimeout())
+                            ? "writers reach it, but the leader gets no heartbeat, so it deletes and repairs nothing"
+                            : heartbeat.getDiskError());
               }
               statuses.add(
                   status
@@ -432,14 +575,9 @@ public final class BlobNodeRegistry {
     }
   }
 
-  private static boolean hasEnoughDomains(List<StorageNode> nodes) {
-    return nodes.stream().map(StorageNode::failureDomain).distinct().count()
-        >= BlobTable.REPLICA_COUNT;
-  }
-
   private static List<StorageNode> filterIfEnoughRemain(
-      List<StorageNode> nodes, Predicate<StorageNode> filter) {
+      List<StorageNode> nodes, int domainCount, Predicate<StorageNode> filter) {
     List<StorageNode> remaining = nodes.stream().filter(filter).toList();
-    return hasEnoughDomains(remaining) ? remaining : nodes;
+    return PlacementTargets.canHoldBlob(remaining, domainCount) ? remaining : nodes;
   }
 }

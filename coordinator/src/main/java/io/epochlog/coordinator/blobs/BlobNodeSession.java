@@ -41,6 +41,9 @@ final class BlobNodeSession {
   private long highestBlobId;
   private boolean hasInventory;
 
+  /** Whether writers have relayed the node's status since its last complete inventory. */
+  private boolean relayed;
+
   BlobNodeSession(BlobHeartbeatRequest first, long activeNanos, InventoryToken token) {
     this.token = token;
     lastHeartbeat =
@@ -79,11 +82,26 @@ final class BlobNodeSession {
         classifyReplica(replica.getBlobId(), blobs);
       }
     }
+    relayed &= !hasInventory;
     evictedBlobIds.retainAll(lengths.keySet());
     if (heartbeat.getHeartbeatNumber() % HEARTBEATS_PER_SCAN == 0) {
       findDeletions(blobs);
     }
     return true;
+  }
+
+  /** Updates the node's space and errors, and not its inventory. */
+  void recordRelayedStatus(BlobHeartbeatRequest status) {
+    relayed = true;
+    lastHeartbeat =
+        status.toBuilder()
+            .clearReplicas()
+            .setHeartbeatNumber(lastHeartbeat.getHeartbeatNumber())
+            .build();
+  }
+
+  boolean isRelayed() {
+    return relayed;
   }
 
   /** Notes whether this node's replica, if it has one, is of a deleted blob or is surplus. */
@@ -175,7 +193,7 @@ final class BlobNodeSession {
   }
 
   boolean hasInventory() {
-    return hasInventory;
+    return hasInventory && !relayed;
   }
 
   long getHighestBlobId() {

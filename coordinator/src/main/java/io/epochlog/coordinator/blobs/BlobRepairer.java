@@ -3,19 +3,20 @@ package io.epochlog.coordinator.blobs;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
+import io.epochlog.coordinator.blobs.DegradedBlobs.Defect;
 import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.ReplaceReplica;
 import io.epochlog.coordinator.state.BlobTable;
-import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
+import io.epochlog.rpc.proto.RepairPriority;
 import io.epochlog.rpc.proto.RepairTask;
+import io.epochlog.rpc.proto.Replica;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,21 +25,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Finds blobs with missing replicas and has them copied, fewest copies first. It sweeps a bounded
- * number of blobs at each step, so its work does not grow with the backlog.
+ * Has {@link DegradedBlobs} copied, most urgent first, and runs the moves of the balancer.
  *
  * <p>Only closed blobs are copied, so a checkpoint cannot outgrow a copy. A writer closes a blob
  * that has a failed replica. A copy takes only shared space, and never a node's reserve.
  */
 final class BlobRepairer {
-  private static final int BLOBS_PER_SWEEP = 5_000;
+  /** An attempt looks at every node, and no checkpoint should wait for many of them. */
+  private static final int MAX_ATTEMPTS_PER_STEP = 64;
+
   private static final int MAX_REPAIRS_PER_NODE = 4;
 
   /** A repair that makes no progress gives up its slot for as long as it held it. */
@@ -52,7 +50,7 @@ final class BlobRepairer {
       long length,
       String replacedId,
       String targetId,
-      boolean isMove,
+      RepairPriority priority,
       long startActiveNanos) {}
 
   private final Term term;
@@ -60,10 +58,7 @@ final class BlobRepairer {
   private final BlobNodeRegistry nodes;
   private final CommandQueue commands;
 
-  /** By the number of complete replicas; the last set has those with one on a draining node. */
-  private final List<SortedSet<Long>> degradedBlobIds =
-      Stream.<SortedSet<Long>>generate(TreeSet::new).limit(BlobTable.REPLICA_COUNT + 1).toList();
-
+  private final DegradedBlobs degraded;
   private final SortedMap<Long, Repair> repairs = new TreeMap<>();
 
   /** Finished copies whose new replica is being recorded. */
@@ -77,11 +72,9 @@ final class BlobRepairer {
   private final Set<Long> blockedBlobIds = new HashSet<>();
 
   private final Map<Long, Long> abandonedActiveNanos = new HashMap<>();
-  private Map<String, Long> abortedBytesByLogId = Map.of();
-  private Map<String, Long> sweptAbortedBytes = new HashMap<>();
-  private long lastSweptBlobId;
 
-  BlobRepairer(Term term, BlobNodeRegistry nodes, CommandQueue commands) {
+  BlobRepairer(Term term, BlobNodeRegistry nodes, DegradedBlobs degraded, CommandQueue commands) {
+    this.degraded = degraded;
     this.term = term;
     this.nodes = nodes;
     this.commands = commands;
@@ -90,7 +83,7 @@ final class BlobRepairer {
 
   void advanceRepairs() {
     boolean wasBlocked = !blockedBlobIds.isEmpty();
-    sweepBlobs();
+    blockedBlobIds.removeIf(blobId -> !degraded.needsNewReplica(blobId));
     repairs.values().removeIf(this::finishRepair);
     abandonedActiveNanos
         .values()
@@ -102,12 +95,13 @@ final class BlobRepairer {
     replacements
         .values()
         .forEach(repair -> outgoingBytes.merge(repair.replacedId(), repair.length(), Long::sum));
-    for (long blobId :
-        ImmutableList.copyOf(Iterables.limit(Iterables.concat(degradedBlobIds), BLOBS_PER_SWEEP))) {
-      BlobRecord blob = classifyBlob(blobId);
-      boolean hasFreeSlot = repairs.size() < MAX_REPAIRS_PER_NODE * nodes.getUpNodeCount();
-      if (blob != null && hasFreeSlot && canStartRepair(blob)) {
-        startRepair(blob);
+    for (Defect defect : Defect.values()) {
+      int attemptCount = Math.min(MAX_ATTEMPTS_PER_STEP, degraded.countBlobs(defect));
+      for (int attempt = 0; attempt < attemptCount; attempt++) {
+        long blobId = degraded.takeNextBlobId(defect);
+        if (degraded.classifyBlob(blobId) == defect) {
+          startCopy(requireNonNull(blobs.findBlob(blobId)), defect);
+        }
       }
     }
     if (!wasBlocked && !blockedBlobIds.isEmpty()) {
@@ -123,11 +117,6 @@ final class BlobRepairer {
             .formatted(blockedBlobIds.size());
   }
 
-  /** Returns what the closed blobs of {@code log} hold beyond their last checkpoints. */
-  long getAbortedBytes(LogState log) {
-    return abortedBytesByLogId.getOrDefault(log.getId().toString(), 0L);
-  }
-
   long getIncomingBytes(String nodeId) {
     return incomingBytes.getOrDefault(nodeId, 0L);
   }
@@ -141,7 +130,8 @@ final class BlobRepairer {
   }
 
   boolean isRestoringReplicas() {
-    return repairs.values().stream().anyMatch(repair -> !repair.isMove());
+    return repairs.values().stream()
+        .anyMatch(repair -> repair.priority() != RepairPriority.MOVED_REPLICA);
   }
 
   boolean canMoveBlob(BlobRecord blob) {
@@ -151,23 +141,21 @@ final class BlobRepairer {
             .allMatch(nodeId -> nodes.hasCompleteReplica(nodeId, blob));
   }
 
-  /** Starts to move the replica on {@code sourceId}, unless {@code targetId} cannot take it now. */
-  boolean tryStartMove(BlobRecord blob, String sourceId, String targetId) {
+  /** Starts to move the replica on {@code sourceId}, unless {@code target} cannot take it now. */
+  boolean tryStartMove(BlobRecord blob, String sourceId, StorageNode target) {
     boolean accepted =
-        repairCounts.count(targetId) < MAX_REPAIRS_PER_NODE
-            && keepsDomainsDistinct(blob, sourceId, targetId)
-            && nodes.getPlaceableNodes().stream()
-                .anyMatch(
-                    node ->
-                        node.nodeId().equals(targetId)
-                            && isEligible(blob, sourceId, node)
-                            && hasSpace(node, blob));
+        hasFreeSlot(target)
+            && countDomainsWith(nodes.listDomains(blob, sourceId), target)
+                >= nodes.countDomains(blob)
+            && isEligible(blob, sourceId, target)
+            && hasSpace(target, blob);
     if (accepted) {
-      addRepair(blob, sourceId, targetId, true);
+      addRepair(blob, sourceId, target.nodeId(), RepairPriority.MOVED_REPLICA);
     }
     return accepted;
   }
 
+  /** Returns the copies that a node should make, most urgent first. */
   List<RepairTask> getTasks(String nodeId) {
     List<RepairTask> tasks = new ArrayList<>();
     for (Repair repair : repairs.values()) {
@@ -178,73 +166,23 @@ final class BlobRepairer {
             RepairTask.newBuilder()
                 .setBlobId(blob.getBlobId())
                 .setLength(blob.getCommittedLength())
-                .addAllSources(
-                    nodes.getReplicas(blob).stream()
-                        .filter(source -> !source.getNodeId().equals(nodeId))
-                        // A copy would wait out a read timeout for each source that is down.
-                        .filter(source -> nodes.isUp(source.getNodeId()))
-                        .toList())
+                .addAllSources(listSources(blob, nodeId))
+                .setPriority(repair.priority())
                 .build());
       }
     }
+    tasks.sort(Comparator.comparing(RepairTask::getPriority));
     return tasks;
   }
 
-  int countUnderReplicatedBlobs() {
-    return degradedBlobIds.stream().limit(BlobTable.REPLICA_COUNT).mapToInt(Set::size).sum();
-  }
-
-  int countUnavailableBlobs() {
-    return degradedBlobIds.getFirst().size();
-  }
-
-  private void sweepBlobs() {
-    int sweptCount = 0;
-    for (BlobRecord blob : Iterables.limit(blobs.getBlobsAfter(lastSweptBlobId), BLOBS_PER_SWEEP)) {
-      classifyBlob(blob.getBlobId());
-      countAbortedBytes(blob);
-      lastSweptBlobId = blob.getBlobId();
-      sweptCount++;
-    }
-    if (sweptCount < BLOBS_PER_SWEEP) {
-      lastSweptBlobId = 0;
-      abortedBytesByLogId = sweptAbortedBytes;
-      sweptAbortedBytes = new HashMap<>();
-    }
-  }
-
-  private void countAbortedBytes(BlobRecord blob) {
-    long byteCount = 0;
-    for (String nodeId : blob.getNodeIdsList()) {
-      byteCount +=
-          Math.max(
-              0, nodes.getReportedLength(nodeId, blob.getBlobId()) - blob.getCommittedLength());
-    }
-    if (blob.getClosed() && byteCount > 0) {
-      sweptAbortedBytes.merge(blob.getLogId(), byteCount / BlobTable.REPLICA_COUNT, Long::sum);
-    }
-  }
-
-  /** Files a blob under its number of complete replicas, and returns it if it needs a repair. */
-  private @Nullable BlobRecord classifyBlob(long blobId) {
-    degradedBlobIds.forEach(blobIds -> blobIds.remove(blobId));
-    BlobRecord blob = blobs.findBlob(blobId);
-    if (blob == null || blob.getCommittedLength() == 0) {
-      blockedBlobIds.remove(blobId);
-      return null;
-    }
-    int completeCount = 0;
-    boolean draining = false;
-    for (String nodeId : blob.getNodeIdsList()) {
-      completeCount += nodes.hasCompleteReplica(nodeId, blob) ? 1 : 0;
-      draining |= term.getState().isDraining(nodeId);
-    }
-    if (completeCount == BlobTable.REPLICA_COUNT && !draining) {
-      blockedBlobIds.remove(blobId);
-      return null;
-    }
-    degradedBlobIds.get(completeCount).add(blobId);
-    return blob;
+  /** A copy would wait out a read timeout for each source that is down. */
+  private List<Replica> listSources(BlobRecord blob, String targetId) {
+    List<Replica> sources = new ArrayList<>(nodes.getReplicas(blob));
+    sources.removeIf(
+        source -> source.getNodeId().equals(targetId) || !nodes.isUp(source.getNodeId()));
+    Collections.rotate(sources, Long.hashCode(blob.getBlobId()));
+    sources.sort(Comparator.comparing(Replica::getDegraded));
+    return sources;
   }
 
   private boolean canStartRepair(BlobRecord blob) {
@@ -255,38 +193,67 @@ final class BlobRepairer {
         && blob.getNodeIdsList().stream().anyMatch(nodes::isUp);
   }
 
-  private void startRepair(BlobRecord blob) {
+  private void startCopy(BlobRecord blob, Defect defect) {
+    if (repairs.size() >= MAX_REPAIRS_PER_NODE * nodes.getUpNodeCount() || !canStartRepair(blob)) {
+      return;
+    }
+    switch (defect) {
+      case NO_REPLICA, ONE_REPLICA ->
+          startRepair(blob, term.getOptions().blobNodeTimeout(), RepairPriority.LAST_REPLICA);
+      case TWO_REPLICAS, DRAINING_REPLICA ->
+          startRepair(blob, term.getOptions().repairDelay(), RepairPriority.MISSING_REPLICA);
+      case REDUCED_SPREAD -> restoreSpread(blob);
+    }
+  }
+
+  private void startRepair(BlobRecord blob, Duration delay, RepairPriority priority) {
     blockedBlobIds.remove(blob.getBlobId());
-    boolean isLastCopy =
-        blob.getNodeIdsList().stream()
-                .filter(nodeId -> nodes.hasCompleteReplica(nodeId, blob))
-                .count()
-            <= 1;
-    Duration delay =
-        isLastCopy ? term.getOptions().blobNodeTimeout() : term.getOptions().repairDelay();
     for (String nodeId : blob.getNodeIdsList()) {
-      boolean damaged = nodes.hasInventory(nodeId) && !nodes.hasCompleteReplica(nodeId, blob);
-      if (damaged || nodes.hasBeenSilentFor(nodeId, delay) || term.getState().isDraining(nodeId)) {
-        Optional<String> target = chooseTarget(blob, nodeId);
+      boolean complete = nodes.hasCompleteReplica(nodeId, blob);
+      boolean lost =
+          !complete && (nodes.hasInventory(nodeId) || nodes.hasBeenSilentFor(nodeId, delay));
+      if (lost || term.getState().isDraining(nodeId)) {
+        // A third replica in a second domain is better than none, but a drain lowers no spread.
+        int minDomainCount =
+            Math.min(
+                nodes.countDomains(blob),
+                complete ? BlobTable.REPLICA_COUNT : nodes.getMinDomainCount());
+        Optional<String> target = chooseTarget(blob, nodeId, minDomainCount);
         if (target.isPresent()) {
-          addRepair(blob, nodeId, target.get(), false);
+          addRepair(blob, nodeId, target.get(), priority);
           return;
         }
-        if (isBlockedBySpace(blob, nodeId)) {
+        if (isBlockedBySpace(blob, nodeId, minDomainCount)) {
           blockedBlobIds.add(blob.getBlobId());
         }
       }
     }
   }
 
-  private void addRepair(BlobRecord blob, String replacedId, String targetId, boolean isMove) {
+  /** Moves one of the two replicas that share a domain, unless copies of missing ones wait. */
+  private void restoreSpread(BlobRecord blob) {
+    if (nodes.getTargets().domainCount() < BlobTable.REPLICA_COUNT || isRestoringReplicas()) {
+      return;
+    }
+    int domainCount = nodes.countDomains(blob);
+    String sourceId =
+        blob.getNodeIdsList().stream()
+            .filter(nodeId -> nodes.listDomains(blob, nodeId).size() == domainCount)
+            .max(Comparator.comparingInt(blobs::countReplicas))
+            .orElseThrow();
+    chooseTarget(blob, sourceId, domainCount + 1)
+        .ifPresent(targetId -> addRepair(blob, sourceId, targetId, RepairPriority.MOVED_REPLICA));
+  }
+
+  private void addRepair(
+      BlobRecord blob, String replacedId, String targetId, RepairPriority priority) {
     Repair repair =
         new Repair(
             blob.getBlobId(),
             blob.getCommittedLength(),
             replacedId,
             targetId,
-            isMove,
+            priority,
             term.getActiveNanos());
     repairs.put(blob.getBlobId(), repair);
     countRepair(repair);
@@ -298,39 +265,39 @@ final class BlobRepairer {
     outgoingBytes.merge(repair.replacedId(), repair.length(), Long::sum);
   }
 
-  /** A node with running copies is not judged, because its free space may count them twice. */
-  private boolean isBlockedBySpace(BlobRecord blob, String replacedId) {
-    boolean hasEligibleNode = false;
-    for (StorageNode node : nodes.getUpNodes()) {
-      boolean mayHaveSpace = repairCounts.contains(node.nodeId()) || hasSpace(node, blob);
-      if ((mayHaveSpace || !hasEligibleNode)
-          && nodes.hasWorkingDisk(node)
-          && isEligible(blob, replacedId, node)) {
-        if (mayHaveSpace) {
-          return false;
-        }
-        hasEligibleNode = true;
-      }
-    }
-    return hasEligibleNode;
+  private boolean isBlockedBySpace(BlobRecord blob, String replacedId, int minDomainCount) {
+    List<StorageNode> eligible =
+        listEligibleNodes(nodes.getUpNodes(), blob, replacedId, minDomainCount);
+    return !eligible.isEmpty() && eligible.stream().noneMatch(node -> mayHaveSpace(node, blob));
+  }
+
+  private List<StorageNode> listEligibleNodes(
+      List<StorageNode> candidates, BlobRecord blob, String replacedId, int minDomainCount) {
+    Set<String> keptDomains = nodes.listDomains(blob, replacedId);
+    return candidates.stream()
+        .filter(node -> countDomainsWith(keptDomains, node) >= minDomainCount)
+        .filter(node -> isEligible(blob, replacedId, node) && nodes.hasWorkingDisk(node))
+        .toList();
   }
 
   private boolean isEligible(BlobRecord blob, String replacedId, StorageNode target) {
-    return nodes.canReceiveCopy(target.nodeId(), blob.getBlobId())
-        && keepsDomainsDistinct(blob, replacedId, target.nodeId())
+    return (target.nodeId().equals(replacedId) || !blob.getNodeIdsList().contains(target.nodeId()))
+        && nodes.canReceiveCopy(target.nodeId(), blob.getBlobId())
         && !(term.getState().isDraining(target.nodeId())
             && nodes.hasCompleteReplica(replacedId, blob));
   }
 
-  private boolean keepsDomainsDistinct(BlobRecord blob, String replacedId, String targetId) {
-    String targetDomain = getFailureDomain(targetId);
-    return blob.getNodeIdsList().stream()
-        .noneMatch(
-            nodeId -> !nodeId.equals(replacedId) && getFailureDomain(nodeId).equals(targetDomain));
+  private static int countDomainsWith(Set<String> keptDomains, StorageNode target) {
+    return keptDomains.size() + (keptDomains.contains(target.failureDomain()) ? 0 : 1);
   }
 
-  private String getFailureDomain(String nodeId) {
-    return requireNonNull(term.getState().getBlobNodes().get(nodeId)).getFailureDomain();
+  private boolean hasFreeSlot(StorageNode node) {
+    return repairCounts.count(node.nodeId()) < MAX_REPAIRS_PER_NODE;
+  }
+
+  /** A node with running copies is not judged, because its free space may count them twice. */
+  private boolean mayHaveSpace(StorageNode node, BlobRecord blob) {
+    return repairCounts.contains(node.nodeId()) || hasSpace(node, blob);
   }
 
   private boolean hasSpace(StorageNode node, BlobRecord blob) {
@@ -340,12 +307,20 @@ final class BlobRepairer {
   }
 
   /**
-   * Prefers the node that holds most of the blob already, then the replaced node, then free space.
+   * Waits for a busy node in a third domain, if there is one. Prefers the node that holds most of
+   * the blob already, then the replaced node, then free space.
    */
-  private Optional<String> chooseTarget(BlobRecord blob, String replacedId) {
-    return nodes.getPlaceableNodes().stream()
-        .filter(node -> repairCounts.count(node.nodeId()) < MAX_REPAIRS_PER_NODE)
-        .filter(node -> hasSpace(node, blob) && isEligible(blob, replacedId, node))
+  private Optional<String> chooseTarget(BlobRecord blob, String replacedId, int minDomainCount) {
+    PlacementTargets targets = nodes.getTargets();
+    List<StorageNode> widest =
+        listEligibleNodes(
+            targets.nodes(), blob, replacedId, Math.max(minDomainCount, targets.domainCount()));
+    List<StorageNode> eligible =
+        widest.stream().anyMatch(node -> mayHaveSpace(node, blob))
+            ? widest
+            : listEligibleNodes(targets.nodes(), blob, replacedId, minDomainCount);
+    return eligible.stream()
+        .filter(node -> hasFreeSlot(node) && hasSpace(node, blob))
         .max(
             Comparator.<StorageNode>comparingLong(
                     node -> nodes.getReportedLength(node.nodeId(), blob.getBlobId()))
@@ -355,10 +330,16 @@ final class BlobRepairer {
         .map(StorageNode::nodeId);
   }
 
+  private boolean hasReplicaReturned(Repair repair, BlobRecord blob) {
+    return repair.priority() != RepairPriority.MOVED_REPLICA
+        && !term.getState().isDraining(repair.replacedId())
+        && nodes.hasCompleteReplica(repair.replacedId(), blob);
+  }
+
   /** Returns whether {@code repair} is over, and records its new replica if it succeeded. */
   private boolean finishRepair(Repair repair) {
     BlobRecord blob = blobs.findBlob(repair.blobId());
-    if (blob == null || !nodes.isUp(repair.targetId())) {
+    if (blob == null || !nodes.isUp(repair.targetId()) || hasReplicaReturned(repair, blob)) {
       return true;
     }
     if (nodes.getReportedLength(repair.targetId(), repair.blobId()) >= blob.getCommittedLength()) {
@@ -375,6 +356,7 @@ final class BlobRepairer {
                 (_, _) -> {
                   replacements.remove(repair.blobId());
                   nodes.classifyReplicas(List.of(repair.blobId()));
+                  degraded.classifyBlob(repair.blobId());
                 });
       }
       return true;

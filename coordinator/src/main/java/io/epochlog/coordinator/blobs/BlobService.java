@@ -18,6 +18,8 @@ import io.epochlog.rpc.proto.BlobHeartbeatResponse;
 import io.epochlog.rpc.proto.BlobPlacement;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.GetStatusResponse;
+import io.epochlog.rpc.proto.ReportBlobNodesRequest;
+import io.epochlog.rpc.proto.ReportBlobNodesResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.VnodeRangeMessage;
 import java.time.Duration;
@@ -32,7 +34,9 @@ public final class BlobService {
 
   private final Term term;
   private final BlobNodeRegistry nodes;
+  private final BlobNodeObservers observers;
   private final BlobPlacer placer;
+  private final DegradedBlobs degraded;
   private final BlobRepairer repairer;
   private final OrphanBlobs orphans;
   private final CommandQueue allocations;
@@ -44,12 +48,17 @@ public final class BlobService {
   /** Creates the service for one term. */
   public BlobService(Term term, CommandQueue backgroundCommands) {
     this.term = term;
-    nodes = new BlobNodeRegistry(term);
+    BlobNodeEvidence evidence =
+        new BlobNodeEvidence(
+            term.getHealth(), term::getActiveNanos, () -> term.getState().getBlobNodes().keySet());
+    nodes = new BlobNodeRegistry(term, evidence);
+    observers = new BlobNodeObservers(term, nodes, evidence);
     placer = new BlobPlacer(term.getRandom(), term.getState().getBlobs());
-    repairer = new BlobRepairer(term, nodes, backgroundCommands);
+    degraded = new DegradedBlobs(term, nodes);
+    repairer = new BlobRepairer(term, nodes, degraded, backgroundCommands);
     balancer = new BlobBalancer(term, nodes, repairer);
     reclaimer = new BlobReclaimer(term, nodes, backgroundCommands);
-    disks = new DiskController(term, nodes, repairer, reclaimer);
+    disks = new DiskController(term, nodes, degraded, reclaimer);
     orphans = new OrphanBlobs(term);
     allocations = new CommandQueue(term);
   }
@@ -67,6 +76,7 @@ public final class BlobService {
     nodes.updateNodes();
     if (term.hasElapsed(lastMaintenanceActiveNanos, MAINTENANCE_INTERVAL)) {
       lastMaintenanceActiveNanos = term.getActiveNanos();
+      degraded.sweepBlobs();
       repairer.advanceRepairs();
       nodes.evictSurplusReplicas(repairer::isCopying);
       balancer.startMoves();
@@ -81,6 +91,11 @@ public final class BlobService {
         .recordHeartbeat(heartbeat)
         .addAllRepairs(repairer.getTasks(heartbeat.getNode().getNodeId()))
         .build();
+  }
+
+  /** Records what a process with writers has seen of blob nodes, and returns its probes. */
+  public ReportBlobNodesResponse recordReport(ReportBlobNodesRequest report) {
+    return observers.recordReport(report);
   }
 
   /** Records new blobs for the writer of {@code vnodes}. */
@@ -111,7 +126,7 @@ public final class BlobService {
   public List<ReplicaSet> reserveReplicas(List<BlobConstraint> constraints) {
     List<ReplicaSet> replicaSets = new ArrayList<>();
     for (BlobConstraint constraint : constraints) {
-      placer.chooseReplicas(nodes.getPlaceableNodes(), constraint).ifPresent(replicaSets::add);
+      placer.chooseReplicas(nodes.getTargets(), constraint).ifPresent(replicaSets::add);
     }
     return replicaSets;
   }
@@ -131,7 +146,9 @@ public final class BlobService {
   private BlobPlacement describeBlob(long blobId, ReplicaSet replicas) {
     return BlobPlacement.newBuilder()
         .setBlobId(blobId)
-        .addAllReplicas(Lists.transform(replicas.getNodeIdsList(), nodes::getReplica))
+        .addAllReplicas(
+            Lists.transform(
+                replicas.getNodeIdsList(), nodeId -> nodes.describeReplica(nodeId).build()))
         .build();
   }
 
@@ -145,8 +162,10 @@ public final class BlobService {
     disks.describeCluster(status);
     status
         .setRepairError(repairer.getError())
-        .setUnderReplicatedBlobs(repairer.countUnderReplicatedBlobs())
-        .setUnavailableBlobs(repairer.countUnavailableBlobs())
+        .setSpreadWarning(nodes.getSpreadWarning())
+        .setUnderReplicatedBlobs(degraded.countUnderReplicatedBlobs())
+        .setUnavailableBlobs(degraded.countBlobs(DegradedBlobs.Defect.NO_REPLICA))
+        .setReducedSpreadBlobs(degraded.countBlobs(DegradedBlobs.Defect.REDUCED_SPREAD))
         .setBlobCount(term.getState().getBlobs().getBlobCount());
   }
 }

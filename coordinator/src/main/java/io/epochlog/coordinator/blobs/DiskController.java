@@ -56,7 +56,7 @@ public final class DiskController {
 
   private final Term term;
   private final BlobNodeRegistry nodes;
-  private final BlobRepairer repairer;
+  private final DegradedBlobs degraded;
   private final BlobReclaimer reclaimer;
   private final Map<LogState, Entry> entries = new LinkedHashMap<>();
   private long capacityBytes;
@@ -66,10 +66,10 @@ public final class DiskController {
   private boolean spaceShort;
 
   DiskController(
-      Term term, BlobNodeRegistry nodes, BlobRepairer repairer, BlobReclaimer reclaimer) {
+      Term term, BlobNodeRegistry nodes, DegradedBlobs degraded, BlobReclaimer reclaimer) {
     this.term = term;
     this.nodes = nodes;
-    this.repairer = repairer;
+    this.degraded = degraded;
     this.reclaimer = reclaimer;
   }
 
@@ -81,7 +81,7 @@ public final class DiskController {
     DiskBudget budget = new DiskBudget(nodes.getSpace(), usages);
     capacityBytes = budget.getCapacityBytes();
     smallestNodeBytes =
-        nodes.getPlaceableNodes().stream().mapToLong(StorageNode::totalBytes).min().orElse(0);
+        nodes.getTargets().nodes().stream().mapToLong(StorageNode::totalBytes).min().orElse(0);
     List<Release> releases = budget.listReleases();
     spaceShort =
         releases.stream().anyMatch(release -> release.byteCount() > 0)
@@ -231,7 +231,7 @@ public final class DiskController {
     double seconds = RECLAMATION_SECONDS + log.getSpec().getCheckpointIntervalMs() / 1e3;
     return new Usage(
         log.hasInputEnded() ? 0 : log.getSpec().getBacklogCapBytes(),
-        getStoredBytes(log) + repairer.getAbortedBytes(log),
+        getStoredBytes(log) + degraded.getAbortedBytes(log),
         log.getBacklogBytes() + log.getAttempts().getStagedBytes(),
         log.getRetainedBytes(),
         spaceShort ? reclaimer.getPendingBytes(log) : 0,

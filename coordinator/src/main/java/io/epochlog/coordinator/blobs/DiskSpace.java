@@ -26,21 +26,41 @@ record DiskSpace(
     long writableBytes,
     long pendingDeletionBytes) {
 
+  /**
+   * Measures the space for blobs that span at least {@code minDomainCount} domains.
+   *
+   * @param maxCapacityBytes keeps the loss of a node from raising the capacity of unequal domains
+   */
   static DiskSpace measureNodes(
       List<StorageNode> members,
       List<StorageNode> upMembers,
       List<StorageNode> placeable,
+      int minDomainCount,
+      long maxCapacityBytes,
       long pendingDeletionBytes) {
     return new DiskSpace(
-        computeBestCaseBytes(sumByDomain(members, StorageNode::getSharedBytes)),
-        computeBestCaseBytes(sumByDomain(upMembers, StorageNode::getSharedBytes)),
-        computeBestCaseBytes(sumByDomain(upMembers, StorageNode::getMinimumLimitBytes)),
-        computeBestCaseBytes(sumByDomain(placeable, StorageNode::getFreeSharedBytes)),
-        computeWorstCaseBytes(sumByDomain(placeable, StorageNode::getFreeBytesAboveReserve)),
+        Math.min(maxCapacityBytes, computeCapacityBytes(members, minDomainCount)),
+        Math.min(maxCapacityBytes, computeCapacityBytes(upMembers, minDomainCount)),
+        computeBestCaseBytes(upMembers, StorageNode::getMinimumLimitBytes, minDomainCount),
+        computeBestCaseBytes(placeable, StorageNode::getFreeSharedBytes, minDomainCount),
+        computeWorstCaseBytes(placeable, StorageNode::getFreeBytesAboveReserve, minDomainCount),
         pendingDeletionBytes / REPLICA_COUNT);
   }
 
-  /** No domain holds two replicas of a blob, so the largest domains cannot always be filled. */
+  static long computeCapacityBytes(List<StorageNode> nodes, int minDomainCount) {
+    return computeBestCaseBytes(nodes, StorageNode::getSharedBytes, minDomainCount);
+  }
+
+  /** With two domains, each blob needs three nodes, and one replica outside the largest domain. */
+  private static long computeBestCaseBytes(
+      List<StorageNode> nodes, ToLongFunction<StorageNode> byteCounts, int minDomainCount) {
+    List<Long> domains = sumByDomain(nodes, byteCounts);
+    return minDomainCount == REPLICA_COUNT
+        ? computeBestCaseBytes(domains)
+        : Math.min(computeBestCaseBytes(listByNode(nodes, byteCounts)), sumFrom(domains, 1));
+  }
+
+  /** No part holds two replicas of a blob, so the largest parts cannot always be filled. */
   private static long computeBestCaseBytes(List<Long> largestFirst) {
     long byteCount = Long.MAX_VALUE;
     for (int skipped = 0; skipped < REPLICA_COUNT; skipped++) {
@@ -49,7 +69,19 @@ record DiskSpace(
     return byteCount;
   }
 
-  /** Writes stop once all domains but two are full. At worst those two are the largest. */
+  /** With two domains, at worst each blob has two replicas outside the largest one. */
+  private static long computeWorstCaseBytes(
+      List<StorageNode> nodes, ToLongFunction<StorageNode> byteCounts, int minDomainCount) {
+    List<Long> domains = sumByDomain(nodes, byteCounts);
+    long reducedSpreadBytes =
+        minDomainCount == REPLICA_COUNT
+            ? 0
+            : Math.min(
+                computeWorstCaseBytes(listByNode(nodes, byteCounts)), sumFrom(domains, 1) / 2);
+    return Math.max(computeWorstCaseBytes(domains), reducedSpreadBytes);
+  }
+
+  /** Writes stop once all parts but two are full. At worst those two are the largest. */
   private static long computeWorstCaseBytes(List<Long> largestFirst) {
     int index = REPLICA_COUNT - 1;
     return largestFirst.size() <= index
@@ -59,6 +91,11 @@ record DiskSpace(
 
   private static long sumFrom(List<Long> values, int startIndex) {
     return values.stream().skip(startIndex).mapToLong(Long::longValue).sum();
+  }
+
+  private static List<Long> listByNode(
+      List<StorageNode> nodes, ToLongFunction<StorageNode> byteCounts) {
+    return nodes.stream().map(byteCounts::applyAsLong).sorted(Comparator.reverseOrder()).toList();
   }
 
   private static List<Long> sumByDomain(

@@ -29,12 +29,4 @@ record StorageNode(String nodeId, String failureDomain, long freeBytes, long tot
   long getFreeSharedBytes() {
     return Math.max(0, getFreeBytesAboveReserve() - getMinimumLimitBytes());
   }
-
-  double getFreeFraction() {
-    return (double) freeBytes / Math.max(1, totalBytes);
-  }
-
-  StorageNode addFreeBytes(long byteCount) {
-    return new StorageNode(nodeId, failureDomain, freeBytes + byteCount, totalBytes);
-  }
 }

@@ -239,7 +239,8 @@ public final class NodeHealth {
     recordProbeOutcome(nodeId, passed ? ProbeOutcome.PASSED : ProbeOutcome.SLOW, "");
   }
 
-  void recordProbeOutcome(String nodeId, ProbeOutcome outcome, String evidence) {
+  /** Like {@link #recordProbeResult}, with the text that the status shows. */
+  public void recordProbeOutcome(String nodeId, ProbeOutcome outcome, String evidence) {
     Probation probation = findProbation(nodeId);
     if (probation == null) {
       return;

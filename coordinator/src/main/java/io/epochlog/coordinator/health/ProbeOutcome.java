@@ -1,7 +1,7 @@
 package io.epochlog.coordinator.health;
 
 /** The verdict on one probe. */
-enum ProbeOutcome {
+public enum ProbeOutcome {
   PASSED,
   /** Slower than on a peer, by no more than noise can explain once. */
   SLOW,

@@ -92,6 +92,10 @@ public final class Leader {
       case BLOB_HEARTBEAT ->
           completedFuture(
               response.setBlobHeartbeat(cluster.recordBlobHeartbeat(request.getBlobHeartbeat())));
+      case REPORT_BLOB_NODES ->
+          completedFuture(
+              response.setReportBlobNodes(
+                  cluster.getBlobs().recordReport(request.getReportBlobNodes())));
       case POLL_ASSIGNMENTS ->
           cluster
               .pollAssignments(request.getPollAssignments())

@@ -95,7 +95,8 @@ class DiskBudgetTest {
             .toList();
     DiskBudget budget =
         new DiskBudget(
-            DiskSpace.measureNodes(nodes, nodes, nodes, 0), List.of(createUsage(9000, 0, 0)));
+            DiskSpace.measureNodes(nodes, nodes, nodes, 3, Long.MAX_VALUE, 0),
+            List.of(createUsage(9000, 0, 0)));
 
     assertThat(budget.getAllocation(0).limitBytes()).isGreaterThan(3000);
     assertThat(budget.getAllocation(0).availableBytes()).isEqualTo(2700);

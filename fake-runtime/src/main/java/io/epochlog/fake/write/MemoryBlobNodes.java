@@ -14,6 +14,7 @@ import io.epochlog.fake.FakeNode;
 import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.AppendBlobRequest;
+import io.epochlog.rpc.proto.BlobConstraint;
 import io.epochlog.rpc.proto.BlobExtent;
 import io.epochlog.rpc.proto.BlobPlacement;
 import io.epochlog.rpc.proto.CutIndex;
@@ -25,6 +26,7 @@ import io.epochlog.rpc.proto.VnodeCounts;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -136,15 +138,24 @@ public final class MemoryBlobNodes {
     return rows;
   }
 
-  /** Records a blob on the first 3 nodes that are not avoided, if there are that many. */
-  Optional<BlobPlacement> placeBlob(List<String> avoidedNodeIds) {
+  /** Records a blob on the 3 least suspected nodes that are not avoided, if there are that many. */
+  Optional<BlobPlacement> placeBlob(BlobConstraint constraint) {
     List<String> nodeIds =
-        nodesById.keySet().stream().filter(id -> !avoidedNodeIds.contains(id)).limit(3).toList();
+        nodesById.keySet().stream()
+            .filter(id -> !constraint.getAvoidedNodeIdsList().contains(id))
+            .sorted(
+                Comparator.<String, Boolean>comparing(constraint.getFailedNodeIdsList()::contains)
+                    .thenComparing(constraint.getSlowNodeIdsList()::contains))
+            .limit(3)
+            .toList();
     if (nodeIds.size() < 3) {
       return Optional.empty();
     }
     BlobPlacement.Builder placement = BlobPlacement.newBuilder().setBlobId(placements.size() + 1L);
-    nodeIds.forEach(id -> placement.addReplicas(Replica.newBuilder().setNodeId(id).setAddress(id)));
+    nodeIds.forEach(
+        id ->
+            placement.addReplicas(
+                Replica.newBuilder().setNodeId(id).setAddress(id).setFailureDomain(id)));
     placements.put(placement.getBlobId(), nodeIds);
     return Optional.of(placement.build());
   }

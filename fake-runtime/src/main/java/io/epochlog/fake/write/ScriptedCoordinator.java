@@ -129,9 +129,7 @@ public final class ScriptedCoordinator {
           .thenApply(ignored -> response.setPollWriter(answerWriter(poll)).build());
     }
     for (BlobConstraint constraint : request.getAllocateBlobs().getConstraintsList()) {
-      blobNodes
-          .placeBlob(constraint.getAvoidedNodeIdsList())
-          .ifPresent(response.getAllocateBlobsBuilder()::addBlobs);
+      blobNodes.placeBlob(constraint).ifPresent(response.getAllocateBlobsBuilder()::addBlobs);
     }
     return CompletableFuture.completedFuture(response.build());
   }

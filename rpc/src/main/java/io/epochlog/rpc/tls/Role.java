@@ -28,6 +28,7 @@ public enum Role {
     // No default branch: a new request type does not compile until it is given its roles.
     return switch (request) {
       case PROBE_LEADER -> true;
+      case PROBE_BLOB_NODE, REPORT_BLOB_NODES -> this == WORKER || this == WRITER;
       case APPEND_BLOB, WARM_UP, POLL_WRITER, ALLOCATE_BLOBS, REPORT_PHASE, ADD_SPLITS ->
           this == WORKER || this == WRITER;
       case READ_BLOB, VERIFY_BLOB -> this == WORKER || this == BLOB || this == INSPECTOR;
@@ -51,7 +52,13 @@ public enum Role {
   /** Returns whether a server with this role may receive {@code request}. */
   public boolean mayServe(Request.BodyCase request) {
     return switch (request) {
-      case APPEND_BLOB, WARM_UP, READ_BLOB, VERIFY_BLOB, CHECK_REPLICA, GET_BLOB_COUNTERS ->
+      case APPEND_BLOB,
+          WARM_UP,
+          PROBE_BLOB_NODE,
+          READ_BLOB,
+          VERIFY_BLOB,
+          CHECK_REPLICA,
+          GET_BLOB_COUNTERS ->
           this == BLOB;
       default -> this == COORDINATOR;
     };

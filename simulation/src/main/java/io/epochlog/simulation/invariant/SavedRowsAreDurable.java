@@ -7,9 +7,11 @@ import io.epochlog.coordinator.state.BlobTable;
 import io.epochlog.rpc.proto.BlobExtent;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.simulation.model.World;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
-/** A checkpoint completes only after its bytes were synced in three failure domains. */
+/** A checkpoint completes only after its bytes were synced on three nodes in two domains. */
 public final class SavedRowsAreDurable extends Invariant {
   /** Creates the invariant. */
   public SavedRowsAreDurable(World world) {
@@ -33,22 +35,22 @@ public final class SavedRowsAreDurable extends Invariant {
 
   private void checkReplicas(long blobId) {
     BlobRecord blob = Objects.requireNonNull(world.getMetadata().getBlobs().findBlob(blobId));
-    long domainCount =
+    List<String> domains =
         blob.getNodeIdsList().stream()
+            .distinct()
             .filter(
                 nodeId ->
                     world.getDisk(nodeId).getHighestDurableLength(blobId)
                         >= blob.getCommittedLength())
             .map(nodeId -> Objects.requireNonNull(world.getMetadata().getBlobNodes().get(nodeId)))
             .map(BlobNodeRecord::getFailureDomain)
-            .distinct()
-            .count();
+            .toList();
     require(
-        domainCount == BlobTable.REPLICA_COUNT,
-        "blob %d on %s: its %d committed bytes were synced in %d failure domains",
+        domains.size() == BlobTable.REPLICA_COUNT && Set.copyOf(domains).size() > 1,
+        "blob %d on %s: its %d committed bytes were synced only on nodes of the failure domains %s",
         blobId,
         blob.getNodeIdsList(),
         blob.getCommittedLength(),
-        domainCount);
+        domains);
   }
 }

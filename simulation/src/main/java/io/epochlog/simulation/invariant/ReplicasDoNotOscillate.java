@@ -1,0 +1,53 @@
+package io.epochlog.simulation.invariant;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.ReplaceReplica;
+import io.epochlog.fake.FakeNode;
+import io.epochlog.rpc.proto.RepairPriority;
+import io.epochlog.rpc.proto.RepairTask;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import io.epochlog.simulation.model.World;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Without faults of blob nodes, no replica moves back to a node that it has left. */
+public final class ReplicasDoNotOscillate extends Invariant {
+  private final SetMultimap<Long, String> formerNodeIds = HashMultimap.create();
+  private final Set<Long> movedBlobIds = new HashSet<>();
+
+  /** Creates the invariant. */
+  public ReplicasDoNotOscillate(World world) {
+    super(world);
+  }
+
+  @Override
+  public void observeAppliedCommand(Command command) {
+    if (!command.hasReplaceReplica()) {
+      return;
+    }
+    ReplaceReplica move = command.getReplaceReplica();
+    if (movedBlobIds.remove(move.getBlobId())) {
+      require(
+          !formerNodeIds.containsEntry(move.getBlobId(), move.getNewNodeId()),
+          "blob %d moved from %s back to %s",
+          move.getBlobId(),
+          move.getOldNodeId(),
+          move.getNewNodeId());
+      formerNodeIds.put(move.getBlobId(), move.getOldNodeId());
+    }
+  }
+
+  @Override
+  public void observeResponse(FakeNode server, Request request, Response response) {
+    for (RepairTask task : response.getBlobHeartbeat().getRepairsList()) {
+      if (task.getPriority() == RepairPriority.MOVED_REPLICA) {
+        movedBlobIds.add(task.getBlobId());
+      } else {
+        movedBlobIds.remove(task.getBlobId());
+      }
+    }
+  }
+}
