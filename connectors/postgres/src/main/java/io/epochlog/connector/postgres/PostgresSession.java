@@ -42,7 +42,8 @@ final class PostgresSession implements SqlSession {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresSession.class);
   private static final int CONNECT_TIMEOUT_SECONDS = 5;
   private static final String DEADLOCK_STATE = "40P01";
-  private static final String LOCK_TIMEOUT_STATE = "55P03";
+  static final String LOCK_TIMEOUT_STATE = "55P03";
+  private static final String CANCELED_STATE = "57014";
 
   /**
    * Keys that collide, bad data, constraint and check-option violations, oversized values, trigger
@@ -56,23 +57,14 @@ final class PostgresSession implements SqlSession {
   /** Notices are off: the driver reads none during a COPY, so they would block the server. */
   private static final String CONFIGURE_SESSION_SQL =
       """
-      SELECT set_config('application_name', ?, false),
+      SELECT extract(epoch FROM current_setting('deadlock_timeout')::interval) * 1000,
+        set_config('application_name', ?, false),
         set_config('lock_timeout', ?, false),
         set_config('work_mem', '32MB', false), set_config('jit', 'off', false),
         set_config('client_min_messages', 'error', false),
         set_config('default_transaction_isolation', 'read committed', false),
       """
           + PostgresConnections.SYNCHRONOUS_COMMIT_SQL;
-
-  /** Application names have the form epochlog/SINK/GENERATION/FIRST_VNODE. */
-  private static final String EVICT_PREDECESSORS_SQL =
-      """
-      SELECT application_name, pg_terminate_backend(pid) FROM pg_stat_activity
-      WHERE datname = current_database() AND usename = session_user
-        AND backend_start < (SELECT backend_start FROM pg_stat_get_activity(pg_backend_pid()))
-        AND (application_name = current_setting('application_name')
-          OR substring(application_name FROM ?)::bigint < ?)
-      """;
 
   private final PostgresOptions options;
   private final SinkClaim claim;
@@ -86,6 +78,9 @@ final class PostgresSession implements SqlSession {
   private @Nullable TransactionPrologue prologue;
   private @Nullable TableGuard guard;
   private boolean hasWrittenRows;
+
+  /** Whether lock_timeout ends a deadlock before the server looks for one. */
+  private boolean timeoutHidesDeadlocks;
 
   /** Whether the server has been sent rows in this transaction, which its errors may then quote. */
   private boolean mayQuoteRows;
@@ -115,7 +110,7 @@ final class PostgresSession implements SqlSession {
     Consumer<TrackedSocket> listener =
         socket -> {
           socketGuard.setSocket(socket);
-          monitor.addSocket(socket, getApplicationName(), socketGuard, credentials);
+          monitor.addSocket(socket, new SessionName(claim).toString(), socketGuard, credentials);
         };
     server =
         ScopedValue.where(AbortableSocketFactory.SOCKET_LISTENER, listener)
@@ -128,7 +123,7 @@ final class PostgresSession implements SqlSession {
     Connection opened = server.connection();
     try {
       opened.setNetworkTimeout(Runnable::run, (int) options.timeout().toMillis());
-      evictPredecessors(opened);
+      configureSession(opened);
     } catch (SQLException e) {
       opened.close();
       throw e;
@@ -140,6 +135,11 @@ final class PostgresSession implements SqlSession {
   @Override
   public List<TableColumn> describeTable(TableName table) throws SQLException {
     return TransactionPrologue.describeTable(requireNonNull(connection), table);
+  }
+
+  @Override
+  public void alterTable(TableName table, String sql) throws SQLException {
+    hazards.columnAdder().alterTable(requireNonNull(connection), table, sql, options.lockTimeout());
   }
 
   @Override
@@ -170,7 +170,7 @@ final class PostgresSession implements SqlSession {
     TableName table = tables.target();
     guard = new TableGuard(opened, tables, sqlOptions.mode());
     guard.verifyClaim();
-    prologue = new TransactionPrologue(opened, guard, table, columns);
+    prologue = new TransactionPrologue(opened, guard, table, columns, sqlOptions.mode());
     CopyChannel channel = new CopyChannel(opened, hazards.hasReceivedMessages());
     if (sqlOptions.mode() == WriteMode.APPEND) {
       Map<ColumnMapping, PostgresType> types = PostgresType.readTargetTypes(opened, table, columns);
@@ -215,7 +215,9 @@ final class PostgresSession implements SqlSession {
     hasWrittenRows = true;
     mayQuoteRows = false;
     TransactionStart start =
-        requireNonNull(prologue).executeStatements(progressUpdate, buildLockCall());
+        requireNonNull(prologue)
+            .executeStatements(
+                progressUpdate, hazards.transactionLock().buildLockCalls(claim.sinkId()));
     mayQuoteRows = true;
     return start;
   }
@@ -237,6 +239,11 @@ final class PostgresSession implements SqlSession {
     return hasRowErrorState(error);
   }
 
+  @Override
+  public boolean isStatementTimeout(SQLException error) {
+    return CANCELED_STATE.equals(error.getSQLState());
+  }
+
   static boolean hasRowErrorState(SQLException error) {
     return ROW_ERROR_STATES.matcher(String.valueOf(error.getSQLState())).matches();
   }
@@ -244,8 +251,9 @@ final class PostgresSession implements SqlSession {
   @Override
   public SinkException translateError(SQLException error) {
     String state = String.valueOf(error.getSQLState());
-    if (state.equals(DEADLOCK_STATE)) {
-      hazards.hasDeadlocked().set(true);
+    if (state.equals(DEADLOCK_STATE)
+        || (state.equals(LOCK_TIMEOUT_STATE) && mayQuoteRows && timeoutHidesDeadlocks)) {
+      hazards.transactionLock().recordDeadlock();
     }
     if (socketGuard.hadUnreadInput()) {
       hazards.hasReceivedMessages().set(true);
@@ -262,19 +270,6 @@ final class PostgresSession implements SqlSession {
     socketGuard.closeSocket("the connection was aborted");
   }
 
-  /**
-   * The keyed modes deadlock if the source spreads a key over the vnodes of several readers. From
-   * then on the readers take turns; see journal/sql-sinks.md.
-   */
-  private String buildLockCall() {
-    return options.sql().mode() != WriteMode.APPEND
-        ? "pg_advisory_xact_lock%s(%d)"
-            .formatted(
-                hazards.hasDeadlocked().get() ? "" : "_shared",
-                claim.sinkId().value().getLeastSignificantBits())
-        : "";
-  }
-
   private Properties buildProperties(Properties credentials) {
     Properties properties = new Properties();
     properties.putAll(credentials);
@@ -289,35 +284,21 @@ final class PostgresSession implements SqlSession {
     return properties;
   }
 
-  /**
-   * Names this connection, and terminates those of older generations and this reader's abandoned
-   * ones. No server-side timeout frees the locks of a client that froze inside COPY.
-   */
-  private void evictPredecessors(Connection opened) throws SQLException {
-    Statements.queryRows(
-        opened,
-        CONFIGURE_SESSION_SQL,
-        row -> row.getString(1),
-        getApplicationName(),
-        Long.toString(options.lockTimeout().toMillis()));
-    List<String> evictedNames =
+  private void configureSession(Connection opened) throws SQLException {
+    SessionName name = new SessionName(claim);
+    long lockTimeoutMillis = options.lockTimeout().toMillis();
+    timeoutHidesDeadlocks =
         Statements.queryRows(
-            opened,
-            EVICT_PREDECESSORS_SQL,
-            row -> row.getString(1),
-            "^" + getNamePrefix() + "([0-9]+)/",
-            claim.generation().value());
+                opened,
+                CONFIGURE_SESSION_SQL,
+                row -> row.getDouble(1) >= lockTimeoutMillis,
+                name.toString(),
+                Long.toString(lockTimeoutMillis))
+            .getFirst();
+    List<String> evictedNames = name.evictPredecessors(opened);
     if (!evictedNames.isEmpty()) {
       LOG.info("terminated superseded connections to {}: {}", getLocation(), evictedNames);
     }
-  }
-
-  private String getNamePrefix() {
-    return "epochlog/" + claim.sinkId().toString().replace("-", "") + "/";
-  }
-
-  private String getApplicationName() {
-    return getNamePrefix() + claim.generation() + "/" + claim.vnodes().start();
   }
 
   private String describeError(SQLException error) {

@@ -8,6 +8,7 @@ import io.epochlog.connector.sql.SqlSession;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableColumn;
 import io.epochlog.connector.sql.TableName;
+import io.epochlog.connector.sql.WriteMode;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -30,6 +31,7 @@ final class TransactionPrologue {
   private final Connection connection;
   private final TableGuard guard;
   private final TableName table;
+  private final boolean isKeyed;
 
   /** Selects the target's unique indexes, and whether a column outside the log has a default. */
   private final String keyedTableSql;
@@ -43,8 +45,13 @@ final class TransactionPrologue {
 
   /** Must precede the writer's reading of the unique index, so that any later change is noticed. */
   TransactionPrologue(
-      Connection connection, TableGuard guard, TableName table, List<ColumnMapping> columns)
+      Connection connection,
+      TableGuard guard,
+      TableName table,
+      List<ColumnMapping> columns,
+      WriteMode mode)
       throws SQLException {
+    isKeyed = mode != WriteMode.APPEND;
     this.connection = connection;
     this.guard = guard;
     this.table = table;
@@ -90,7 +97,7 @@ final class TransactionPrologue {
   /**
    * Implements {@link SqlSession#prepareTransaction}.
    *
-   * @param lockCall the call of an advisory lock function in the keyed modes, or empty
+   * @param lockCall see {@link TransactionLock#buildLockCalls}
    */
   SqlSession.TransactionStart executeStatements(BoundStatement progressUpdate, String lockCall)
       throws SQLException {
@@ -109,7 +116,7 @@ final class TransactionPrologue {
     statement.getMoreResults();
     guard.verifyTransaction(
         Statements.mapRows(statement.getResultSet(), row -> row.getBoolean(1)).getFirst());
-    if (statement.getMoreResults()) {
+    if (isKeyed && statement.getMoreResults()) {
       verifyKeyedTable(statement.getResultSet());
     }
     return new SqlSession.TransactionStart(progressRowCount, columns);
@@ -147,7 +154,7 @@ final class TransactionPrologue {
                           .collect(joining(", ")),
                       buildDescribeSql(table),
                       guard.buildPlainTablesQuery(),
-                      lockCall.isEmpty() ? "" : "; " + keyedTableSql + ", " + lockCall,
+                      "; " + (isKeyed ? keyedTableSql + ", " : "SELECT ") + lockCall,
                       SAVEPOINT_SQL));
       statements.put(key, statement);
     }

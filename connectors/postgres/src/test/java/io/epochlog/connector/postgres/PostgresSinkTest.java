@@ -49,7 +49,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
-final class PostgresSinkTest extends PostgresTableContract {
+final class PostgresSinkTest extends PostgresLockContract {
   private static PostgresServer server;
 
   @BeforeAll
@@ -373,7 +373,7 @@ final class PostgresSinkTest extends PostgresTableContract {
               second.claimVnodes();
               second.addRow(vnode, vnode, 1).addRow(vnode, 1 - vnode, 1).writeRows();
               assertThat(queryText("SELECT mode FROM pg_locks WHERE locktype = 'advisory'"))
-                  .containsExactly("ExclusiveLock");
+                  .containsExactly("ExclusiveLock", "ExclusiveLock");
               second.commitRows();
               return 1;
             }

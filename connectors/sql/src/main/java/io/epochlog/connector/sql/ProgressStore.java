@@ -188,6 +188,9 @@ public class ProgressStore {
    */
   protected void lockOverlappingRows() throws SQLException {}
 
+  /** Runs last in such a transaction, unless it is rolled back. */
+  protected void prepareClaimCommit() throws SQLException {}
+
   /** Claims a row that has exactly the claim's vnodes, as after a reconnection. */
   private Optional<ProgressRow> claimExactRow() throws SQLException {
     String sql =
@@ -246,6 +249,7 @@ public class ProgressStore {
       connection.rollback();
     } else {
       insertRow(row);
+      prepareClaimCommit();
     }
     // This commits. Connection.commit would make the SQLite driver take the write lock again.
     connection.setAutoCommit(true);

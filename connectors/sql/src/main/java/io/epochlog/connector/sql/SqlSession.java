@@ -30,6 +30,9 @@ public interface SqlSession {
   /** Returns the columns of {@code table} in order, or nothing if the table does not exist. */
   List<TableColumn> describeTable(TableName table) throws SQLException;
 
+  /** Executes {@code sql}, which adds a column to {@code table}, in auto-commit mode. */
+  void alterTable(TableName table, String sql) throws SQLException;
+
   /** Returns the SQL type with which a column of {@code type}, or of its sums, is created. */
   String getTypeName(ColumnType type, boolean isSummed);
 
@@ -69,6 +72,11 @@ public interface SqlSession {
 
   /** Returns whether the values of a row caused {@code error}, so that a retry cannot succeed. */
   boolean isRowError(SQLException error);
+
+  /** Returns whether the database has canceled a statement, which may succeed with fewer rows. */
+  default boolean isStatementTimeout(SQLException error) {
+    return false;
+  }
 
   /** Returns the kind and the reason of {@code error}, with no row value in it or in its causes. */
   SinkException translateError(SQLException error);

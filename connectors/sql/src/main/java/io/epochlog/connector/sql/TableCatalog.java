@@ -93,7 +93,7 @@ public final class TableCatalog {
       return;
     }
     try {
-      Statements.executeSql(connection, buildAddColumnSql(table, index));
+      session.alterTable(table, buildAddColumnSql(table, index));
     } catch (SQLException e) {
       if (connection.isClosed()
           || matcher.findColumn(session.describeTable(table), index).isEmpty()) {

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  * bisects the buffer under savepoints to find that row, and then reports it or dead-letters it.
  */
 final class TargetTable {
+  /** One bulk write, which has no effect if it has a {@code rowError}. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Write(int[] rowIndexes, @Nullable SQLException rowError) {}
+
   private final SqlSession session;
   private final Connection connection;
   private final TableName table;
@@ -23,6 +27,7 @@ final class TargetTable {
   private final RowWriter writer;
   private final boolean acceptsRetractions;
   private final @Nullable DeadLetterTable deadLetters;
+  private final StatementLimit statementLimit = new StatementLimit();
   private boolean hasWrittenSinceSavepoint;
 
   TargetTable(
@@ -76,23 +81,42 @@ final class TargetTable {
 
   /** Writes the rows at the ascending {@code rowIndexes}. */
   void writeRows(RowBuffer rows, int[] rowIndexes) throws SQLException, SinkException {
-    Optional<SQLException> error = tryWriteRows(rows, rowIndexes);
-    if (error.isEmpty()) {
-      return;
+    for (int start = 0; start < rowIndexes.length; ) {
+      Write write = writePrefix(rows, rowIndexes, start);
+      if (write.rowError() != null) {
+        isolateRejectedRows(rows, write.rowIndexes(), write.rowError());
+      }
+      start += write.rowIndexes().length;
     }
+  }
+
+  /** Attempts as many rows from {@code start} as the database takes within its timeout. */
+  private Write writePrefix(RowBuffer rows, int[] rowIndexes, int start) throws SQLException {
+    while (true) {
+      int rowCount = Math.min(rowIndexes.length - start, statementLimit.getMaxRowCount());
+      int[] prefix = Arrays.copyOfRange(rowIndexes, start, start + rowCount);
+      SQLException error = tryWriteRows(rows, prefix).orElse(null);
+      if (error == null || !session.isStatementTimeout(error)) {
+        return new Write(prefix, error);
+      }
+    }
+  }
+
+  private void isolateRejectedRows(RowBuffer rows, int[] rowIndexes, SQLException error)
+      throws SQLException, SinkException {
     if (rowIndexes.length > 1) {
       int middle = rowIndexes.length / 2;
       writeRows(rows, Arrays.copyOfRange(rowIndexes, 0, middle));
       writeRows(rows, Arrays.copyOfRange(rowIndexes, middle, rowIndexes.length));
       return;
     }
-    String reason = String.valueOf(session.translateError(error.get()).getMessage());
+    String reason = String.valueOf(session.translateError(error).getMessage());
     if (deadLetters == null) {
       throw createRejection(
           rows, rowIndexes[0], reason + "; change the table, or set dead_letter_table");
     }
     // The database's own message may quote the row, so it is stored only beside that row.
-    String detail = String.valueOf(Throwables.getRootCause(error.get()).getMessage());
+    String detail = String.valueOf(Throwables.getRootCause(error).getMessage());
     deadLetters.insertRow(
         rows, rowIndexes[0], reason.contains(detail) ? reason : reason + ": " + detail);
     retainChanges();
@@ -103,7 +127,7 @@ final class TargetTable {
     hasWrittenSinceSavepoint = true;
   }
 
-  /** Writes all rows, or none and returns the error with which one of them was refused. */
+  /** Writes all rows, or none and returns the refusal of a row or the statement's timeout. */
   Optional<SQLException> tryWriteRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
     if (rowIndexes.length == 0) {
       return Optional.empty();
@@ -113,12 +137,16 @@ final class TargetTable {
       Statements.executeSql(connection, "SAVEPOINT " + SqlSession.ROWS_SAVEPOINT);
       hasWrittenSinceSavepoint = false;
     }
+    long startNanos = System.nanoTime();
     try {
       writer.writeRows(rows, rowIndexes);
+      statementLimit.recordSuccess(rowIndexes.length, System.nanoTime() - startNanos);
       retainChanges();
       return Optional.empty();
     } catch (SQLException e) {
-      if (!session.isRowError(e)) {
+      if (session.isStatementTimeout(e) && rowIndexes.length > 1) {
+        statementLimit.recordTimeout(rowIndexes.length, System.nanoTime() - startNanos);
+      } else if (!session.isRowError(e)) {
         throw e;
       }
       try {

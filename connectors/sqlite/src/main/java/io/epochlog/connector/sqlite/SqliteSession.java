@@ -132,6 +132,11 @@ final class SqliteSession implements SqlSession {
   }
 
   @Override
+  public void alterTable(TableName table, String sql) throws SQLException {
+    Statements.executeSql(requireNonNull(connection), sql);
+  }
+
+  @Override
   public String getTypeName(ColumnType type, boolean isSummed) {
     return switch (type.kind()) {
       case BOOLEAN, INT8, INT16, INT32, INT64 -> "INTEGER";
@@ -183,7 +188,18 @@ final class SqliteSession implements SqlSession {
 
   @Override
   public ProgressStore createProgressStore(TableName table, SinkClaim claim) {
-    return new ProgressStore(requireNonNull(connection), table, claim);
+    // The first claim of a vnode adds its starting sequence to the sum that a marker holds.
+    return new ProgressStore(requireNonNull(connection), table, claim) {
+      @Override
+      protected void lockOverlappingRows() throws SQLException {
+        requireNonNull(markers).verifyTables();
+      }
+
+      @Override
+      protected void prepareClaimCommit() throws SQLException {
+        requireNonNull(markers).renewMarkers();
+      }
+    };
   }
 
   @Override

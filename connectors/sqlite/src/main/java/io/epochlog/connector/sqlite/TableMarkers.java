@@ -1,6 +1,5 @@
 package io.epochlog.connector.sqlite;
 
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
@@ -16,7 +15,6 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the target table and the progress table the ids that SQLite lacks, so that the restore of
@@ -44,7 +42,7 @@ final class TableMarkers {
   private final String prefix;
   private final Pattern targetPattern;
   private final Pattern progressPattern;
-  private @Nullable StoreIdentity identity;
+  private StoreIdentity identity = StoreIdentity.UNKNOWN;
 
   TableMarkers(Connection connection, SinkTables tables) {
     this.connection = connection;
@@ -75,7 +73,7 @@ final class TableMarkers {
    */
   void verifyTables() throws SQLException {
     StoreIdentity found = readIdentity();
-    if (identity != null && !identity.equals(found)) {
+    if (!identity.equals(StoreIdentity.UNKNOWN) && !identity.equals(found)) {
       throw new SQLException(
           "table %s or its progress table was replaced".formatted(tables.target()));
     }
@@ -84,7 +82,7 @@ final class TableMarkers {
 
   /** Follows a transaction's last progress update. */
   void renewMarkers() throws SQLException {
-    writeMarkers(requireNonNull(identity));
+    writeMarkers(identity);
   }
 
   private StoreIdentity readIdentity() throws SQLException {
@@ -144,7 +142,7 @@ final class TableMarkers {
   /** Also drops the markers of a table that was renamed, or that the sink has left. */
   private void writeMarkers(StoreIdentity ids) throws SQLException {
     Optional<State> stored = readState();
-    if (stored.isEmpty()) {
+    if (stored.isEmpty() || ids.equals(StoreIdentity.UNKNOWN)) {
       return;
     }
     State expected = buildState(ids, stored.get().sequenceSum());

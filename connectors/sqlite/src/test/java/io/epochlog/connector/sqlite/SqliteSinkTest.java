@@ -14,7 +14,10 @@ import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
+import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.connector.sql.Statements;
+import io.epochlog.core.id.Epoch;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.SinkDriver;
 import io.epochlog.testing.SqlUpsertContract;
@@ -170,6 +173,19 @@ final class SqliteSinkTest extends SqlUpsertContract {
     assertThat(after.tableId().equals(before.tableId())).isNotEqualTo(table.equals("events"));
     assertThat(after.progressId().equals(before.progressId())).isEqualTo(table.equals("events"));
     assertThat(identifyStore()).isEqualTo(after);
+  }
+
+  @Test
+  void keepsTableIdsWhenAnotherLaneStartsAtALaterSequence() throws Exception {
+    SinkDriver first = createDriver(createSink(SCHEMA), SCHEMA, 1, new VnodeRange(0, 1));
+    first.claimVnodes();
+    StoreIdentity expected = first.getConnection().identifyStore();
+
+    createDriver(createSink(SCHEMA), SCHEMA, 1, new VnodeRange(1, 2))
+        .getConnection()
+        .claimVnodes(List.of(new VnodeProgress(1, new Epoch(0), 40)));
+
+    assertThat(first.getConnection().identifyStore()).isEqualTo(expected);
   }
 
   private StoreIdentity identifyStore() throws SinkException {

@@ -1,0 +1,48 @@
+package io.epochlog.connector.postgres;
+
+import io.epochlog.core.id.SinkId;
+import java.time.Duration;
+
+/**
+ * Serializes a sink's transactions on one shard after one of them has deadlocked, as they do if
+ * lanes share a key or a trigger updates shared rows. It outlives a lane's connections.
+ * Thread-safe.
+ *
+ * <p>Every transaction takes the sink's advisory lock, normally in shared mode. A lane that has
+ * deadlocked holds a second one, the flag, which makes all lanes take the first exclusively.
+ */
+final class TransactionLock {
+  private static final long MIN_PERIOD_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final long MAX_PERIOD_NANOS = Duration.ofHours(4).toNanos();
+  private static final int PERIOD_GROWTH_FACTOR = 4;
+
+  private long deadlockNanos;
+
+  /** How long the flag is held after the last deadlock, or 0 before the first. */
+  private long periodNanos;
+
+  synchronized void recordDeadlock() {
+    long nowNanos = System.nanoTime();
+    boolean isRepeated = periodNanos > 0 && nowNanos - deadlockNanos < 2 * periodNanos;
+    periodNanos =
+        isRepeated
+            ? Math.min(PERIOD_GROWTH_FACTOR * periodNanos, MAX_PERIOD_NANOS)
+            : MIN_PERIOD_NANOS;
+    deadlockNanos = nowNanos;
+  }
+
+  /** Returns the expressions that the next transaction selects before it writes rows. */
+  synchronized String buildLockCalls(SinkId sinkId) {
+    long lockKey = sinkId.value().getLeastSignificantBits();
+    long flagKey = lockKey ^ 1;
+    if (periodNanos > 0 && System.nanoTime() - deadlockNanos < periodNanos) {
+      return "pg_try_advisory_lock(%d), pg_advisory_xact_lock(%d)".formatted(flagKey, lockKey);
+    }
+    return (periodNanos > 0 ? "pg_advisory_unlock_all(), " : "")
+        + """
+        CASE WHEN pg_try_advisory_lock_shared(%1$d) AND pg_advisory_unlock_shared(%1$d)
+          THEN pg_advisory_xact_lock_shared(%2$d) ELSE pg_advisory_xact_lock(%2$d) END
+        """
+            .formatted(flagKey, lockKey);
+  }
+}

@@ -1,0 +1,128 @@
+package io.epochlog.connector.postgres;
+
+import static io.epochlog.client.connector.SinkException.Kind.RETRYABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.client.connector.Sink;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.connector.sql.Statements;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.SinkDriver;
+import java.sql.Connection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Adds the tests of how a sink's sessions affect each other and the database's other users. */
+abstract class PostgresLockContract extends PostgresTableContract {
+  @Test
+  void endsOnlyOlderSessionsOfItsOwnVnodes() throws Exception {
+    SinkDriver moved = openLane(createSink(SCHEMA), 1, 0, 2).addRow(1, 1, "a").writeRows();
+    SinkDriver unmoved = openLane(createSink(SCHEMA), 1, 2, 4).addRow(2, 2, "b").writeRows();
+
+    openLane(createSink(SCHEMA), 2, 1, 2).addRow(1, 3, "c").commitRows();
+
+    unmoved.commitRows();
+    assertFailure(RETRYABLE, moved::commitRows);
+    assertThat(readIds()).containsExactly(2L, 3L);
+  }
+
+  @Test
+  void serializesAllLanesAfterATriggerHasDeadlockedOne() throws Exception {
+    openDriver(1).close();
+    executeSql("CREATE TABLE totals AS SELECT generate_series(0, 1) AS id, 0 AS row_count");
+    createTrigger("AFTER INSERT", "UPDATE totals SET row_count = row_count + 1 WHERE id = NEW.id");
+    CyclicBarrier bothHoldOneTotal = new CyclicBarrier(2);
+    List<Callable<Boolean>> lanes = new ArrayList<>();
+    for (int vnode : new int[] {0, 1}) {
+      Sink sink = createSink(SCHEMA);
+      SinkDriver driver = openLane(sink, 2, vnode, vnode + 1);
+      lanes.add(
+          () -> {
+            driver.addRow(vnode, vnode, "a").writeRows();
+            bothHoldOneTotal.await();
+            try {
+              driver.addRow(vnode, 1 - vnode, "b").commitRows();
+            } catch (SinkException e) {
+              assertThat(e).hasMessageContaining("deadlock");
+              openLane(sink, 2, vnode, vnode + 1)
+                  .addRow(vnode, 0, "a")
+                  .addRow(vnode, 1, "b")
+                  .commitRows();
+            }
+            return true;
+          });
+    }
+    try (ExecutorService executor = Executors.newFixedThreadPool(2)) {
+      for (Future<Boolean> lane : executor.invokeAll(lanes)) {
+        lane.get();
+      }
+    }
+
+    SinkDriver uninvolved = openLane(createSink(SCHEMA), 2, 2, 3).addRow(2, 0, "c").writeRows();
+
+    assertThat(queryText("SELECT mode FROM pg_locks WHERE locktype = 'advisory'"))
+        .containsOnly("ExclusiveLock");
+    uninvolved.commitRows();
+    assertThat(queryText("SELECT row_count FROM totals ORDER BY id")).containsExactly("3", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"append", "upsert", "increment"})
+  void shortensStatementsToFitTheStatementTimeout(String mode) throws Exception {
+    String url = getServer().getUrl() + "?options=-c%20statement_timeout=500";
+    Schema schema = createSchema("id int64", "hits int64");
+    openDriver(schema, Map.of("mode", mode)).close();
+    createTrigger("BEFORE INSERT", "PERFORM pg_sleep(0.01)");
+    SinkDriver driver = openDriver(schema, Map.of("url", url, "mode", mode));
+    IntStream.range(0, 60).forEach(id -> driver.addRow(0, id, 1));
+
+    driver.commitRows();
+
+    assertThat(queryText("SELECT count(*), sum(hits) FROM events")).containsExactly("60|60");
+  }
+
+  @Test
+  void addsColumnWithoutQueueingBehindALongTransactionAgain() throws Exception {
+    openDriver(1).addRow(0, 1, "a").commitRows();
+    executeSql(
+        """
+        CREATE SEQUENCE attempts;
+        CREATE FUNCTION count_attempt() RETURNS event_trigger LANGUAGE plpgsql
+          AS $$BEGIN PERFORM nextval('attempts'); END$$;
+        CREATE EVENT TRIGGER on_alter ON ddl_command_start WHEN TAG IN ('ALTER TABLE')
+          EXECUTE FUNCTION count_attempt()
+        """);
+    Schema wider = createSchema("id int64", "name string", "score int32");
+    Sink sink = createSink(wider, Map.of("lock_timeout", "10m", "timeout", "10s"));
+    try (Connection report = openConnection()) {
+      Statements.executeSql(report, "BEGIN; SELECT FROM events");
+      for (int attempt = 0; attempt < 3; attempt++) {
+        assertFailure(RETRYABLE, () -> openDriver(sink, wider, 2)).contains("ALTER TABLE", "pid");
+      }
+      assertThat(queryText("SELECT last_value FROM attempts")).containsExactly("1");
+      Statements.executeSql(report, "COMMIT");
+    }
+
+    openDriver(sink, wider, 2).addRow(0, 2, "b", 5).commitRows();
+    assertThat(queryText("SELECT score FROM events WHERE id = 2")).containsExactly("5");
+  }
+
+  private SinkDriver openLane(Sink sink, long generation, int startVnode, int endVnode)
+      throws SinkException {
+    SinkDriver driver =
+        createDriver(sink, SCHEMA, generation, new VnodeRange(startVnode, endVnode));
+    driver.claimVnodes();
+    return driver;
+  }
+}

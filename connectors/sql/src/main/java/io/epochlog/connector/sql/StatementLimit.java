@@ -1,0 +1,28 @@
+package io.epochlog.connector.sql;
+
+import com.google.common.math.IntMath;
+
+/** Keeps the statements of one connection within a timeout that the database has enforced. */
+final class StatementLimit {
+  private static final int REDUCTION_FACTOR = 4;
+
+  private int maxRowCount = Integer.MAX_VALUE;
+
+  /** The duration of the last statement that timed out, or 0. */
+  private long timeoutNanos;
+
+  int getMaxRowCount() {
+    return maxRowCount;
+  }
+
+  void recordTimeout(int rowCount, long durationNanos) {
+    maxRowCount = Math.max(1, rowCount / REDUCTION_FACTOR);
+    timeoutNanos = durationNanos;
+  }
+
+  void recordSuccess(int rowCount, long durationNanos) {
+    if (rowCount == maxRowCount && REDUCTION_FACTOR * durationNanos < timeoutNanos) {
+      maxRowCount = IntMath.saturatedMultiply(2, maxRowCount);
+    }
+  }
+}
