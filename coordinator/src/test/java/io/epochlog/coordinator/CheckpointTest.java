@@ -171,11 +171,7 @@ class CheckpointTest {
   @Test
   void movesActorsOffAWorkerThatSendsHeartbeatsButNeverReports() {
     coordinator.sendReport(coordinator.awaitBarrier("worker-0"));
-    for (int second = 0; second < 10; second++) {
-      coordinator.pollWriter("worker-0");
-      coordinator.pollWriter("worker-1");
-      coordinator.runFor(Duration.ofMillis(1050));
-    }
+    coordinator.runFor(Duration.ofSeconds(2));
 
     assertThat(coordinator.getAssignments("worker-1").getWritersList()).isEmpty();
     assertThat(coordinator.getAssignments("worker-0").getWriters(0).getActorsCount()).isEqualTo(4);

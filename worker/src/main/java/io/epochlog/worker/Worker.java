@@ -17,6 +17,7 @@ import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.VariableNames;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
+import io.epochlog.worker.probe.ProbeRunner;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -79,6 +80,7 @@ public final class Worker {
     PollAssignmentsRequest registration =
         PollAssignmentsRequest.newBuilder()
             .setWorker(identity)
+            .setNewProcess(true)
             .setVariableNames(VariableNames.newBuilder().addAllNames(runtime.getVariableNames()))
             .setFailureDomain(config.failureDomain())
             .setProcessorCount(runtime.getProcessorCount())
@@ -86,6 +88,9 @@ public final class Worker {
                 ConnectionMemory.computeTargetBytes(options.readers().memory().connectionBytes()))
             .build();
     poller = new AssignmentPoller(controlLoop, controlClient, registration, this::applyAssignments);
+    poller.setProbeHandler(
+        new ProbeRunner(runtime, connectors, controlLoop, controlClient, this::handleFailure)
+            ::advanceProbe);
     // A worker that takes over after a failure should not also wait for TLS handshakes.
     writeLoop.execute(
         () ->

@@ -67,6 +67,8 @@ public final class StatusJson {
     json.writeStringProperty("id", node.getId());
     json.writeStringProperty("role", node.getRole());
     json.writeStringProperty("state", node.getState());
+    writeOptionalString("health", node.getHealth());
+    writeOptionalString("evidence", node.getEvidence());
     writeOptionalString("failure_domain", node.getFailureDomain());
     writeOptionalString("address", node.getAddress());
     json.writeNumberProperty("used_bytes", node.getUsedBytes());

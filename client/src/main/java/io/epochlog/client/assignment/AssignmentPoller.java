@@ -5,11 +5,15 @@ import io.epochlog.rpc.CoordinatorClient;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
+import io.epochlog.rpc.proto.ProbeResult;
+import io.epochlog.rpc.proto.ProbeTask;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.VariableNames;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +29,8 @@ public final class AssignmentPoller {
   private final PollAssignmentsRequest.Builder request;
   private final VariableNames variableNames;
   private final Consumer<PollAssignmentsResponse> listener;
+  private Function<ProbeTask, Optional<ProbeResult>> probeHandler =
+      task -> Optional.of(ProbeResult.newBuilder().setProbeId(task.getProbeId()).build());
   private String lastError = "";
   private boolean answered;
 
@@ -44,6 +50,14 @@ public final class AssignmentPoller {
     this.request = registration.toBuilder();
     this.variableNames = registration.getVariableNames();
     this.listener = listener;
+  }
+
+  /**
+   * Sets what gets each repetition of a probe's task, until it returns the result. Without one,
+   * every probe passes.
+   */
+  public void setProbeHandler(Function<ProbeTask, Optional<ProbeResult>> handler) {
+    probeHandler = handler;
   }
 
   /** Polls until {@link #leaveCluster} is called or the loop is closed. */
@@ -83,7 +97,14 @@ public final class AssignmentPoller {
     }
     answered = true;
     boolean changed = response.getVersion() != request.getVersion();
-    request.setVersion(response.getVersion()).clearVariableNames();
+    request
+        .setVersion(response.getVersion())
+        .clearVariableNames()
+        .clearProbeResult()
+        .clearNewProcess();
+    if (response.hasProbe()) {
+      probeHandler.apply(response.getProbe()).ifPresent(request::setProbeResult);
+    }
     if (response.getNeedsVariableNames()) {
       request.setVariableNames(variableNames);
     }

@@ -64,6 +64,12 @@ public interface Sink {
     return false;
   }
 
+  /**
+   * Connects to a shard and disconnects, without changing anything. A worker on which this sink has
+   * failed, while it worked on others, gets its lanes back once this succeeds.
+   */
+  default void checkAccess(int shardIndex) throws SinkException {}
+
   /** Creates an unopened connection, without I/O. {@link SinkConnection#claimVnodes} opens it. */
   SinkConnection createConnection(SinkClaim claim);
 }

@@ -71,6 +71,7 @@ public final class NodeHealth {
   private final Set<String> unbalancedLogIds = new HashSet<>();
   private List<String> upWorkerIds = List.of();
   private long version;
+  private long shortageEndNanos;
 
   /** Creates a model in which every node is healthy. {@code clock} omits the leader's pauses. */
   public NodeHealth(LongSupplier clock, Consumer<String> eventListener) {
@@ -149,7 +150,7 @@ public final class NodeHealth {
    * @param relativeRate the highest rate that it has reached, as a part of its peers' rate
    */
   public void recordSlowWorker(String nodeId, double relativeRate, String evidence) {
-    if (countExcludedWorkers() < getMaxExcludedCount()) {
+    if (countExcludedWorkers() < getMaxExcludedCount() && getNanoTime() >= shortageEndNanos) {
       excludeNode(nodeId, Probation.BACKOFF_FACTOR, computeWeightPercent(relativeRate), evidence);
     } else {
       reduceWeight(nodeId, relativeRate, evidence);
@@ -202,6 +203,7 @@ public final class NodeHealth {
 
   /** Gives work to every excluded worker that can do any, because the others cannot keep up. */
   void recordCapacityShortage() {
+    shortageEndNanos = getNanoTime() + DEGRADED_NANOS;
     for (String nodeId : upWorkerIds) {
       Entry entry = entries.get(nodeId);
       if (entry == null || !entry.excluded) {

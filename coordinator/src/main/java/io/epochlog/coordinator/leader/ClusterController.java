@@ -37,6 +37,7 @@ final class ClusterController {
   private final CommandQueue backgroundCommands;
   private final WorkerRegistry workers;
   private final BlobService blobs;
+  private final HealthController health;
   private final ReadBudgetScheduler readBudget;
   private final LongPolls assignmentPolls;
   private final SortedMap<String, JobController> jobsByLogId = new TreeMap<>();
@@ -50,6 +51,7 @@ final class ClusterController {
     backgroundCommands = new CommandQueue(term);
     workers = new WorkerRegistry(term, backgroundCommands);
     blobs = new BlobService(term, backgroundCommands);
+    health = new HealthController(term, workers, blobs.getNodes(), jobsByLogId.values());
     readBudget = new ReadBudgetScheduler(term, blobs.getNodes(), this::getNanosUntilBarrier);
     assignmentPolls =
         new LongPolls(
@@ -81,6 +83,7 @@ final class ClusterController {
    */
   void advanceState() {
     initializeMetadata();
+    health.advanceState();
     workers.updateWorkers();
     blobs.advanceState();
     removeDroppedJobs();
@@ -136,7 +139,7 @@ final class ClusterController {
     if (workers.isLastUnknownWorker(poll.getWorker().getNodeId())) {
       advanceSoon();
     }
-    workers.recordPoll(poll);
+    health.recordHeartbeat(poll);
     return assignmentPolls.answerPoll(
         poll.getLeaving() || poll.getVersion() != term.getAssignmentVersion(),
         () -> {
@@ -146,6 +149,7 @@ final class ClusterController {
                 .getLogs()
                 .forEach(log -> getJob(log).addAssignments(poll.getWorker(), response));
           }
+          health.findProbeTask(poll.getWorker().getNodeId()).ifPresent(response::setProbe);
           response.setNeedsVariableNames(workers.needsVariableNames(poll.getWorker().getNodeId()));
           return response.setVersion(term.getAssignmentVersion()).build();
         });

@@ -100,6 +100,7 @@ public final class Leader {
           cluster
               .pollAssignments(request.getPollAssignments())
               .thenApply(response::setPollAssignments);
+      case PING_LEADER -> completedFuture(createEmptyResponse());
       case POLL_WRITER -> pollWriter(request.getPollWriter()).thenApply(response::setPollWriter);
       case DESCRIBE_LOG, OPEN_WRITER, STAGE_CUT, CLOSE_WRITER, COMMIT_CUTS, VERIFY_RESTORE ->
           handleExternalRequest(request);
@@ -284,6 +285,7 @@ public final class Leader {
         .thenApply(
             response -> {
               cluster.getWorkers().removeWorker(nodeId);
+              term.getHealth().removeNode(nodeId);
               return response;
             });
   }

@@ -49,7 +49,16 @@ final class NodeStatusReporter {
                 actorCounts.count(nodeId)));
       }
     }
-    return nodes;
+    return nodes.stream().map(this::addHealth).toList();
+  }
+
+  private NodeStatus addHealth(NodeStatus node) {
+    if (!node.getHealth().isEmpty()) {
+      return node;
+    }
+    NodeStatus.Builder status = node.toBuilder();
+    term.getHealth().describeNode(status);
+    return status.build();
   }
 
   /** Returns a blob node or a worker, or fails with a message for the administrator. */

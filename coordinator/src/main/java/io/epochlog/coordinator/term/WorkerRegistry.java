@@ -1,7 +1,9 @@
 package io.epochlog.coordinator.term;
 
 import static io.epochlog.coordinator.state.Refusals.require;
+import static java.util.Objects.requireNonNull;
 
+import io.epochlog.coordinator.health.NodeHealth;
 import io.epochlog.coordinator.plan.AvailableWorker;
 import io.epochlog.coordinator.plan.LaneMemoryShares;
 import io.epochlog.coordinator.proto.ActorGroup;
@@ -22,18 +24,15 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Which workers are alive, from their polls. */
+/** The workers' sessions, and which of the workers {@link NodeHealth} allows to be planned. */
 public final class WorkerRegistry {
-  /** How long a worker that held up a phase gets no actors, if there are others. */
-  private static final Duration QUARANTINE_DURATION = Duration.ofSeconds(30);
-
   private static final class Session {
     private final PollAssignmentsRequest firstPoll;
     private final @Nullable WorkerIdentity predecessor;
-    private long lastPollActiveNanos;
-    private long quarantineEndActiveNanos;
+
     private @Nullable Set<String> variableNames;
     private boolean up;
     private boolean left;
@@ -46,23 +45,32 @@ public final class WorkerRegistry {
 
   private final Term term;
   private final CommandQueue commands;
+  private final NodeHealth health;
   private final Set<String> registeringNodeIds = new HashSet<>();
   private final SortedMap<String, Session> sessions = new TreeMap<>();
   private final LaneMemoryShares laneMemoryShares = new LaneMemoryShares();
   private List<AvailableWorker> availableWorkers = List.of();
   private Map<WorkerIdentity, Double> availableWeights = Map.of();
   private long lastChangeActiveNanos;
+  private List<String> drainingNodeIds = List.of();
+  private long healthVersion;
+  private boolean sessionsChanged;
 
   /** Creates a registry that has heard from no worker. */
   public WorkerRegistry(Term term, CommandQueue commands) {
     this.term = term;
     this.commands = commands;
+    health = term.getHealth();
   }
 
-  /** Records a heartbeat. A new incarnation replaces the old one at once. */
-  public void recordPoll(PollAssignmentsRequest poll) {
+  /**
+   * Records a heartbeat, and returns whether it is the first of a process. A new incarnation
+   * replaces the old one at once.
+   */
+  public boolean recordPoll(PollAssignmentsRequest poll) {
     WorkerIdentity worker = poll.getWorker();
     Session session = sessions.get(worker.getNodeId());
+    boolean isNewProcess = false;
     if (session == null || !session.firstPoll.getWorker().equals(worker)) {
       // Incarnations have no order. Refusing the predecessor only while its successor is up means
       // that a delayed poll of a dead process cannot lock out the live one.
@@ -71,19 +79,47 @@ public final class WorkerRegistry {
           ErrorCode.FAILED_PRECONDITION,
           "another process runs as %s; give each worker its own node id",
           worker.getNodeId());
+      isNewProcess = poll.getNewProcess();
+      if (isNewProcess) {
+        admitNewProcess(worker.getNodeId());
+      }
       session = new Session(poll, session == null ? null : session.firstPoll.getWorker());
       sessions.put(worker.getNodeId(), session);
     }
-    session.lastPollActiveNanos = term.getActiveNanos();
+    health.recordHeartbeat(worker.getNodeId());
     if (poll.hasVariableNames()) {
       session.variableNames = Set.copyOf(poll.getVariableNames().getNamesList());
     }
     session.left |= poll.getLeaving();
     if (session.up == session.left) {
       session.up = !session.left;
+      sessionsChanged = true;
       term.recordEvent(worker.getNodeId() + (session.up ? " is up" : " has left"));
     }
     registerWorker(poll);
+    return isNewProcess;
+  }
+
+  /**
+   * A process is warmed up first if jobs are running, and the other workers can carry them
+   * meanwhile.
+   */
+  private void admitNewProcess(String nodeId) {
+    if (isUp(nodeId)) {
+      health.recordFailedWorker(nodeId, "its process has crashed");
+    }
+    long otherCount =
+        sessions.keySet().stream()
+            .filter(id -> !id.equals(nodeId) && isUp(id) && !health.isExcluded(id))
+            .count();
+    boolean isRestart = term.getState().getWorkers().containsKey(nodeId);
+    boolean isSpare =
+        isRestart ? 2 * otherCount >= term.getState().getWorkers().size() : otherCount > 0;
+    health.recordNewProcess(
+        nodeId,
+        isSpare
+            && term.getState().getLogs().stream()
+                .anyMatch(log -> !log.hasInputEnded() && log.getSaved().getTotalRows() > 0));
   }
 
   private void registerWorker(PollAssignmentsRequest poll) {
@@ -104,37 +140,60 @@ public final class WorkerRegistry {
 
   /** Marks silent workers as down and recomputes the available ones. */
   public void updateWorkers() {
-    List<AvailableWorker> up = new ArrayList<>();
-    List<AvailableWorker> preferred = new ArrayList<>();
-    sessions.forEach(
-        (nodeId, session) -> {
-          if (session.up
-              && term.hasElapsed(session.lastPollActiveNanos, term.getOptions().workerTimeout())) {
-            session.up = false;
-            term.recordEvent(
-                nodeId
-                    + " is down: no heartbeat for "
-                    + term.getOptions().workerTimeout().toMillis()
-                    + " ms");
-          }
-          if (session.up) {
-            up.add(
-                new AvailableWorker(
-                    session.firstPoll.getWorker(),
-                    session.firstPoll.getProcessorCount(),
-                    session.firstPoll.getLaneMemoryBytes()));
-            if (!term.getState().isDraining(nodeId)
-                && term.getActiveNanos() >= session.quarantineEndActiveNanos) {
-              preferred.add(up.getLast());
-            }
-          }
-        });
-    List<AvailableWorker> next = preferred.isEmpty() ? up : preferred;
+    sessions.forEach(this::checkHeartbeat);
+    List<String> draining = term.getState().getDrainingNodeIds();
+    if (!sessionsChanged
+        && healthVersion == health.getVersion()
+        && draining.equals(drainingNodeIds)) {
+      return;
+    }
+    sessionsChanged = false;
+    healthVersion = health.getVersion();
+    drainingNodeIds = draining;
+    List<AvailableWorker> next =
+        selectWorkerIds().stream().map(this::describeAvailableWorker).toList();
     if (!next.equals(availableWorkers)) {
       availableWorkers = next;
       availableWeights = indexWeights(next);
       lastChangeActiveNanos = term.getActiveNanos();
     }
+  }
+
+  private void checkHeartbeat(String nodeId, Session session) {
+    Duration timeout = term.getOptions().workerTimeout();
+    if (session.up && health.getSilence(nodeId).compareTo(timeout) > 0) {
+      session.up = false;
+      sessionsChanged = true;
+      term.recordEvent(nodeId + " is down: no heartbeat for " + timeout.toMillis() + " ms");
+      health.recordSilentWorker(nodeId);
+    }
+  }
+
+  /**
+   * Without a healthy worker in service, draining ones keep their work, or else excluded ones get
+   * it.
+   */
+  private List<String> selectWorkerIds() {
+    List<String> upIds = sessions.keySet().stream().filter(this::isUp).toList();
+    List<String> inServiceIds =
+        upIds.stream().filter(id -> !term.getState().isDraining(id)).toList();
+    health.setUpWorkerIds(inServiceIds);
+    return Stream.of(
+            inServiceIds.stream().filter(id -> !health.isExcluded(id)).toList(),
+            upIds.stream().filter(id -> !health.isExcluded(id)).toList(),
+            inServiceIds)
+        .filter(ids -> !ids.isEmpty())
+        .findFirst()
+        .orElse(upIds);
+  }
+
+  private AvailableWorker describeAvailableWorker(String nodeId) {
+    PollAssignmentsRequest poll = requireNonNull(sessions.get(nodeId)).firstPoll;
+    return new AvailableWorker(
+        poll.getWorker(),
+        poll.getProcessorCount(),
+        poll.getLaneMemoryBytes(),
+        health.getWeight(nodeId));
   }
 
   /** Returns the workers for a new plan, in node id order. */
@@ -144,7 +203,11 @@ public final class WorkerRegistry {
 
   /** Returns the workers for a new plan of the log or sink {@code ownerId}, in node id order. */
   public List<AvailableWorker> getAvailableWorkers(String ownerId) {
-    Set<String> excludedIds = term.getHealth().getConnectors().getExcludedNodeIds(ownerId);
+    // A verdict applies to the very next plan.
+    if (healthVersion != health.getVersion()) {
+      updateWorkers();
+    }
+    Set<String> excludedIds = health.getConnectors().getExcludedNodeIds(ownerId);
     if (excludedIds.isEmpty()) {
       return availableWorkers;
     }
@@ -175,9 +238,7 @@ public final class WorkerRegistry {
       hasUnusedWeight |= weight > plannedWeight;
       planned.add(group.getWorker());
     }
-    return (hasUnusedWeight
-            || planned.size() < expectedWorkerCount
-            || term.getHealth().isUnbalanced(ownerId))
+    return (hasUnusedWeight || planned.size() < expectedWorkerCount || health.isUnbalanced(ownerId))
         && term.hasElapsed(lastChangeActiveNanos, term.getOptions().rebalanceDelay());
   }
 
@@ -235,15 +296,6 @@ public final class WorkerRegistry {
             && term.hasElapsed(lastChangeActiveNanos, term.getOptions().rebalanceDelay()));
   }
 
-  /** Keeps actors off a worker that sends heartbeats but does not finish its phases. */
-  public void quarantineWorker(String nodeId) {
-    Session session = sessions.get(nodeId);
-    if (session != null) {
-      session.quarantineEndActiveNanos = term.getActiveNanos() + QUARANTINE_DURATION.toNanos();
-      term.recordEvent(nodeId + " gets no actors for " + QUARANTINE_DURATION.toSeconds() + " s");
-    }
-  }
-
   /** Returns whether a worker named {@code nodeId} is up. */
   public boolean isUp(String nodeId) {
     Session session = sessions.get(nodeId);
@@ -270,6 +322,7 @@ public final class WorkerRegistry {
   /** Forgets a worker. */
   public void removeWorker(String nodeId) {
     sessions.remove(nodeId);
+    sessionsChanged = true;
   }
 
   /** Describes each worker that is registered or has polled in this term. */

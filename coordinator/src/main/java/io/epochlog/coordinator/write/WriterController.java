@@ -142,6 +142,7 @@ public final class WriterController {
     PollWriterRequest previous = session.getLastPoll();
     polls.recordPoll(session, poll);
     current.getSessions().countSplits(previous, session.getLastPoll());
+    failureDetector.recordPoll(session.getLastPoll());
     return polls.answerPoll(session, poll, current.getBarrierEpoch() > poll.getBarrierEpoch());
   }
 
@@ -152,9 +153,11 @@ public final class WriterController {
       return new ReportResult.Rejected(RejectionReason.NO_OPEN_PHASE);
     }
     ReportResult result = current.recordReport(report);
-    if (result instanceof ReportResult.Accepted
-        && (current.findOpenPhase() == null || current.areReportsComplete())) {
-      advanceState();
+    if (result instanceof ReportResult.Accepted) {
+      failureDetector.recordReport(report);
+      if (current.findOpenPhase() == null || current.areReportsComplete()) {
+        advanceState();
+      }
     }
     return result;
   }
@@ -269,6 +272,7 @@ public final class WriterController {
         || plan.getColumnCount() != log.getSpec().getSchema().getColumnsCount()
         || plan.getSplitCount() != log.getSplits().getSplitCount()
         || workers.needsRebalance(
+            log.getId().toString(),
             plan,
             createPlanner()
                 .countWriterWorkers(plan.getParallelism(), log.getSplits().getRangeCount()));
@@ -276,7 +280,9 @@ public final class WriterController {
 
   private Planner createPlanner() {
     return new Planner(
-        workers.getAvailableWorkers(), log.getSpec().getVnodeCount(), log.getId().toString());
+        workers.getAvailableWorkers(log.getId().toString()),
+        log.getSpec().getVnodeCount(),
+        log.getId().toString());
   }
 
   private void startGeneration(PhaseKind kind) {
@@ -337,6 +343,7 @@ public final class WriterController {
       long cutNanos = schedule.chooseCutNanos(writerCount);
       schedule.recordBarrier(cutNanos);
       current.openCheckpoint(cutNanos);
+      failureDetector.recordBarrier(cutNanos);
       changeState(new WriterState.Cutting(current));
       polls.releaseAll();
     } else if (barrierTimer == null) {

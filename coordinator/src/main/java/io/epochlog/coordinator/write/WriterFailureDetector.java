@@ -1,21 +1,34 @@
 package io.epochlog.coordinator.write;
 
-import static java.util.Objects.requireNonNull;
-
 import io.epochlog.coordinator.blobs.BlobNodeRegistry;
+import io.epochlog.coordinator.health.ConnectorUse;
+import io.epochlog.coordinator.health.WriterMonitor;
+import io.epochlog.coordinator.health.WriterSample;
+import io.epochlog.coordinator.phase.PhasePlan;
+import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
-import io.epochlog.rpc.proto.WorkerIdentity;
-import java.util.List;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.PollWriterRequest;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.VnodeCounts;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 
-/** Decides when the writers of one log need a recovery. */
+/** Passes the writers' evidence to the health model, and decides when they need a recovery. */
 final class WriterFailureDetector {
   private final Term term;
   private final LogState log;
   private final WorkerRegistry workers;
   private final BlobNodeRegistry blobNodes;
+  private final WriterMonitor monitor;
+  private final Map<String, String> sourceErrors = new HashMap<>();
+  private Map<String, VnodeRange> writers = Map.of();
+  private long generationNumber;
+  private long phaseStartNanos;
 
   WriterFailureDetector(
       Term term, LogState log, WorkerRegistry workers, BlobNodeRegistry blobNodes) {
@@ -23,13 +36,52 @@ final class WriterFailureDetector {
     this.log = log;
     this.workers = workers;
     this.blobNodes = blobNodes;
+    monitor =
+        new WriterMonitor(
+            term.getHealth(), log.getId().toString(), term.getOptions().phaseTimeout());
   }
 
-  /** Returns why {@code current} must be replaced, and quarantines the workers that are late. */
+  /** Records that a checkpoint has opened, whose writers cut at {@code cutNanos}. */
+  void recordBarrier(long cutNanos) {
+    followGeneration();
+    monitor.openCheckpoint(cutNanos - phaseStartNanos);
+    phaseStartNanos = cutNanos;
+  }
+
+  /** Records a report that the open phase has accepted. */
+  void recordReport(ReportPhaseRequest report) {
+    followGeneration();
+    VnodeCounts counts = report.getCut().getCounts();
+    long storedBytes = 0;
+    for (int index = 0; index < counts.getStoredBytesCount(); index++) {
+      storedBytes += counts.getStoredBytes(index);
+    }
+    monitor.recordReport(
+        new WriterSample(
+            report.getWorker().getNodeId(),
+            term.getLoop().getNanoTime() - phaseStartNanos,
+            storedBytes,
+            report.getSaturated()));
+  }
+
+  /** Records the error of a running writer. Rejected input would be rejected on any worker. */
+  void recordPoll(PollWriterRequest poll) {
+    followGeneration();
+    String nodeId = poll.getWriter().getWorker().getNodeId();
+    if (poll.getError().isEmpty() || poll.getInputRejected()) {
+      sourceErrors.remove(nodeId);
+    } else {
+      sourceErrors.put(nodeId, poll.getError());
+    }
+  }
+
+  /** Returns why {@code current} must be replaced, and excludes the workers that are late. */
   Optional<String> detectFailure(WriterGeneration current) {
     if (current.getNumber() != log.getWriters().getGeneration().value()) {
       return Optional.of("a change of the job or a delayed command replaced the generation");
     }
+    followGeneration();
+    reportSourceErrors();
     if (current.areReportsComplete()) {
       return Optional.empty();
     }
@@ -43,7 +95,12 @@ final class WriterFailureDetector {
                     .findSilentWriter()
                     .map(nodeId -> "the writer on " + nodeId + " stopped polling"))
         .or(() -> detectFullDisks(current))
-        .or(() -> quarantineLateWorkers(current));
+        .or(
+            () ->
+                monitor.checkDeadline(
+                    blobNodes.canPlaceBlobs()
+                        || (blobNodes.areDisksFull()
+                            && current.hasPhaseLasted(term.getOptions().phaseTimeout()))));
   }
 
   /**
@@ -58,27 +115,30 @@ final class WriterFailureDetector {
         : Optional.empty();
   }
 
-  /**
-   * Without enough blob nodes a new generation would wait just as long, so the phase stays open.
-   */
-  private Optional<String> quarantineLateWorkers(WriterGeneration current) {
-    if (!current.hasPhaseLasted(term.getOptions().phaseTimeout())
-        || !(blobNodes.canPlaceBlobs() || blobNodes.areDisksFull())) {
-      return Optional.empty();
+  private void followGeneration() {
+    if (generationNumber != log.getWriters().getGeneration().value()) {
+      generationNumber = log.getWriters().getGeneration().value();
+      writers = new LinkedHashMap<>();
+      for (ActorGroup group : log.getWriters().getPlan().getGroupsList()) {
+        writers.put(group.getWorker().getNodeId(), PhasePlan.getGroupRange(group));
+      }
+      sourceErrors.clear();
+      phaseStartNanos = term.getLoop().getNanoTime();
+      monitor.startGeneration(writers);
     }
-    List<String> lateNodeIds =
-        requireNonNull(current.findOpenPhase()).getMissingActors().values().stream()
-            .map(WorkerIdentity::getNodeId)
-            .distinct()
-            .toList();
-    if (lateNodeIds.size() * 2 <= current.getSessions().getWriterCount()) {
-      lateNodeIds.forEach(workers::quarantineWorker);
-      workers.updateWorkers();
+  }
+
+  /** Without blob nodes, a writer's error is that of its uploads. */
+  private void reportSourceErrors() {
+    if (!sourceErrors.isEmpty() && blobNodes.canPlaceBlobs()) {
+      String logId = log.getId().toString();
+      writers.forEach(
+          (nodeId, vnodes) ->
+              term.getHealth()
+                  .getConnectors()
+                  .recordState(
+                      new ConnectorUse(logId, 0, nodeId, vnodes),
+                      sourceErrors.getOrDefault(nodeId, "")));
     }
-    return Optional.of(
-        lateNodeIds
-            + " did not report within "
-            + term.getOptions().phaseTimeout().toMillis()
-            + " ms");
   }
 }

@@ -38,7 +38,12 @@ public enum Role {
           this == WRITER;
       case RAFT -> this == COORDINATOR;
       case BLOB_HEARTBEAT -> this == BLOB;
-      case POLL_ASSIGNMENTS, POLL_LOG, ACQUIRE_READ_BUDGET, REPORT_LANE, POLL_COMMIT_TASK ->
+      case POLL_ASSIGNMENTS,
+          PING_LEADER,
+          POLL_LOG,
+          ACQUIRE_READ_BUDGET,
+          REPORT_LANE,
+          POLL_COMMIT_TASK ->
           this == WORKER;
       case SUBMIT_JOB, UPDATE_JOB, UPDATE_SINK, ADD_SINK, REWIND_SINK, REMOVE_SINK, DROP_JOB ->
           this == ADMINISTRATOR;

@@ -1,0 +1,254 @@
+package io.epochlog.coordinator.health;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochlog.core.id.VnodeRange;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Turns the reports of one log's writers into the deadline of the open phase, and into evidence for
+ * {@link NodeHealth}. Confined to the coordinator thread.
+ */
+public final class WriterMonitor {
+  /** Added to what the other reports predict. It leaves half of a checkpoint's 3 s for recovery. */
+  private static final long DEADLINE_MARGIN_NANOS = Duration.ofMillis(1200).toNanos();
+
+  /** Two heartbeat periods. It applies only to a worker whose report is also missing. */
+  private static final long MAX_SILENCE_NANOS = Duration.ofMillis(750).toNanos();
+
+  private static final long MIN_PHASE_NANOS = Duration.ofMillis(400).toNanos();
+
+  /** How long after a verdict its slowness may appear on another worker. */
+  private static final long MOVE_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private static final long SLOW_DATA_EXPIRY_NANOS = Duration.ofMinutes(2).toNanos();
+
+  private record Verdict(String nodeId, VnodeRange vnodes, long timeNanos) {}
+
+  /** Vnodes that have been slow on two workers. Their writer may take twice {@code delayNanos}. */
+  private record SlowData(VnodeRange vnodes, long delayNanos, long lastSeenNanos) {}
+
+  private final NodeHealth health;
+  private final String logId;
+  private final long maxPhaseNanos;
+  private final SlownessScores scores = new SlownessScores();
+  private final IngestCapacity capacity = new IngestCapacity();
+  private final Map<String, WriterSample> samples = new LinkedHashMap<>();
+  private final List<Verdict> verdicts = new ArrayList<>();
+  private final List<SlowData> slowData = new ArrayList<>();
+  private Map<String, VnodeRange> writers = Map.of();
+  private long checkpointCount;
+  private long phaseStartNanos;
+  private long epochNanos;
+  private long peerDelayNanos;
+  private int consecutiveMissCount;
+  private long rebalanceIntervalNanos = Duration.ofSeconds(30).toNanos();
+  private long nextRebalanceNanos;
+
+  /** Creates a monitor whose deadlines are at most {@code maxPhaseDuration}. */
+  public WriterMonitor(NodeHealth health, String logId, Duration maxPhaseDuration) {
+    this.health = health;
+    this.logId = logId;
+    this.maxPhaseNanos = maxPhaseDuration.toNanos();
+  }
+
+  /** Opens the start phase of a generation, with the vnodes of each worker by node id. */
+  public void startGeneration(Map<String, VnodeRange> plannedWriters) {
+    writers = plannedWriters;
+    checkpointCount = 0;
+    samples.clear();
+    phaseStartNanos = health.getNanoTime();
+    health.setUnbalanced(logId, false);
+  }
+
+  /** Opens a checkpoint whose barrier follows the previous one by {@code sincePreviousNanos}. */
+  public void openCheckpoint(long sincePreviousNanos) {
+    checkpointCount++;
+    samples.clear();
+    phaseStartNanos = health.getNanoTime();
+    epochNanos = Math.max(1, sincePreviousNanos);
+  }
+
+  /** Adds an accepted report. The last one of a checkpoint may lead to verdicts. */
+  public void recordReport(WriterSample sample) {
+    if (samples.put(sample.nodeId(), sample) != null
+        || samples.size() < writers.size()
+        || checkpointCount == 0) {
+      return;
+    }
+    consecutiveMissCount = 0;
+    // A generation's first cut also waits for new blobs, connections and source readers.
+    if (checkpointCount > 1) {
+      judgeCheckpoint(List.copyOf(samples.values()));
+    }
+  }
+
+  /**
+   * Returns why the open phase should be abandoned, and excludes the workers that are to blame.
+   *
+   * @param canUpload false if a new generation would wait for blob nodes just as long
+   */
+  public Optional<String> checkDeadline(boolean canUpload) {
+    long elapsedNanos = health.getNanoTime() - phaseStartNanos;
+    if (samples.size() == writers.size() || elapsedNanos < MIN_PHASE_NANOS) {
+      return Optional.empty();
+    }
+    List<String> missingIds =
+        writers.keySet().stream().filter(id -> !samples.containsKey(id)).toList();
+    List<WriterSample> peers =
+        samples.values().stream()
+            .filter(sample -> checkpointCount == 0 || sample.storedBytes() > 0)
+            .toList();
+    peerDelayNanos = Quantiles.findUpperValue(peers.stream().mapToLong(WriterSample::delayNanos));
+    List<String> silentIds = new ArrayList<>();
+    for (String nodeId : missingIds) {
+      if (health.getSilence(nodeId).toNanos() > MAX_SILENCE_NANOS + peerDelayNanos
+          && health.hasAlternativeTo(nodeId)
+          && health.recordSilentWorker(nodeId)) {
+        silentIds.add(nodeId);
+      }
+    }
+    if (!silentIds.isEmpty()) {
+      return Optional.of(silentIds + " sent no report and no heartbeat");
+    }
+    if (!canUpload || elapsedNanos <= computeDeadlineNanos(missingIds, peers.size())) {
+      return Optional.empty();
+    }
+    boolean blamed =
+        !peers.isEmpty()
+            || (missingIds.size() == 1 && health.hasAlternativeTo(missingIds.getFirst()));
+    if (blamed && missingIds.size() == 1 && attributeToData(missingIds.getFirst(), elapsedNanos)) {
+      return Optional.empty();
+    }
+    String cause = "did not report within " + TimeUnit.NANOSECONDS.toMillis(elapsedNanos) + " ms";
+    if (blamed) {
+      String comparison =
+          peers.isEmpty()
+              ? ""
+              : ", against " + TimeUnit.NANOSECONDS.toMillis(peerDelayNanos) + " ms on its peers";
+      for (String nodeId : missingIds) {
+        rememberVerdict(nodeId);
+        health.recordFailedWorker(nodeId, "its writer " + cause + comparison);
+      }
+    }
+    consecutiveMissCount++;
+    return Optional.of(missingIds + " " + cause);
+  }
+
+  /**
+   * The margin grows with the doubt: if no peer has uploaded, if many are missing, and with each
+   * recovery that did not help. If most are missing, a recovery is unlikely to help at all.
+   */
+  private long computeDeadlineNanos(List<String> missingIds, int peerCount) {
+    if (missingIds.size() > Math.max(1, peerCount)
+        || !health.hasAlternativeTo(missingIds.getFirst())) {
+      return maxPhaseNanos;
+    }
+    double doubt =
+        1 + consecutiveMissCount + (peerCount == 0 ? 0.5 : (missingIds.size() - 1.0) / peerCount);
+    long expectedNanos =
+        Math.max(2 * peerDelayNanos, SlownessScores.SYNCS_PER_CUT * health.estimateDiskNanos());
+    long dataNanos = missingIds.stream().mapToLong(this::findDataDelayNanos).min().orElse(0);
+    return Math.min(
+        maxPhaseNanos,
+        (long) (doubt * (double) DEADLINE_MARGIN_NANOS) + expectedNanos + 2 * dataNanos);
+  }
+
+  private void judgeCheckpoint(List<WriterSample> reported) {
+    slowData.removeIf(data -> health.getNanoTime() - data.lastSeenNanos() > SLOW_DATA_EXPIRY_NANOS);
+    double seconds = (double) epochNanos / 1e9;
+    if (capacity.addCheckpoint(reported, seconds)) {
+      health.recordCapacityShortage();
+    }
+    scores
+        .addCheckpoint(
+            reported, Math.min(1, seconds), health.estimateDiskNanos(), this::confirmSlowData)
+        .forEach(this::applyFinding);
+  }
+
+  /** A slow worker first gets less work, and is excluded if that does not help. */
+  private void applyFinding(SlownessScores.Finding finding) {
+    String nodeId = finding.sample().nodeId();
+    if (finding.severity() == SlownessScores.Severity.OVERLOADED) {
+      requestRebalance();
+    } else if (health.hasAlternativeTo(nodeId)
+        && !attributeToData(nodeId, finding.sample().delayNanos())) {
+      rememberVerdict(nodeId);
+      if (finding.severity() == SlownessScores.Severity.VERY_SLOW
+          || (finding.severity() == SlownessScores.Severity.SLOW && !health.isHealthy(nodeId))) {
+        health.recordSlowWorker(nodeId, finding.relativeRate(), finding.evidence());
+      } else {
+        health.reduceWeight(nodeId, finding.relativeRate(), finding.evidence());
+      }
+    }
+  }
+
+  /** The interval doubles, because no plan can divide one hot split. */
+  private void requestRebalance() {
+    if (health.getNanoTime() >= nextRebalanceNanos) {
+      rebalanceIntervalNanos = Math.min(2 * rebalanceIntervalNanos, Probation.HISTORY_NANOS);
+      nextRebalanceNanos = health.getNanoTime() + rebalanceIntervalNanos;
+      health.setUnbalanced(logId, true);
+    }
+  }
+
+  private void rememberVerdict(String nodeId) {
+    verdicts.removeIf(verdict -> verdict.nodeId().equals(nodeId));
+    verdicts.add(new Verdict(nodeId, getVnodes(nodeId), health.getNanoTime()));
+  }
+
+  /**
+   * Clears the worker that was blamed for some of the same vnodes, and returns true, unless there
+   * is none or its probes confirm that verdict.
+   */
+  private boolean attributeToData(String nodeId, long delayNanos) {
+    VnodeRange vnodes = getVnodes(nodeId);
+    for (Verdict earlier : verdicts) {
+      if (!earlier.nodeId().equals(nodeId)
+          && earlier.vnodes().overlaps(vnodes)
+          && health.getNanoTime() - earlier.timeNanos() < MOVE_NANOS
+          && !health.hasLastProbeFailed(earlier.nodeId())) {
+        VnodeRange shared =
+            new VnodeRange(
+                Math.max(vnodes.start(), earlier.vnodes().start()),
+                Math.min(vnodes.end(), earlier.vnodes().end()));
+        slowData.add(new SlowData(shared, delayNanos, health.getNanoTime()));
+        verdicts.remove(earlier);
+        health.clearWorker(earlier.nodeId(), "vnodes " + shared + " are also slow on " + nodeId);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether slow data explains {@code sample}, and postpones its expiry if so. */
+  private boolean confirmSlowData(WriterSample sample) {
+    if (sample.delayNanos() >= 2 * findDataDelayNanos(sample.nodeId())) {
+      return false;
+    }
+    slowData.replaceAll(
+        data ->
+            data.vnodes().overlaps(getVnodes(sample.nodeId()))
+                ? new SlowData(data.vnodes(), data.delayNanos(), health.getNanoTime())
+                : data);
+    return true;
+  }
+
+  private long findDataDelayNanos(String nodeId) {
+    return slowData.stream()
+        .filter(data -> data.vnodes().overlaps(getVnodes(nodeId)))
+        .mapToLong(SlowData::delayNanos)
+        .max()
+        .orElse(0);
+  }
+
+  private VnodeRange getVnodes(String nodeId) {
+    return requireNonNull(writers.get(nodeId));
+  }
+}
