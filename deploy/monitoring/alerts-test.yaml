@@ -63,6 +63,24 @@ tests:
 
   - interval: 15s
     input_series:
+      - series: 'epochlog_node_evidence{job="epochlog",instance="c0",node="worker-1",evidence="its report took 800 ms"}'
+        values: _x20 1x60
+      - series: 'epochlog_node_evidence{job="epochlog",instance="c0",node="worker-2",evidence="no heartbeat"}'
+        values: 1x80
+      - series: 'epochlog_node_state{job="epochlog",instance="c0",node="worker-2",state="down"}'
+        values: 1x80
+    alert_rule_test:
+      - {alertname: EpochlogNodeDegraded, eval_time: 6m}
+      - alertname: EpochlogNodeDegraded
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: epochlog, node: worker-1, evidence: its report took 800 ms, severity: ticket}
+            exp_annotations:
+              summary: "worker-1 is degraded: its report took 800 ms."
+              runbook: docs/runbook.md#degraded-node
+
+  - interval: 15s
+    input_series:
       - series: 'epochlog_blob_free_bytes{job="epochlog",instance="c0",node="blob-1"}'
         values: 50x20 10x60
       - series: 'epochlog_blob_used_bytes{job="epochlog",instance="c0",node="blob-1"}'

@@ -35,6 +35,14 @@ groups:
           summary: "{{ $labels.node }} is down."
           runbook: docs/runbook.md#lost-worker-or-blob-node
 
+      - alert: EpochlogNodeDegraded
+        expr: max by (job, node, evidence) (epochlog_node_evidence) unless on (job, node) epochlog_node_state{state="down"} == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} is degraded: {{ $labels.evidence }}."
+          runbook: docs/runbook.md#degraded-node
+
       - alert: EpochlogBlobDiskAlmostFull
         expr: max by (job, node) (epochlog_blob_free_bytes / (epochlog_blob_free_bytes + epochlog_blob_used_bytes)) < 0.2
         for: 5m

@@ -1,5 +1,6 @@
 package io.epochlog.cli.metrics;
 
+import com.google.common.base.Splitter;
 import io.epochlog.cli.status.StatusText;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobStatus;
@@ -12,6 +13,8 @@ import java.util.stream.Stream;
 /** Converts the leader's status to metrics. Prometheus reserves the label {@code job}. */
 final class ClusterMetrics {
   private static final List<String> NODE_STATES = List.of("up", "down", "draining", "drained");
+  private static final List<String> HEALTH_STATES =
+      List.of("healthy", "degraded", "excluded", "probing");
   private static final List<String> JOB_STATES =
       List.of("starting", "running", "recovering", "paused", "idle", "draining", "finished");
   private static final List<String> SINK_STATES =
@@ -67,6 +70,20 @@ final class ClusterMetrics {
           Labels.of("node", node.getId(), "role", node.getRole()),
           NODE_STATES,
           node.getState());
+      addState(
+          "node_health",
+          Labels.of("node", node.getId(), "role", node.getRole()),
+          HEALTH_STATES,
+          node.getHealth());
+      if (!node.getEvidence().isEmpty()) {
+        // The later parts change with each probe, and each value would be a series of its own.
+        String verdict = Splitter.on("; ").splitToList(node.getEvidence()).getFirst();
+        metrics.addGauge(
+            "node_evidence",
+            "1 for a node that is not healthy, with the reason as a label.",
+            Labels.of("node", node.getId(), "evidence", verdict),
+            1);
+      }
     }
     status.getJobsList().forEach(this::addJob);
   }

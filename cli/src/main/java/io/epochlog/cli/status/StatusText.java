@@ -40,6 +40,22 @@ public final class StatusText {
     if (!unhealthyNodes.isEmpty()) {
       text.append('\n').append(createNodeTable(unhealthyNodes).formatRows(INDENT));
     }
+    String verdicts =
+        status.getNodesList().stream()
+            .filter(node -> !node.getEvidence().isEmpty() && !node.getState().equals("down"))
+            .map(
+                node ->
+                    INDENT
+                        + node.getId()
+                        + " is "
+                        + node.getHealth()
+                        + ": "
+                        + node.getEvidence()
+                        + "\n")
+            .collect(joining());
+    if (!verdicts.isEmpty()) {
+      text.append('\n').append(verdicts);
+    }
     if (status.getJobsCount() == 0) {
       text.append("\nNo jobs.\n");
     }

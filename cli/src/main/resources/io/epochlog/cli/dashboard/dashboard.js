@@ -8,6 +8,7 @@ const POLL_TIMEOUT_MS = 5000;
 const LEVELS_BY_STATE = { up: "ok", running: "ok", finished: "ok", retrying: "warning", recovering: "warning", down: "error", stopped: "error" };
 
 const getElement = (id) => document.getElementById(id);
+const getLevel = (row) => (row.state === "up" && row.evidence ? "warning" : (LEVELS_BY_STATE[row.state] ?? "neutral"));
 
 function createElement(tagName, properties, ...children) {
   const element = Object.assign(document.createElement(tagName), properties);
@@ -33,7 +34,7 @@ function updateChildren(parent, children) {
 /** Each column is [heading, class name, function from a row to its text]. */
 function renderTable(id, columns, rows) {
   const createCell = (row, [, className, getText]) =>
-    createElement("td", { className: className === "state" ? `state ${LEVELS_BY_STATE[row.state] ?? "neutral"}` : className }, getText(row) ?? "");
+    createElement("td", { className: className === "state" ? `state ${getLevel(row)}` : className }, getText(row) ?? "");
   updateChildren(getElement(id), [
     createElement("tr", {}, ...columns.map(([heading, className]) => createElement("th", { className }, heading))),
     ...rows.map((row) => createElement("tr", {}, ...columns.map((column) => createCell(row, column)))),
@@ -73,12 +74,13 @@ function describeLoad(node) {
 }
 
 function renderCluster(status) {
-  const isHealthy = (node) => node.state === "up" && node.error === null;
+  const isHealthy = (node) => node.state === "up" && node.error === null && node.evidence === null;
   getElement("node-facts").textContent = `${status.nodes.filter((node) => node.state === "up").length} of ${status.nodes.length} up`;
   const nodeColumns = [
     ["Node", "", (node) => node.id],
     ["State", "state", (node) => (node.id === status.leader ? "leader" : node.state)],
     ["Load", "", describeLoad],
+    ["Health", "message", (node) => (node.evidence === null ? node.health : `${node.health}: ${node.evidence}`)],
     ["Error", "message", (node) => node.error],
   ];
   renderTable("nodes", nodeColumns, status.nodes.toSorted((first, second) => isHealthy(first) - isHealthy(second)));
