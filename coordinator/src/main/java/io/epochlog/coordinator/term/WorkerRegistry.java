@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The workers' sessions, and which of the workers {@link NodeHealth} allows to be planned. */
 public final class WorkerRegistry {
+  /** Live workers find a new leader within this time of each other. */
+  private static final Duration MAX_ARRIVAL_GAP = Duration.ofMillis(300);
+
   private static final class Session {
     private final PollAssignmentsRequest firstPoll;
     private final @Nullable WorkerIdentity predecessor;
@@ -54,6 +57,7 @@ public final class WorkerRegistry {
   private long lastChangeActiveNanos;
   private List<String> drainingNodeIds = List.of();
   private long healthVersion;
+  private long lastArrivalActiveNanos;
   private boolean sessionsChanged;
 
   /** Creates a registry that has heard from no worker. */
@@ -85,6 +89,7 @@ public final class WorkerRegistry {
       }
       session = new Session(poll, session == null ? null : session.firstPoll.getWorker());
       sessions.put(worker.getNodeId(), session);
+      lastArrivalActiveNanos = term.getActiveNanos();
     }
     health.recordHeartbeat(worker.getNodeId());
     if (poll.hasVariableNames()) {
@@ -266,7 +271,11 @@ public final class WorkerRegistry {
 
   /** Returns whether a worker of {@code plan} may be alive without having found this leader yet. */
   public boolean isWaitingForWorkers(Plan plan) {
+    boolean arrivalsHaveEnded =
+        2 * sessions.size() > term.getState().getWorkers().size()
+            && term.hasElapsed(lastArrivalActiveNanos, MAX_ARRIVAL_GAP);
     return !hasHeartbeatsFromLiveWorkers()
+        && !arrivalsHaveEnded
         && plan.getGroupsList().stream()
             .anyMatch(group -> !sessions.containsKey(group.getWorker().getNodeId()));
   }
