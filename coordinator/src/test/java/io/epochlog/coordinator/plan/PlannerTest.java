@@ -10,6 +10,7 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.WorkerIdentity;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -18,6 +19,28 @@ import org.junit.jupiter.api.Test;
 
 class PlannerTest {
   private static final int VNODE_COUNT = 4096;
+
+  @Test
+  void givesADegradedWorkerLoadAndActorsByItsWeight() {
+    List<AvailableWorker> workers = new ArrayList<>(createWorkers(3));
+    workers.set(1, new AvailableWorker(workers.get(1).identity(), 1, 0, 0.5));
+
+    Plan plan =
+        new Planner(workers, VNODE_COUNT, "log")
+            .planWriters(100, VNODE_COUNT, new long[VNODE_COUNT])
+            .build();
+
+    assertThat(plan.getGroupsList())
+        .filteredOn(ActorGroup::hasWeight)
+        .singleElement()
+        .satisfies(
+            group -> {
+              assertThat(group.getWorker()).isEqualTo(workers.get(1).identity());
+              assertThat(group.getActorsCount()).isEqualTo(20);
+              assertThat(PhasePlan.getGroupRange(group).getSize())
+                  .isBetween(VNODE_COUNT / 5 - 20, VNODE_COUNT / 5 + 20);
+            });
+  }
 
   @Test
   void balancesWorkersByMeasuredLoad() {

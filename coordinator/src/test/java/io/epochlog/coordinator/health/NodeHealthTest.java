@@ -1,0 +1,111 @@
+package io.epochlog.coordinator.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.rpc.proto.ProbeResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.junit.jupiter.api.Test;
+
+class NodeHealthTest {
+  private static final String SUSPECT = "worker-0";
+
+  private final HealthFixture fixture = new HealthFixture(3);
+  private final NodeHealth health = fixture.health;
+  private final ProbeScheduler probes = new ProbeScheduler(health, 1);
+
+  @Test
+  void lengthensTheProbationWithEachFaultAndForgetsAfterTenMinutes() {
+    List<Long> seconds = new ArrayList<>();
+    for (int healthySeconds : List.of(0, 60, 60, 60, 601)) {
+      fixture.advanceTime(healthySeconds * 1000L);
+      health.recordFault("blob-0", "slow");
+      seconds.add(fixture.measureProbationSeconds("blob-0"));
+    }
+
+    assertThat(seconds).containsExactly(10L, 30L, 90L, 90L, 10L);
+  }
+
+  @Test
+  void readmitsARestartedWorkerOnlyAfterItsFirstCrash() {
+    health.recordFailedWorker(SUSPECT, "crashed");
+    health.recordNewProcess(SUSPECT, true);
+
+    assertThat(fixture.describeNode(SUSPECT).getHealth()).isEqualTo("probing");
+    assertThat(fixture.measureProbationSeconds(SUSPECT)).isZero();
+    health.recordFailedWorker(SUSPECT, "crashed");
+    health.recordNewProcess(SUSPECT, true);
+    assertThat(fixture.measureProbationSeconds(SUSPECT)).isEqualTo(90);
+  }
+
+  @Test
+  void doesNotReadmitAWorkerThatOnlySendsHeartbeats() {
+    health.recordFailedWorker(SUSPECT, "late");
+    for (int second = 0; second < 1200; second++) {
+      fixture.advanceTime(1000);
+      probes.advanceState();
+    }
+
+    assertThat(fixture.describeNode(SUSPECT).getEvidence())
+        .isEqualTo("late; last probe: no result");
+  }
+
+  @Test
+  void comparesASlowProbeWithTheSameProbeOnAHealthyWorker() {
+    health.recordFailedWorker(SUSPECT, "late");
+    runProbes(120, id -> id.equals(SUSPECT) ? 300 : 20);
+
+    assertThat(fixture.describeNode(SUSPECT).getEvidence())
+        .endsWith("took 300 ms, and the limit is 100 ms");
+    runProbes(60, _ -> 300);
+    assertThat(health.isHealthy(SUSPECT)).isTrue();
+  }
+
+  @Test
+  void reducesTheWeightOfASlowWorkerOnceAThirdAreExcluded() {
+    health.recordSlowWorker(SUSPECT, 0.5, "slow");
+    health.recordSlowWorker("worker-1", 0.5, "slow");
+
+    assertThat(fixture.workerIds)
+        .map(id -> fixture.describeNode(id).getHealth())
+        .containsExactly("excluded", "degraded", "healthy");
+  }
+
+  @Test
+  void continuesFromTheRecordsOfAnEarlierLeader() {
+    health.recordFailedWorker("worker-2", "late");
+    fixture.measureProbationSeconds("worker-2");
+    health.recordSlowWorker(SUSPECT, 0.5, "slow");
+    health.recordSlowWorker("worker-1", 0.5, "slow");
+    HealthFixture next = new HealthFixture(3);
+    health.createRecords().values().forEach(next.health::restoreRecord);
+
+    assertThat(fixture.workerIds)
+        .allMatch(
+            id ->
+                next.describeNode(id).equals(fixture.describeNode(id))
+                    && next.health.getWeight(id) == health.getWeight(id));
+    next.measureProbationSeconds(SUSPECT);
+    next.health.recordFailedWorker("worker-2", "late");
+    assertThat(next.measureProbationSeconds("worker-2")).isEqualTo(90);
+  }
+
+  private void runProbes(int seconds, ToLongFunction<String> roundMillis) {
+    for (int second = 0; second < seconds; second++) {
+      fixture.advanceTime(1000);
+      probes.advanceState();
+      for (String nodeId : fixture.workerIds) {
+        ProbeScheduler.Probe probe = probes.findProbe(nodeId);
+        if (probe != null) {
+          probes.recordResult(
+              nodeId,
+              ProbeResult.newBuilder()
+                  .setProbeId(probe.id())
+                  .addRoundMicros(1000 * roundMillis.applyAsLong(nodeId))
+                  .build());
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package io.epochlog.coordinator.health;
+
+import static io.epochlog.coordinator.health.HealthFixture.createSample;
+import static io.epochlog.coordinator.health.HealthFixture.createSaturatedSample;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WriterMonitorTest {
+  private static final String SUSPECT = "worker-0";
+
+  private final HealthFixture fixture = new HealthFixture(12);
+
+  @Test
+  void excludesAWorkerThatMissesTheDeadlineOfItsPeers() {
+    assertThat(fixture.measureDeadlineMillis(Set.of(SUSPECT), id -> createSample(id, 20)))
+        .isEqualTo(1250);
+    assertThat(fixture.describeNode(SUSPECT).getEvidence())
+        .isEqualTo("its writer did not report within 1250 ms, against 20 ms on its peers");
+  }
+
+  @Test
+  void abandonsThePhaseOfASilentWorkerSooner() {
+    fixture.silentIds.add(SUSPECT);
+
+    assertThat(fixture.measureDeadlineMillis(Set.of(SUSPECT), id -> createSample(id, 20)))
+        .isEqualTo(800);
+    assertThat(fixture.health.isExcluded(SUSPECT)).isTrue();
+  }
+
+  @Test
+  void extendsTheDeadlineWhenPeersAreSlow() {
+    assertThat(fixture.measureDeadlineMillis(Set.of(SUSPECT), id -> createSample(id, 1000)))
+        .isEqualTo(3250);
+  }
+
+  @Test
+  void doesNotCompareAnUploadToSlowDisksWithEmptyCuts() {
+    fixture.health.recordDiskTime("blob-0", Duration.ofMillis(500));
+    fixture.runCheckpoints(
+        60,
+        id ->
+            id.equals(SUSPECT)
+                ? createSample(id, 2000)
+                : new WriterSample(id, 1_000_000, 0, false));
+
+    assertThat(fixture.events).isEmpty();
+  }
+
+  @Test
+  void blamesNobodyWhenEveryWriterIsMissingAndSilent() {
+    fixture.silentIds.addAll(fixture.workerIds);
+
+    assertThat(fixture.measureDeadlineMillis(fixture.silentIds, id -> createSample(id, 20)))
+        .isGreaterThan(10_000);
+    assertThat(fixture.events).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 120})
+  void excludesAVerySlowWorkerAfterTwoCheckpoints(int workerCount) {
+    HealthFixture sized = new HealthFixture(workerCount);
+    sized.runCheckpoints(2, id -> createSample(id, id.equals(SUSPECT) ? 830 : 20));
+
+    assertThat(sized.events)
+        .containsExactly(
+            "worker-0 is excluded: its checkpoint report took 830 ms, against 20 ms on its peers");
+  }
+
+  @Test
+  void neverBlamesTheOnlyWorker() {
+    HealthFixture single = new HealthFixture(1);
+    single.runCheckpoints(60, id -> createSample(id, 2000));
+
+    assertThat(single.measureDeadlineMillis(Set.of(SUSPECT), id -> createSample(id, 20)))
+        .isGreaterThan(10_000);
+    assertThat(single.events).isEmpty();
+  }
+
+  @Test
+  void reducesTheWeightOfASlightlySlowWorkerBeforeExcludingIt() {
+    Function<String, WriterSample> sampler = id -> createSample(id, id.equals(SUSPECT) ? 120 : 20);
+    fixture.runCheckpoints(5, sampler);
+
+    assertThat(fixture.describeNode(SUSPECT).getHealth()).isEqualTo("degraded");
+    assertThat(fixture.health.getWeight(SUSPECT)).isBetween(0.4, 0.6);
+    fixture.runCheckpoints(4, sampler);
+    assertThat(fixture.health.isExcluded(SUSPECT)).isTrue();
+  }
+
+  @Test
+  void excludesAWorkerThatReportsOnTimeAndFallsBehindItsInput() {
+    fixture.runCheckpoints(
+        2, id -> id.equals(SUSPECT) ? createSaturatedSample(id, 0.5) : createSample(id, 20));
+
+    assertThat(fixture.describeNode(SUSPECT).getEvidence())
+        .endsWith("falls behind its input at 50% of their rate");
+    assertThat(fixture.health.isExcluded(SUSPECT)).isTrue();
+  }
+
+  @Test
+  void plansAgainInsteadOfBlamingTheWorkerWithAHotKey() {
+    fixture.runCheckpoints(
+        1200,
+        id ->
+            id.equals(SUSPECT)
+                ? new WriterSample(id, 250_000_000, 2 * HealthFixture.CUT_BYTES, true)
+                : createSample(id, 20));
+
+    assertThat(fixture.events).isEmpty();
+    assertThat(fixture.health.isUnbalanced("log")).isTrue();
+  }
+
+  @Test
+  void toleratesUnequalProcessorsAndOccasionalPauses() {
+    HealthFixture large = new HealthFixture(120);
+    SplittableRandom random = new SplittableRandom(1);
+    large.runCheckpoints(
+        1200,
+        id -> {
+          long delayMillis = random.nextLong(10, 40) * (id.hashCode() % 10 == 0 ? 2 : 1);
+          return createSample(
+              id, delayMillis + (random.nextInt(1000) == 0 ? random.nextLong(100, 300) : 0));
+        });
+
+    assertThat(large.events).isEmpty();
+  }
+
+  @Test
+  void clearsAWorkerWhoseSlownessFollowsItsVnodes() {
+    moveSlowness(ProbeOutcome.PASSED);
+
+    assertThat(fixture.health.isHealthy("worker-1")).isTrue();
+    assertThat(fixture.measureProbationSeconds(SUSPECT)).isZero();
+    fixture.startGeneration();
+    fixture.runCheckpoints(600, id -> createSample(id, id.equals(SUSPECT) ? 830 : 20));
+    assertThat(fixture.health.isHealthy(SUSPECT)).isTrue();
+  }
+
+  @Test
+  void doesNotClearAWorkerThatFailsItsProbes() {
+    moveSlowness(ProbeOutcome.FAILED);
+
+    assertThat(List.of(SUSPECT, "worker-1")).allMatch(fixture.health::isExcluded);
+  }
+
+  @Test
+  void givesASlowWorkerItsMeasuredShareWhenTheOthersCannotKeepUp() {
+    fixture.runCheckpoints(20, id -> createSample(id, 20));
+    fixture.runCheckpoints(
+        2, id -> id.equals(SUSPECT) ? createSaturatedSample(id, 0.5) : createSample(id, 20));
+    fixture.startGeneration();
+    fixture.runCheckpoints(3, id -> createSaturatedSample(id, 0.9));
+
+    assertThat(fixture.describeNode(SUSPECT).getHealth()).isEqualTo("degraded");
+    assertThat(fixture.health.getWeight(SUSPECT)).isEqualTo(0.35);
+  }
+
+  private void moveSlowness(ProbeOutcome suspectOutcome) {
+    fixture.runCheckpoints(2, id -> createSample(id, id.equals(SUSPECT) ? 830 : 20));
+    fixture.startGeneration();
+    fixture.health.recordProbeOutcome(SUSPECT, suspectOutcome, "");
+    fixture.runCheckpoints(2, id -> createSample(id, id.equals("worker-1") ? 830 : 20));
+  }
+}
