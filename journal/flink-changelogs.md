@@ -26,6 +26,29 @@ Sink V2 writer state is redistributed round-robin, and a writer can only write i
 
 Shuffling by the mapped row would move the keys of existing logs to other vnodes, and cannot repair an order that `withPartitionedInput()` has already lost. Comparing the selector's value with the columns would refuse valid composite keys. So the sink checks the property itself: one schema key, one vnode. A check within a writer misses a selector with few values, each on its own subtask, so writers send the hashes of new keys to the assembler. Hashing runs on the encoder's thread, and only for jobs whose sinks need key order. Memory is bounded by keeping the lowest hashes, so a rare violation among millions of keys can be missed.
 
+## Replacing the sample with a proof
+
+The sample missed one misrouted row among 300,001, and 100 keys that changed their vnodes across a restore. The options were compared by reasoning; only the last was built, and its CPU cost was not measured.
+
+| Option | Problem |
+|---|---|
+| Shuffle by the hash of the mapped row | It maps each record twice on the task threads, moves the keys of existing logs, and hides an order that an earlier `keyBy` has lost. |
+| Every key in Flink state | State without a bound, for each ordinary job. |
+| Compare the selector's fields with the columns | Reflection for each row, on the task thread. |
+| Eliminate candidate formulas, with a table of keys as the fallback | An unusual selector with more than 2,097,152 keys needs an option. |
+
+If one function of the key columns yields the vnode of every row, no key has two vnodes, whatever the function is. So a wrong or missing candidate can cost a stop, but never a wrong table. Candidates cover the usual Java hash codes. The first row rejects nearly all of them, and the state is a bit set.
+
+An embedded application's function from key to vnode is arbitrary, and its checkpoint has about 100 bytes a writer. It gets the table of keys within one client, and a refusal of hashed vnodes after a change of ranges. Writers in different processes share nothing but their cuts, so a key that two of them write is not detected.
+
+## A stall, a filter or a key change
+
+Until the `UPDATE_AFTER` arrives, a stalled source and a filter have produced the same records, so no rule can separate them, and the default is now to fail. A key change does leave evidence: an unpaired `UPDATE_AFTER` in some subtask. Counting was rejected above because the counts of one subtask are unrelated, but their sum at a barrier is exact. The pairers send counts to the assembler, and embedded writers put them into their cuts. Second halves are assigned to the newest first halves, because otherwise a steady flow of key changes would explain a stalled update. The failure allows restarts, unlike the other refusals: each restart waits again, and the job keeps its checkpoints.
+
+**Found by the new test:** `flink stop` failed with `PartialFinishingNotSupportedByStateException` if only some pairers had ever held a record. A subtask without state acknowledges with a null snapshot, which loses its finished flag. Each pairer now registers an empty list state.
+
+**Wrong guess:** the first version of the misrouted-row test still passed its row after the fix. Its two selector values happened to share one of 256 vnodes, so the row was not misrouted.
+
 ## Staging without a commit
 
 Credit beyond the cap exists because a barrier waits behind a blocked row. A fixed limit for all writers would deadlock a Flink job whose checkpoint exceeds it, and every large batch job. So a writer declares whether its next commit is certain; the others stop at twice the cap. Refusing unbounded sources is not enough, because a generator of `Long.MAX_VALUE` records declares itself bounded. It was built anyway (`2f8292e` has it) and removed: three tests of Flink's own sink suite run such a job and commit it with `flink stop`.

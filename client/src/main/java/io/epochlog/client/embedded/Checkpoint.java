@@ -1,6 +1,7 @@
 package io.epochlog.client.embedded;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -66,6 +67,7 @@ public final class Checkpoint {
    * @param cuts the latest cut of each writer, in any order
    * @param vnodeCount the vnode count of the log
    * @throws IllegalArgumentException unless each vnode belongs to exactly one cut
+   * @throws IllegalStateException if the cuts end within an update and the job has an upsert sink
    */
   public Checkpoint createNext(Collection<StagedCut> cuts, int vnodeCount) {
     List<StagedCut> sorted =
@@ -85,6 +87,13 @@ public final class Checkpoint {
       next.addCuts(cut.message);
     }
     checkArgument(nextVnode == vnodeCount, "the cuts cover %s of %s vnodes", nextVnode, vnodeCount);
+    checkState(
+        !cuts.stream()
+            .map(cut -> cut.unpairedRows)
+            .reduce(UnpairedRowCounts.ZERO, UnpairedRowCounts::addCounts)
+            .mayHaveOpenUpdate(),
+        "the cuts of epoch %s have an UPDATE_BEFORE without an UPDATE_AFTER, so an upsert sink would delete its key; write its UPDATE_AFTER and stage new cuts, or use DELETE instead of UPDATE_BEFORE to remove a key",
+        getEpoch() + 1);
     next.getIdBuilder().setEpoch(getEpoch() + 1).setDigest(digest.hash().asLong());
     return new Checkpoint(next.build());
   }

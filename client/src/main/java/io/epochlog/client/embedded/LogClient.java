@@ -24,6 +24,7 @@ import io.epochlog.rpc.proto.WorkerIdentity;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.Future;
 
 /**
@@ -55,6 +56,8 @@ public final class LogClient implements AutoCloseable {
   private final DescribeLogResponse log;
   private final Schema schema;
   private final SinkRequirements sinkRequirements;
+  private final KeyVnodeTable writtenKeys = new KeyVnodeTable(CutCheck.MAX_KEY_COUNT);
+  private volatile List<VnodeRange> restoredRanges = List.of();
 
   private LogClient(NodeRuntime runtime, ClusterConfig cluster, String jobName, Duration timeout) {
     this.runtime = runtime;
@@ -156,7 +159,12 @@ public final class LogClient implements AutoCloseable {
           opened,
           schema,
           options,
-          sinkRequirements);
+          new CutCheck(
+              vnodes,
+              getVnodes(),
+              !restoredRanges.isEmpty() && !restoredRanges.contains(vnodes),
+              sinkRequirements,
+              writtenKeys));
     } catch (RuntimeException failure) {
       writerEndpoint.close();
       throw failure;
@@ -168,6 +176,7 @@ public final class LogClient implements AutoCloseable {
    *
    * @param cuts the latest cut of each writer, in any order
    * @throws IllegalArgumentException unless each vnode belongs to exactly one cut
+   * @throws IllegalStateException if the cuts end within an update and the job has an upsert sink
    */
   public Checkpoint createCheckpoint(Checkpoint previous, Collection<StagedCut> cuts) {
     return previous.createNext(cuts, getVnodes().getSize());
@@ -184,6 +193,10 @@ public final class LogClient implements AutoCloseable {
   /** Throws if the log has passed {@code checkpoint}, or has committed another in its stead. */
   public void verifyCheckpoint(Checkpoint checkpoint) {
     sendRequest(Request.newBuilder().setVerifyRestore(checkLog(checkpoint)));
+    restoredRanges =
+        checkpoint.toMessage().getCutsList().stream()
+            .map(cut -> VnodeRanges.fromMessage(cut.getVnodes()))
+            .toList();
   }
 
   /**

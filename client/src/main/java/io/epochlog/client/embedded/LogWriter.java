@@ -66,7 +66,7 @@ public final class LogWriter implements AutoCloseable {
   private final StagingWriter writer;
   private final VnodeRange vnodes;
   private final WriterOptions options;
-  private final SinkRequirements sinkRequirements;
+  private final CutCheck cutCheck;
   private final RowBatch group;
   private final ExecutorService encoderThread;
   private final Semaphore events = new Semaphore(0);
@@ -79,7 +79,7 @@ public final class LogWriter implements AutoCloseable {
 
   private CompletableFuture<?> encoding = CompletableFuture.completedFuture(true);
   private int nextMeasuredRowCount;
-  private boolean endsWithUpdateBefore;
+
   private boolean closed;
 
   /** Takes ownership of {@code endpoint}, on which {@code coordinator} runs. */
@@ -91,9 +91,9 @@ public final class LogWriter implements AutoCloseable {
       OpenWriterResponse opened,
       Schema schema,
       WriterOptions options,
-      SinkRequirements sinkRequirements) {
+      CutCheck cutCheck) {
     this.options = options;
-    this.sinkRequirements = sinkRequirements;
+    this.cutCheck = cutCheck;
     this.endpoint = endpoint;
     this.coordinator = coordinator;
     vnodes = VnodeRanges.fromMessage(request.getVnodes());
@@ -138,6 +138,7 @@ public final class LogWriter implements AutoCloseable {
    */
   public void writeRow(Operation operation, Consumer<RowBuilder> columns)
       throws InterruptedException {
+    cutCheck.checkHashedVnode();
     RowBuilder row = beginRow();
     columns.accept(row);
     row.endRow(operation, vnodes);
@@ -187,8 +188,9 @@ public final class LogWriter implements AutoCloseable {
   /**
    * Blocks until all rows so far are on three replicas and recorded. The cap does not delay it.
    *
-   * @throws IllegalStateException if the last row is an {@code UPDATE_BEFORE} and the job has an
-   *     upsert sink. The writer keeps its rows and remains usable.
+   * @throws IllegalStateException if the rows end within an update and the job has an upsert sink;
+   *     the writer then keeps its rows and remains usable. Also if a key has several vnodes and a
+   *     sink needs key order.
    */
   public StagedCut stageCut() throws InterruptedException {
     PendingCut pending = beginStaging();
@@ -202,7 +204,7 @@ public final class LogWriter implements AutoCloseable {
     // The cut must follow the last rows, so another thread would only add a hand-off.
     flushRows(MoreExecutors.directExecutor());
     checkFailure();
-    checkLastUpdateIsComplete();
+    UnpairedRowCounts unpairedRows = cutCheck.endCut();
     long cutNumber = writer.endCut();
     CompletableFuture<Long> staging = new CompletableFuture<>();
     stagingsByCut.put(cutNumber, staging);
@@ -213,7 +215,8 @@ public final class LogWriter implements AutoCloseable {
                 .setWriter(writer.getWriterId())
                 .setVnodes(VnodeRanges.toMessage(vnodes))
                 .setCutNumber(cutNumber)
-                .build()),
+                .build(),
+            unpairedRows),
         staging);
   }
 
@@ -245,18 +248,8 @@ public final class LogWriter implements AutoCloseable {
     }
   }
 
-  private void checkLastUpdateIsComplete() {
-    // The requirements are read at every cut, which keeps them current.
-    if (!options.pairsUpdates()
-        && sinkRequirements.requiresPairedUpdates()
-        && endsWithUpdateBefore) {
-      throw new IllegalStateException(
-          "the last row of the writer of vnodes %s is an UPDATE_BEFORE, so a cut here would make an upsert sink delete its key; write its UPDATE_AFTER before the cut, or use DELETE to remove a key"
-              .formatted(vnodes));
-    }
-  }
-
   private void checkVnode(int vnode) {
+    cutCheck.recordCallerVnode();
     if (!vnodes.contains(vnode)) {
       throw new IllegalArgumentException("vnode " + vnode + " is outside the writer's " + vnodes);
     }
@@ -307,10 +300,6 @@ public final class LogWriter implements AutoCloseable {
     encoding.join();
     checkFailure();
     RowBatch fullRows = rows;
-    if (!fullRows.isEmpty()) {
-      endsWithUpdateBefore =
-          fullRows.getOperation(fullRows.getRowCount() - 1) == Operation.UPDATE_BEFORE;
-    }
     executor.execute(() -> observeBatch(fullRows));
     encoding = writer.writeRows(fullRows, executor).exceptionally(this::recordEncodingFailure);
     rows = previousRows;
@@ -320,6 +309,9 @@ public final class LogWriter implements AutoCloseable {
 
   private void observeBatch(RowBatch batch) {
     try {
+      if (!options.callerChecksRows()) {
+        cutCheck.addRows(batch);
+      }
       options.batchObserver().accept(batch);
     } catch (RuntimeException cause) {
       recordEncodingFailure(cause);

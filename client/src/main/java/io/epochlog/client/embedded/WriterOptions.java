@@ -8,16 +8,16 @@ import java.util.function.Consumer;
  *
  * @param owner names the application. A writer is refused with {@code ALREADY_EXISTS} while one of
  *     another owner is open.
- * @param pairsUpdates whether the caller guarantees that no cut separates an {@code UPDATE_BEFORE}
- *     from its {@code UPDATE_AFTER}, so that a cut may end with an {@code UPDATE_BEFORE}
+ * @param callerChecksRows whether the caller guarantees that no cut separates the halves of an
+ *     update and that each key has one vnode, so that the writer does not check its rows
  * @param batchObserver reads each batch before it is encoded, and so before its cut ends. Calls
  *     come from several threads, one after another.
  */
 public record WriterOptions(
     String owner,
     StagingLimitPolicy stagingLimitPolicy,
-    boolean pairsUpdates,
+    boolean callerChecksRows,
     Consumer<RowBatch> batchObserver) {
   public static final WriterOptions DEFAULT =
-      new WriterOptions("", StagingLimitPolicy.WAIT, /* pairsUpdates= */ false, batch -> {});
+      new WriterOptions("", StagingLimitPolicy.WAIT, /* callerChecksRows= */ false, batch -> {});
 }

@@ -5,12 +5,14 @@ import io.epochlog.client.embedded.Checkpoint;
 import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.StagedCut;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import org.apache.flink.api.common.state.ListState;
 import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.state.OperatorStateStore;
 import org.apache.flink.api.common.typeutils.base.IntSerializer;
 import org.apache.flink.api.common.typeutils.base.array.BytePrimitiveArraySerializer;
+import org.apache.flink.api.common.typeutils.base.array.LongPrimitiveArraySerializer;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.runtime.checkpoint.CheckpointException;
 import org.apache.flink.runtime.checkpoint.CheckpointFailureReason;
@@ -46,10 +48,13 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
   private static final long serialVersionUID = 1L;
 
   private final LogAddress address;
-  private final boolean startWithoutState;
+  private final Set<SinkFlag> flags;
   private transient ListState<Checkpoint> checkpointState;
   private transient ListState<Integer> keyGroupCountState;
+  private transient ListState<byte[]> keyOrderState;
+  private transient ListState<long[]> keyChangeState;
   private transient CutCollector cutCollector;
+  private transient KeyChangeCheck keyChangeCheck;
   private transient KeyOrderCheck keyOrderCheck;
   private transient List<String> keyColumnNames;
   private transient Checkpoint lastCheckpoint;
@@ -57,9 +62,9 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
   private transient int keyGroupCount;
   private transient long lastBarrierId;
 
-  CheckpointAssembler(LogAddress address, boolean startWithoutState) {
+  CheckpointAssembler(LogAddress address, Set<SinkFlag> flags) {
     this.address = address;
-    this.startWithoutState = startWithoutState;
+    this.flags = flags;
   }
 
   @Override
@@ -76,11 +81,22 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
         store.getListState(new ListStateDescriptor<>("key-group-count", IntSerializer.INSTANCE));
     keyGroupCountState.get().forEach(stored -> keyGroupCount = stored);
     cutCollector = new CutCollector();
-    keyOrderCheck = new KeyOrderCheck(1);
+    keyOrderState =
+        store.getListState(
+            new ListStateDescriptor<>("key-order", BytePrimitiveArraySerializer.INSTANCE));
+    keyChangeState =
+        store.getListState(
+            new ListStateDescriptor<>("key-changes", LongPrimitiveArraySerializer.INSTANCE));
+    keyChangeCheck = new KeyChangeCheck();
+    keyChangeState.get().forEach(keyChangeCheck::restoreState);
     lastBarrierId = context.getRestoredCheckpointId().orElse(0);
     try (LogLease lease = new LogLease(getRuntimeContext().getJobInfo().getJobId(), address)) {
       LogClient log = lease.getClient();
       keyColumnNames = log.getSchema().key();
+      keyOrderCheck = new KeyOrderCheck(log.getSchema());
+      if (!flags.contains(SinkFlag.UNCHECKED_KEY_SELECTOR)) {
+        keyOrderState.get().forEach(keyOrderCheck::addReport);
+      }
       vnodeCount = log.getVnodes().getSize();
       lastCheckpoint = verifyStart(log, Iterables.getFirst(checkpointState.get(), null));
     }
@@ -98,12 +114,9 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
                     .formatted(keyGroupCount, next.keyGroupCount(), keyGroupCount)));
       }
       keyGroupCount = next.keyGroupCount();
-      if (!keyOrderCheck.tryAddReport(next.keyReport())) {
-        throw new SuppressRestartsException(
-            new IllegalStateException(
-                "the key selector returns different hash codes for rows with equal values in the schema's key %s, so a sink of job %s would apply them out of order; select exactly those columns, and restore the newest checkpoint once the job has no backlog"
-                    .formatted(keyColumnNames, address.jobName())));
-      }
+      keyOrderCheck.addReport(next.keyReport());
+      verifyKeyOrder();
+      keyChangeCheck.addReport(message.getCheckpointIdOrEOI(), next.updateReport());
       cutCollector.addCut(message.getCheckpointIdOrEOI(), next.cut());
     }
   }
@@ -111,12 +124,14 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
   @Override
   public void prepareSnapshotPreBarrier(long checkpointId) {
     lastBarrierId = checkpointId;
+    verifyUpdates(checkpointId);
     emitCheckpoint(checkpointId, cutCollector.takeCuts(checkpointId));
   }
 
   /** The final checkpoint's id is unknown here, but it is above that of the last barrier. */
   @Override
   public void finish() {
+    verifyUpdates(Long.MAX_VALUE);
     emitCheckpoint(lastBarrierId + 1, cutCollector.takeCuts(Long.MAX_VALUE));
   }
 
@@ -125,6 +140,8 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
     super.snapshotState(context);
     checkpointState.update(List.of(lastCheckpoint));
     keyGroupCountState.update(List.of(keyGroupCount));
+    keyOrderState.update(List.of(keyOrderCheck.toBytes()));
+    keyChangeState.update(List.of(keyChangeCheck.toState()));
   }
 
   /** A failure of the asynchronous part declines a savepoint and does not fail the task. */
@@ -152,11 +169,35 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
         CheckpointFailureReason.CHECKPOINT_DECLINED_TASK_NOT_READY);
   }
 
+  private void verifyKeyOrder() {
+    if (keyOrderCheck.isProven()) {
+      return;
+    }
+    String finding =
+        keyOrderCheck.hasConflict()
+            ? "returns"
+            : "matches no known hash function of the key columns for all rows, and the keys are too many to compare. It may return";
+    throw new SuppressRestartsException(
+        new IllegalStateException(
+            "the key selector %s different hash codes for rows with equal values in the schema's key %s, which a sink of job %s would apply out of order; select exactly those columns, as a value, tuple, list or record. To restore the newest checkpoint with a correct selector, use withUncheckedKeySelector(); if the selector has changed, first wait until the job has no backlog"
+                .formatted(finding, keyColumnNames, address.jobName())));
+  }
+
+  /** Allows restarts, because each holds the record for another timeout, which outlasts a stall. */
+  private void verifyUpdates(long barrierId) {
+    if (!keyChangeCheck.tryApplyReports(barrierId)
+        && !flags.contains(SinkFlag.DELETE_ON_UPDATE_TIMEOUT)) {
+      throw new IllegalStateException(
+          "an UPDATE_BEFORE has had no UPDATE_AFTER for the update timeout and is no evident key change, so an upsert sink of job %s would delete its key; if the source can stall within an update, raise withUpdateTimeout; if the key is to be deleted, as after a filter, emit DELETE or use withDeleteOnUpdateTimeout()"
+              .formatted(address.jobName()));
+    }
+  }
+
   /** A restart would meet the same refusal, so it ends the job before any row is committed. */
   private Checkpoint verifyStart(LogClient log, @Nullable Checkpoint restored) {
     if (restored == null) {
       Checkpoint head = log.fetchLastCheckpoint();
-      if (head.getEpoch() > 0 && !startWithoutState) {
+      if (head.getEpoch() > 0 && !flags.contains(SinkFlag.START_WITHOUT_STATE)) {
         throw new SuppressRestartsException(
             new IllegalStateException(
                 "the sink has no state, but job %s has already committed epoch %d; restore the newest checkpoint or savepoint, or use withStartWithoutState() if the input is new"

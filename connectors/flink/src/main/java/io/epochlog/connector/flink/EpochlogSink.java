@@ -6,6 +6,10 @@ import io.epochlog.client.embedded.Checkpoint;
 import io.epochlog.client.embedded.StagingLimitPolicy;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Set;
+import org.apache.flink.api.common.typeinfo.PrimitiveArrayTypeInfo;
+import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.sink2.Committer;
 import org.apache.flink.api.connector.sink2.CommitterInitContext;
 import org.apache.flink.api.connector.sink2.Sink;
@@ -24,6 +28,7 @@ import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
 import org.apache.flink.streaming.api.operators.ChainingStrategy;
 import org.apache.flink.streaming.api.transformations.PartitionTransformation;
 import org.apache.flink.streaming.api.transformations.PhysicalTransformation;
+import org.apache.flink.types.Either;
 
 /**
  * Writes a stream to an epochlog job with source type {@code external}. A row is saved exactly when
@@ -48,8 +53,7 @@ public final class EpochlogSink<T>
   private final LogAddress address;
   private final KeySelector<T, ?> keySelector;
   private final RowMapper<T> mapper;
-  private final boolean inputPartitioned;
-  private final boolean startWithoutState;
+  private final Set<SinkFlag> flags;
   private final Duration updateTimeout;
 
   /** Set while Flink builds the job's graph, because a writer cannot read the job's settings. */
@@ -67,8 +71,7 @@ public final class EpochlogSink<T>
         new LogAddress(configFile, jobName),
         keySelector,
         mapper,
-        false,
-        false,
+        EnumSet.noneOf(SinkFlag.class),
         DEFAULT_UPDATE_TIMEOUT);
     FlinkVersions.verifyCurrentVersion();
   }
@@ -77,14 +80,12 @@ public final class EpochlogSink<T>
       LogAddress address,
       KeySelector<T, ?> keySelector,
       RowMapper<T> mapper,
-      boolean inputPartitioned,
-      boolean startWithoutState,
+      Set<SinkFlag> flags,
       Duration updateTimeout) {
     this.address = address;
     this.keySelector = keySelector;
     this.mapper = mapper;
-    this.inputPartitioned = inputPartitioned;
-    this.startWithoutState = startWithoutState;
+    this.flags = flags;
     this.updateTimeout = updateTimeout;
   }
 
@@ -93,7 +94,7 @@ public final class EpochlogSink<T>
    * and maximum parallelism. A row that arrives at another subtask than its key's fails the job.
    */
   public EpochlogSink<T> withPartitionedInput() {
-    return new EpochlogSink<>(address, keySelector, mapper, true, startWithoutState, updateTimeout);
+    return withFlag(SinkFlag.PARTITIONED_INPUT);
   }
 
   /**
@@ -101,42 +102,71 @@ public final class EpochlogSink<T>
    * default that is refused, because a source that starts over would write its rows twice.
    */
   public EpochlogSink<T> withStartWithoutState() {
-    return new EpochlogSink<>(address, keySelector, mapper, inputPartitioned, true, updateTimeout);
+    return withFlag(SinkFlag.START_WITHOUT_STATE);
   }
 
   /**
    * Returns a sink that holds an {@code UPDATE_BEFORE} for {@code timeout}, and not for 10 s, while
-   * no other record of its key follows. After that an upsert sink deletes the key, as is right for
-   * an update that has changed the key.
+   * no other record of its key follows. After that the old key of a key change is deleted, and any
+   * other such record fails the job. A timeout of zero implies {@link #withDeleteOnUpdateTimeout}.
    */
   public EpochlogSink<T> withUpdateTimeout(Duration timeout) {
     checkArgument(!timeout.isNegative(), "timeout is %s; expected at least 0", timeout);
-    return new EpochlogSink<>(
-        address, keySelector, mapper, inputPartitioned, startWithoutState, timeout);
+    EpochlogSink<T> sink = new EpochlogSink<>(address, keySelector, mapper, flags, timeout);
+    return timeout.isZero() ? sink.withDeleteOnUpdateTimeout() : sink;
+  }
+
+  /**
+   * Returns a sink that lets an upsert sink delete the key of every {@code UPDATE_BEFORE} that has
+   * timed out. Use it after a filter that drops {@code UPDATE_AFTER} records. It is off by default,
+   * because a source that stalls within an update looks the same (journal/flink-changelogs.md).
+   */
+  public EpochlogSink<T> withDeleteOnUpdateTimeout() {
+    return withFlag(SinkFlag.DELETE_ON_UPDATE_TIMEOUT);
+  }
+
+  /**
+   * Returns a sink that does not check its key selector, and discards the state of that check. Use
+   * it for a correct selector that the check cannot prove, or to restore with a corrected one. It
+   * is off by default, because a wrong selector reorders rows (journal/flink-changelogs.md).
+   */
+  public EpochlogSink<T> withUncheckedKeySelector() {
+    return withFlag(SinkFlag.UNCHECKED_KEY_SELECTOR);
   }
 
   @Override
+  @SuppressWarnings("unchecked") // Flink passes the elements to createWriter's result as they are.
   public DataStream<T> addPreWriteTopology(DataStream<T> input) {
     JobValidation.verifyLogHasOneSink(input.getExecutionEnvironment(), address);
     stagingLimitPolicy = JobValidation.selectStagingLimitPolicy(input);
-    DataStream<T> partitioned = inputPartitioned ? input : partitionByKey(input);
+    DataStream<T> partitioned =
+        flags.contains(SinkFlag.PARTITIONED_INPUT) ? input : partitionByKey(input);
     if (!mapsOperations()) {
       return partitioned;
     }
-    SingleOutputStreamOperator<T> paired =
+    SingleOutputStreamOperator<Either<T, byte[]>> paired =
         partitioned.transform(
             "Update pairer",
-            input.getType(),
+            Types.EITHER(input.getType(), PrimitiveArrayTypeInfo.BYTE_PRIMITIVE_ARRAY_TYPE_INFO),
             new UpdatePairer<>(address, keySelector, mapper, updateTimeout));
     allowChaining(paired);
-    return paired;
+    return (DataStream<T>) paired;
   }
 
   @Override
+  @SuppressWarnings("unchecked") // The writer takes the elements of addPreWriteTopology.
   public SinkWriter<T> createWriter(WriterInitContext context) {
     LogLease log = new LogLease(context.getJobInfo().getJobId(), address);
     try {
-      return new SubtaskWriter<>(log, context, keySelector, mapper, stagingLimitPolicy);
+      SubtaskWriter<T> writer =
+          new SubtaskWriter<>(
+              log,
+              context,
+              keySelector,
+              mapper,
+              stagingLimitPolicy,
+              !flags.contains(SinkFlag.UNCHECKED_KEY_SELECTOR));
+      return mapsOperations() ? (SinkWriter<T>) new PairedInputWriter<>(writer) : writer;
     } catch (RuntimeException failure) {
       log.close();
       throw failure;
@@ -169,7 +199,7 @@ public final class EpochlogSink<T>
             .transform(
                 "Checkpoint assembler",
                 CommittableMessageTypeInfo.of(() -> Serializers.CHECKPOINT),
-                new CheckpointAssembler(address, startWithoutState))
+                new CheckpointAssembler(address, flags))
             .forceNonParallel();
     // Flink prefixes the uids of new operators with the sink's, and refuses them if it has none.
     if (uid != null) {
@@ -195,6 +225,12 @@ public final class EpochlogSink<T>
 
   LogAddress getAddress() {
     return address;
+  }
+
+  private EpochlogSink<T> withFlag(SinkFlag flag) {
+    Set<SinkFlag> newFlags = EnumSet.of(flag);
+    newFlags.addAll(flags);
+    return new EpochlogSink<>(address, keySelector, mapper, newFlags, updateTimeout);
   }
 
   private static DataStream<CommittableMessage<WriterCut>> addStagingGate(

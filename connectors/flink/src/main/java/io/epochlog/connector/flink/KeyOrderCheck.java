@@ -1,54 +1,91 @@
 package io.epochlog.connector.flink;
 
-import com.google.common.io.ByteArrayDataOutput;
-import com.google.common.io.ByteStreams;
-import io.epochlog.core.row.KeyHasher;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import io.epochlog.client.embedded.KeyVnodeTable;
 import io.epochlog.core.row.RowBatch;
-import java.nio.ByteBuffer;
+import io.epochlog.core.schema.Schema;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 
 /**
- * Detects a key selector that gives the rows of one schema key different vnodes. Each writer
- * reports the vnodes of its new keys with its cut, and the assembler compares the reports before it
- * creates the checkpoint. For one thread at a time.
+ * Proves that the key selector gives each schema key one vnode, in one of two ways: one {@link
+ * HashCodeFormula} yields the vnode of every row, or a table of all keys has no conflict. Each
+ * writer reports its evidence with its cut. The assembler merges the reports before it creates the
+ * checkpoint, and keeps the result in Flink state. For one thread at a time.
  */
 final class KeyOrderCheck {
-  /** The number of keys up to which all are compared. Beyond it, a sample of them is. */
-  static final int MAX_KEY_COUNT = 1 << 17;
+  /** The limit for a selector that matches no formula. */
+  static final int MAX_KEY_COUNT = 1 << 21;
 
-  private final KeySample sample;
-  private ByteArrayDataOutput report = ByteStreams.newDataOutput();
-  private boolean reportedConflict;
+  /** A formula that matches this many keys is no coincidence, so the table is then discarded. */
+  private static final int MAX_KEY_COUNT_WITH_FORMULA = 1 << 14;
 
-  /** Creates the check of one of {@code parallelism} subtasks. */
-  KeyOrderCheck(int parallelism) {
-    sample = new KeySample(MAX_KEY_COUNT / parallelism);
+  private final List<HashCodeFormula> formulas;
+  private final BitSet rejectedFormulas = new BitSet();
+  private final KeyVnodeTable keys = new KeyVnodeTable(MAX_KEY_COUNT);
+
+  KeyOrderCheck(Schema schema) {
+    formulas = HashCodeFormula.listFormulas(schema);
   }
 
-  void addRows(RowBatch rows) {
-    KeyHasher hasher = new KeyHasher(rows.getSchema());
-    for (int row = 0; row < rows.getRowCount() && !reportedConflict; row++) {
-      long keyHash = hasher.computeHash(rows, row);
-      KeySample.Result result = sample.addKey(keyHash, rows.getVnode(row));
-      if (result != KeySample.Result.UNCHANGED) {
-        report.writeLong(keyHash);
-        report.writeInt(rows.getVnode(row));
-        reportedConflict = result == KeySample.Result.CONFLICT;
-      }
+  void addRows(RowBatch rows, KeyPartitioning partitioning) {
+    for (int index = rejectedFormulas.nextClearBit(0);
+        index < formulas.size();
+        index = rejectedFormulas.nextClearBit(index + 1)) {
+      rejectedFormulas.set(index, !matchesRows(formulas.get(index), rows, partitioning));
+    }
+    if (keys.isComplete()) {
+      keys.addRows(rows);
+      discardRedundantKeys();
     }
   }
 
-  /** Returns the hash and the vnode of each key that is new since the last call. */
-  byte[] takeReport() {
-    byte[] bytes = report.toByteArray();
-    report = ByteStreams.newDataOutput();
-    return bytes;
+  /** Adds a result of {@link #takeReport} or {@link #toBytes}. */
+  void addReport(byte[] report) {
+    int keysOffset = Integer.BYTES + Ints.fromByteArray(report);
+    rejectedFormulas.or(BitSet.valueOf(Arrays.copyOfRange(report, Integer.BYTES, keysOffset)));
+    keys.addSerialized(Arrays.copyOfRange(report, keysOffset, report.length));
+    discardRedundantKeys();
   }
 
-  /** Adds a result of {@link #takeReport}, and returns false if a key has a second vnode. */
-  boolean tryAddReport(byte[] writerReport) {
-    ByteBuffer entries = ByteBuffer.wrap(writerReport);
-    while (entries.hasRemaining()) {
-      if (sample.addKey(entries.getLong(), entries.getInt()) == KeySample.Result.CONFLICT) {
+  /** Returns the evidence that is new since the last call. */
+  byte[] takeReport() {
+    return serializeWith(keys.takeChanges());
+  }
+
+  byte[] toBytes() {
+    return serializeWith(keys.toBytes());
+  }
+
+  boolean hasConflict() {
+    return keys.hasConflict();
+  }
+
+  boolean isProven() {
+    return !keys.hasConflict() && (hasFormula() || keys.isComplete());
+  }
+
+  private boolean hasFormula() {
+    return rejectedFormulas.nextClearBit(0) < formulas.size();
+  }
+
+  private void discardRedundantKeys() {
+    if (hasFormula() && (!keys.isComplete() || keys.getKeyCount() > MAX_KEY_COUNT_WITH_FORMULA)) {
+      keys.discardKeys();
+    }
+  }
+
+  private byte[] serializeWith(byte[] keyBytes) {
+    byte[] formulaBytes = rejectedFormulas.toByteArray();
+    return Bytes.concat(Ints.toByteArray(formulaBytes.length), formulaBytes, keyBytes);
+  }
+
+  private static boolean matchesRows(
+      HashCodeFormula formula, RowBatch rows, KeyPartitioning partitioning) {
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      if (partitioning.findVnode(formula.computeHashCode(rows, row)) != rows.getVnode(row)) {
         return false;
       }
     }

@@ -47,17 +47,30 @@ final class KeyPartitioning {
     return keyGroups.contains(KeyGroupRangeAssignment.assignToKeyGroup(key, keyGroupCount));
   }
 
-  /** Stored rows depend on this function, so it never changes. */
   int computeVnode(Object key) {
-    int hash = key.hashCode();
-    int keyGroup = KeyGroupRangeAssignment.computeKeyGroupForKeyHash(hash, keyGroupCount);
-    if (!keyGroups.contains(keyGroup)) {
+    int vnode = findVnode(key.hashCode());
+    if (vnode < 0) {
       throw new IllegalArgumentException(
           "a row of key group %d reached the subtask of key groups %d to %d; remove withPartitionedInput(), or give the preceding operator the same key, parallelism and maximum parallelism"
-              .formatted(keyGroup, keyGroups.getStartKeyGroup(), keyGroups.getEndKeyGroup()));
+              .formatted(
+                  KeyGroupRangeAssignment.assignToKeyGroup(key, keyGroupCount),
+                  keyGroups.getStartKeyGroup(),
+                  keyGroups.getEndKeyGroup()));
+    }
+    return vnode;
+  }
+
+  /**
+   * Returns -1 for a key of another subtask. Stored rows depend on this function, so it never
+   * changes.
+   */
+  int findVnode(int hashCode) {
+    int keyGroup = KeyGroupRangeAssignment.computeKeyGroupForKeyHash(hashCode, keyGroupCount);
+    if (!keyGroups.contains(keyGroup)) {
+      return -1;
     }
     int index = keyGroup - keyGroups.getStartKeyGroup();
     int size = firstVnodes[index + 1] - firstVnodes[index];
-    return firstVnodes[index] + (int) (((KeyHasher.mixBits(hash) >>> 32) * size) >>> 32);
+    return firstVnodes[index] + (int) (((KeyHasher.mixBits(hashCode) >>> 32) * size) >>> 32);
   }
 }

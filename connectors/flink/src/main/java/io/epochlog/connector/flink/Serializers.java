@@ -30,6 +30,8 @@ final class Serializers {
         Ints.toByteArray(cut.keyGroupCount()),
         Ints.toByteArray(cut.keyReport().length),
         cut.keyReport(),
+        Ints.toByteArray(cut.updateReport().length),
+        cut.updateReport(),
         cut.cut().toBytes());
   }
 
@@ -39,10 +41,13 @@ final class Serializers {
     int keyGroupCount = input.getInt();
     byte[] keyReport = new byte[input.getInt()];
     input.get(keyReport);
+    byte[] updateReport = new byte[input.getInt()];
+    input.get(updateReport);
     return new WriterCut(
         StagedCut.fromBytes(Arrays.copyOfRange(bytes, input.position(), bytes.length)),
         keyGroupCount,
-        keyReport);
+        keyReport,
+        updateReport);
   }
 
   private record Versioned<T>(

@@ -48,6 +48,7 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
 
   private final LogLease log;
   private final KeyOrderCheck keyOrderCheck;
+  private final boolean checksKeySelector;
   private final StagingLimitPolicy stagingLimitPolicy;
   private final KeySelector<T, ?> keySelector;
   private final RowMapper<T> mapper;
@@ -65,6 +66,7 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
   /** The rows that precede the attempt, or null once {@link #writer} has them. */
   private @Nullable RowBatch earlyRows;
 
+  private UpdateReport updateReport = new UpdateReport();
   private boolean inputEnded;
 
   /** Takes ownership of {@code log}. */
@@ -73,7 +75,9 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
       WriterInitContext context,
       KeySelector<T, ?> keySelector,
       RowMapper<T> mapper,
-      StagingLimitPolicy stagingLimitPolicy) {
+      StagingLimitPolicy stagingLimitPolicy,
+      boolean checksKeySelector) {
+    this.checksKeySelector = checksKeySelector;
     this.stagingLimitPolicy = stagingLimitPolicy;
     this.log = log;
     this.keySelector = keySelector;
@@ -84,7 +88,7 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
     partitioning = new KeyPartitioning(client.getVnodes(), task);
     sentRecords = context.metricGroup().getNumRecordsSendCounter();
     earlyRows = new RowBatch(client.getSchema());
-    keyOrderCheck = new KeyOrderCheck(task.getNumberOfParallelSubtasks());
+    keyOrderCheck = new KeyOrderCheck(client.getSchema());
     opening = lifecycleThread.submit(() -> writer = openWriter());
   }
 
@@ -118,6 +122,11 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
     sentRecords.inc();
   }
 
+  /** Adds a result of {@link UpdateReport#toBytes} to the next cut. */
+  void addUpdateReport(byte[] report) {
+    updateReport.addSerialized(report);
+  }
+
   /** Flink calls {@link #prepareCommit} next, which does the work. */
   @Override
   public void flush(boolean endOfInput) {
@@ -132,11 +141,14 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
     if (inputEnded) {
       pending.staging().thenRunAsync(open::close, lifecycleThread);
     }
+    byte[] updateCounts = updateReport.toBytes();
+    updateReport = new UpdateReport();
     return List.of(
         new WriterCut(
             pending.cut(),
             partitioning.getKeyGroupCount(),
             keyOrderCheck.takeReport(),
+            updateCounts,
             pending.staging()));
   }
 
@@ -156,7 +168,7 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
   private LogWriter openWriter() throws InterruptedException {
     WriterOptions options =
         new WriterOptions(
-            log.getOwner(), stagingLimitPolicy, /* pairsUpdates= */ true, this::sampleKeys);
+            log.getOwner(), stagingLimitPolicy, /* callerChecksRows= */ true, this::checkKeys);
     long startNanos = System.nanoTime();
     while (true) {
       try {
@@ -172,9 +184,9 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
   }
 
   /** Runs on the encoder's thread, except for the last batch of a cut. */
-  private void sampleKeys(RowBatch rows) {
-    if (log.getClient().getSinkRequirements().requiresKeyOrder()) {
-      keyOrderCheck.addRows(rows);
+  private void checkKeys(RowBatch rows) {
+    if (checksKeySelector && log.getClient().getSinkRequirements().requiresKeyOrder()) {
+      keyOrderCheck.addRows(rows, partitioning);
     }
   }
 

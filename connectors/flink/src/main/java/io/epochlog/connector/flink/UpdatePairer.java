@@ -13,10 +13,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
 import org.apache.flink.api.common.state.ListState;
 import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
+import org.apache.flink.api.common.typeutils.base.IntSerializer;
 import org.apache.flink.api.common.typeutils.base.ListSerializer;
 import org.apache.flink.api.java.functions.KeySelector;
 import org.apache.flink.runtime.execution.SuppressRestartsException;
@@ -25,6 +25,7 @@ import org.apache.flink.runtime.state.StateSnapshotContext;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
+import org.apache.flink.types.Either;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,11 +34,13 @@ import org.jspecify.annotations.Nullable;
  * alone, as a delete.
  *
  * <p>An update that changes the key has no such record. Its {@code UPDATE_BEFORE} is emitted after
- * a timeout, or at the end of the input.
+ * a timeout, or at the end of the input. The output has an {@link UpdateReport} before each
+ * barrier, from which {@link KeyChangeCheck} decides whether a record that has timed out may be
+ * committed.
  */
 @SuppressWarnings("NullAway.Init") // Flink calls initializeState before any other method.
-final class UpdatePairer<T> extends AbstractStreamOperator<T>
-    implements OneInputStreamOperator<T, T> {
+final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
+    implements OneInputStreamOperator<T, Either<T, byte[]>> {
   private static final long serialVersionUID = 1L;
   private static final String STATE_NAME = "held-records";
 
@@ -50,11 +53,13 @@ final class UpdatePairer<T> extends AbstractStreamOperator<T>
 
   private static final class HeldRecord<T> {
     final T record;
+    final long interval;
 
     /** Set by a completed checkpoint, which shows that no backpressure delays the successor. */
     OptionalLong timeoutStartNanos = OptionalLong.empty();
 
-    HeldRecord(T record) {
+    HeldRecord(T record, long interval) {
+      this.interval = interval;
       this.record = record;
     }
   }
@@ -67,6 +72,8 @@ final class UpdatePairer<T> extends AbstractStreamOperator<T>
   private transient TypeSerializer<T> serializer;
   private transient RowBatch keyRow;
   private transient KeyHasher keyHasher;
+  private transient UpdateReport report;
+  private transient long lastBarrierId;
 
   /** In order of arrival. A collision of two hashes only emits a record earlier. */
   private transient Map<Long, HeldRecord<T>> heldRecordsByKeyHash;
@@ -94,6 +101,12 @@ final class UpdatePairer<T> extends AbstractStreamOperator<T>
     keyRow = new RowBatch(client.getSchema());
     keyHasher = new KeyHasher(client.getSchema());
     heldRecordsByKeyHash = new LinkedHashMap<>();
+    report = new UpdateReport();
+    // Flink does not learn that a subtask without any state has finished. If another has union
+    // state, it then refuses the final checkpoint and the savepoint that stops the job.
+    context
+        .getOperatorStateStore()
+        .getListState(new ListStateDescriptor<>("empty", IntSerializer.INSTANCE));
     if (!context.getOperatorStateStore().getRegisteredStateNames().contains(STATE_NAME)) {
       return;
     }
@@ -102,7 +115,8 @@ final class UpdatePairer<T> extends AbstractStreamOperator<T>
     for (List<T> records : getState().get()) {
       for (T record : records) {
         if (partitioning.ownsKey(keySelector.getKey(record))) {
-          heldRecordsByKeyHash.put(computeKeyHash(record), new HeldRecord<>(record));
+          heldRecordsByKeyHash.put(
+              computeKeyHash(record), new HeldRecord<>(record, UpdateReport.RESTORED_INTERVAL));
         }
       }
     }
@@ -111,22 +125,27 @@ final class UpdatePairer<T> extends AbstractStreamOperator<T>
   @Override
   public void processElement(StreamRecord<T> element) {
     T record = element.getValue();
-    boolean isUpdateBefore = mapper.getOperation(record) == Operation.UPDATE_BEFORE;
-    if (!isUpdateBefore && heldRecordsByKeyHash.isEmpty()) {
-      output.collect(element);
-      return;
-    }
-    long keyHash = computeKeyHash(record);
+    Operation operation = mapper.getOperation(record);
+    boolean isUpdateBefore = operation == Operation.UPDATE_BEFORE;
+    long keyHash = isUpdateBefore || !heldRecordsByKeyHash.isEmpty() ? computeKeyHash(record) : 0;
     HeldRecord<T> predecessor = heldRecordsByKeyHash.remove(keyHash);
     if (predecessor != null) {
-      output.collect(new StreamRecord<>(predecessor.record));
+      emitHeldRecord(predecessor);
+    }
+    if (operation == Operation.UPDATE_AFTER) {
+      if (predecessor == null) {
+        report.unpairedAfterCount++;
+      } else {
+        report.getCounts(predecessor.interval).completedCount++;
+      }
     }
     if (!isUpdateBefore) {
-      output.collect(element);
+      output.collect(new StreamRecord<>(Either.Left(record)));
       return;
     }
+    report.getCounts(lastBarrierId).arrivedCount++;
     T retained = getExecutionConfig().isObjectReuseEnabled() ? serializer.copy(record) : record;
-    heldRecordsByKeyHash.put(keyHash, new HeldRecord<>(retained));
+    heldRecordsByKeyHash.put(keyHash, new HeldRecord<>(retained, lastBarrierId));
     if (heldRecordsByKeyHash.size() > MAX_HELD_RECORD_COUNT) {
       emitExcessRecords();
     }
@@ -134,8 +153,9 @@ final class UpdatePairer<T> extends AbstractStreamOperator<T>
 
   @Override
   public void prepareSnapshotPreBarrier(long checkpointId) {
-    boolean requiresPairs = log.getClient().getSinkRequirements().requiresPairedUpdates();
-    emitOldestWhile(held -> !requiresPairs || isExpired(held));
+    emitDueRecords(0, !requiresPairs());
+    emitReport();
+    lastBarrierId = checkpointId;
   }
 
   @Override
@@ -168,7 +188,8 @@ final class UpdatePairer<T> extends AbstractStreamOperator<T>
 
   @Override
   public void finish() {
-    emitOldestWhile(unused -> true);
+    emitDueRecords(0, /* ignoresTimeout= */ true);
+    emitReport();
   }
 
   @Override
@@ -206,12 +227,7 @@ final class UpdatePairer<T> extends AbstractStreamOperator<T>
 
   /** Fails if the oldest record may still get its successor, since a sink would delete its key. */
   private void emitExcessRecords() {
-    boolean canEmitEarly =
-        timeout.isZero() || !log.getClient().getSinkRequirements().requiresPairedUpdates();
-    emitOldestWhile(
-        held ->
-            heldRecordsByKeyHash.size() > MAX_HELD_RECORD_COUNT
-                && (canEmitEarly || isExpired(held)));
+    emitDueRecords(MAX_HELD_RECORD_COUNT, timeout.isZero() || !requiresPairs());
     if (heldRecordsByKeyHash.size() > MAX_HELD_RECORD_COUNT) {
       throw new SuppressRestartsException(
           new IllegalStateException(
@@ -220,15 +236,38 @@ final class UpdatePairer<T> extends AbstractStreamOperator<T>
     }
   }
 
-  private void emitOldestWhile(Predicate<HeldRecord<T>> condition) {
+  private boolean requiresPairs() {
+    return log.getClient().getSinkRequirements().requiresPairedUpdates();
+  }
+
+  /**
+   * Emits the oldest records that have timed out, while more than {@code retainedCount} are held.
+   */
+  private void emitDueRecords(long retainedCount, boolean ignoresTimeout) {
     Iterator<HeldRecord<T>> heldRecords = heldRecordsByKeyHash.values().iterator();
-    while (heldRecords.hasNext()) {
+    while (heldRecordsByKeyHash.size() > retainedCount) {
       HeldRecord<T> held = heldRecords.next();
-      if (!condition.test(held)) {
-        return;
+      if (!ignoresTimeout) {
+        if (!isExpired(held)) {
+          return;
+        }
+        report.getCounts(held.interval).expiredCount++;
       }
       heldRecords.remove();
-      output.collect(new StreamRecord<>(held.record));
+      emitHeldRecord(held);
+    }
+  }
+
+  private void emitHeldRecord(HeldRecord<T> held) {
+    report.getCounts(held.interval).emittedCount++;
+    output.collect(new StreamRecord<>(Either.Left(held.record)));
+  }
+
+  /** Emits nothing at a barrier that follows the end of the input. */
+  private void emitReport() {
+    if (!report.isEmpty()) {
+      output.collect(new StreamRecord<>(Either.Right(report.toBytes())));
+      report = new UpdateReport();
     }
   }
 }

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.epochlog.client.embedded.Checkpoint;
 import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.LogWriter;
+import io.epochlog.client.embedded.StagedCut;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBuilder;
 import io.epochlog.testing.KeyedTables;
@@ -15,6 +16,7 @@ import io.epochlog.testing.PostgresServer;
 import io.epochlog.testing.RandomChangelog;
 import io.epochlog.testing.RandomChangelog.Change;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -24,7 +26,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.flink.api.common.functions.MapFunction;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.java.functions.KeySelector;
@@ -239,6 +243,215 @@ class ChangelogModelIT {
     }
 
     assertTablesMatchModel();
+  }
+
+  /** Only the last of 300,001 rows has a wrong selector value. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 7919})
+  void oneMisroutedRowAmongManyKeysStopsBeforeItsCommit(long multiplier) throws Exception {
+    configuration.removeKey("execution.checkpointing.interval");
+    submitJob(0, List.of(), Mode.UPSERT);
+    EpochlogSink<Long> sink =
+        new EpochlogSink<>(
+            fixture.getConfigFile(),
+            jobName,
+            (KeySelector<Long, Long>) index -> index * multiplier,
+            (index, row) -> row.setLong(0, index > 300_000 ? 250_003 : index));
+
+    assertThatThrownBy(() -> writeSequence(300_001, sink))
+        .rootCause()
+        .hasMessageContaining("the key selector");
+    assertThat(fixture.getJob(jobName).getSavedRows()).isZero();
+
+    writeSequence(300_000, sink);
+    assertThat(fixture.getJob(jobName).getSavedRows()).isEqualTo(300_000);
+  }
+
+  @Test
+  void selectorThatSeparatesAKeyAcrossARestoreStops() throws Exception {
+    submitJob(
+        0,
+        LongStream.range(0, 200)
+            .mapToObj(index -> new Change(Operation.INSERT, index % 100, index, 5L, null))
+            .toList(),
+        Mode.UPSERT);
+    EpochlogSink<long[]> sink = createSink(record -> record[0] + 1000);
+    JobClient first = startJob(sink, 100);
+    waitForCheckpoints(100);
+    stopForRescale(first, 3);
+
+    assertThatThrownBy(() -> startJob(sink, Long.MAX_VALUE).getJobExecutionResult().get())
+        .rootCause()
+        .hasMessageContaining("the key selector");
+    assertThat(fixture.getJob(jobName).getSavedRows()).isEqualTo(100);
+
+    fixture.waitForJob(jobName, job -> job.getBacklogRows() == 0);
+    startJob(createSink(ChangelogModelIT::getId).withUncheckedKeySelector(), Long.MAX_VALUE)
+        .getJobExecutionResult()
+        .get();
+    assertTablesMatchModel();
+  }
+
+  @Test
+  @Tag("oldest-flink")
+  void sourceThatStallsWithinAnUpdateFailsTheJobAndLosesNothing() throws Exception {
+    configuration.setString("restart-strategy.fixed-delay.attempts", "1");
+    submitJob(0, createInterleavedUpdates(), Mode.UPSERT);
+    EpochlogSink<long[]> sink = createSink(ChangelogModelIT::getId);
+    JobClient first = startJob(sink.withUpdateTimeout(Duration.ofHours(1)), 2);
+    waitForCheckpoints(2);
+    stopForRescale(first, 3);
+    Path checkpointDirectory = fixture.getDirectory().resolve(jobName + "-checkpoints");
+    configuration.setString("execution.checkpointing.dir", checkpointDirectory.toUri().toString());
+    configuration.setString(
+        "execution.checkpointing.externalized-checkpoint-retention", "RETAIN_ON_CANCELLATION");
+
+    JobClient stalled = startJob(sink.withUpdateTimeout(Duration.ofMillis(300)), 3);
+
+    assertThatThrownBy(() -> stalled.getJobExecutionResult().get(60, TimeUnit.SECONDS))
+        .hasStackTraceContaining("withDeleteOnUpdateTimeout()");
+    assertThat(fixture.getJob(jobName).getSavedRows()).isEqualTo(2);
+    try (Stream<Path> files = Files.walk(checkpointDirectory)) {
+      Path metadata = files.filter(file -> file.endsWith("_metadata")).findAny().orElseThrow();
+      configuration.setString("execution.state-recovery.path", metadata.toUri().toString());
+    }
+    startJob(sink, Long.MAX_VALUE).getJobExecutionResult().get();
+    assertTablesMatchModel();
+  }
+
+  @Test
+  void filteredUpdateIsADeleteWithTheOption() throws Exception {
+    submitJob(0, List.of(new Change(Operation.UPDATE_BEFORE, 1, 0L, 0L, null)), Mode.UPSERT);
+
+    JobClient job =
+        startJob(
+            createSink(ChangelogModelIT::getId)
+                .withUpdateTimeout(Duration.ofMillis(300))
+                .withDeleteOnUpdateTimeout(),
+            1);
+
+    assertTablesMatchModel();
+    job.cancel().get();
+  }
+
+  @Test
+  void embeddedWriterRefusesACutBetweenInterleavedUpdates() throws Exception {
+    submitJob(0, createInterleavedUpdates(), Mode.UPSERT);
+
+    try (LogClient log = connectClient();
+        LogWriter writer = log.openWriter()) {
+      writeChanges(writer, 0, 1, 2);
+      assertThatThrownBy(writer::stageCut).hasMessageContaining("write its UPDATE_AFTER");
+      writeChanges(writer, 3, 4, 5);
+      commitCuts(log, log.getInitialCheckpoint(), writer);
+    }
+
+    assertTablesMatchModel();
+  }
+
+  @Test
+  void checkpointOfSeveralWritersRefusesAnOpenUpdateAndAcceptsAKeyChange() throws Exception {
+    submitJob(0, createInterleavedUpdates(), Mode.UPSERT);
+
+    try (LogClient log = connectClient();
+        LogWriter first = log.openWriter(log.getVnodes().getPart(0, 2));
+        LogWriter second = log.openWriter(log.getVnodes().getPart(1, 2))) {
+      writeChanges(first, 0, 1, 2);
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThatThrownBy(() -> commitCuts(log, log.getInitialCheckpoint(), first, second))
+            .hasMessageContaining("write its UPDATE_AFTER");
+      }
+      writeChanges(first, 3, 4);
+      writeChanges(second, 5);
+      commitCuts(log, log.getInitialCheckpoint(), first, second);
+    }
+
+    assertTablesMatchModel();
+  }
+
+  @Test
+  void embeddedWritersRefuseAKeyInTwoVnodes() throws Exception {
+    submitJob(0, List.of(new Change(Operation.INSERT, 1, 1L, 5L, null)), Mode.UPSERT);
+
+    try (LogClient log = connectClient();
+        LogWriter writer = log.openWriter()) {
+      writer.writeRow(Operation.INSERT, 3, row -> row.setLong(0, 1));
+      writer.writeRow(Operation.INSERT, 4, row -> row.setLong(0, 1));
+      assertThatThrownBy(writer::stageCut).hasMessageContaining("several vnodes");
+    }
+    try (LogClient log = connectClient();
+        LogWriter first = log.openWriter(log.getVnodes().getPart(0, 2));
+        LogWriter second = log.openWriter(log.getVnodes().getPart(1, 2))) {
+      writeChanges(first, 0);
+      writeChanges(second, 0);
+      assertThatThrownBy(() -> commitCuts(log, log.getInitialCheckpoint(), first, second))
+          .hasMessageContaining("several vnodes");
+    }
+  }
+
+  @Test
+  void embeddedWriterRefusesToHashKeysIntoAChangedRange() throws Exception {
+    submitJob(
+        0,
+        List.of(
+            new Change(Operation.INSERT, 1, 1L, 5L, null),
+            new Change(Operation.INSERT, 1, 2L, 6L, null)),
+        Mode.UPSERT);
+    Checkpoint stored;
+    try (LogClient log = connectClient();
+        LogWriter writer = log.openWriter()) {
+      writeChanges(writer, 0);
+      stored = commitCuts(log, log.getInitialCheckpoint(), writer);
+    }
+
+    try (LogClient log = connectClient()) {
+      log.restoreCheckpoint(stored);
+      try (LogWriter writer = log.openWriter(log.getVnodes().getPart(0, 2))) {
+        assertThatThrownBy(() -> writeChanges(writer, 0))
+            .hasMessageContaining("pass each key's vnode");
+      }
+      try (LogWriter writer = log.openWriter()) {
+        writeChanges(writer, 1);
+        commitCuts(log, stored, writer);
+      }
+    }
+
+    assertTablesMatchModel();
+  }
+
+  /** Returns an update of key 2 within one of key 1, and then a change of key 3 to key 4. */
+  private static List<Change> createInterleavedUpdates() {
+    return List.of(
+        new Change(Operation.UPDATE_BEFORE, 1, 0L, 0L, null),
+        new Change(Operation.UPDATE_BEFORE, 2, 0L, 0L, null),
+        new Change(Operation.UPDATE_AFTER, 2, 1L, 5L, null),
+        new Change(Operation.UPDATE_AFTER, 1, 1L, 6L, null),
+        new Change(Operation.UPDATE_BEFORE, 3, 0L, 0L, null),
+        new Change(Operation.UPDATE_AFTER, 4, 1L, 7L, null));
+  }
+
+  private LogClient connectClient() {
+    return LogClient.connect(Path.of(fixture.getConfigFile()), jobName);
+  }
+
+  private static void writeChanges(LogWriter writer, long... indexes) throws InterruptedException {
+    ChangeMapper mapper = new ChangeMapper();
+    for (long index : indexes) {
+      long[] record = {index};
+      writer.writeRow(mapper.getOperation(record), row -> mapper.setColumns(record, row));
+    }
+  }
+
+  /** Serializes each cut, as writers in other processes would. */
+  private static Checkpoint commitCuts(LogClient log, Checkpoint previous, LogWriter... writers)
+      throws IOException, InterruptedException {
+    List<StagedCut> cuts = new ArrayList<>();
+    for (LogWriter writer : writers) {
+      cuts.add(StagedCut.fromBytes(writer.stageCut().toBytes()));
+    }
+    Checkpoint checkpoint = log.createCheckpoint(previous, cuts);
+    log.commitCheckpoint(checkpoint);
+    return checkpoint;
   }
 
   private void submitJob(long seed, List<Change> changelog, Mode... modes)

@@ -54,15 +54,23 @@ final class IndexSource extends NumberSequenceSource {
       extends IteratorSourceReader<Long, NumberSequenceIterator, NumberSequenceSplit> {
     private final long idleIndex;
 
+    private long firstIndex = -1;
+
     Reader(SourceReaderContext context, long idleIndex) {
       super(context);
       this.idleIndex = idleIndex;
     }
 
     @Override
+    public void addSplits(List<NumberSequenceSplit> splits) {
+      firstIndex = splits.get(0).from();
+      super.addSplits(splits);
+    }
+
+    @Override
     public InputStatus pollNext(ReaderOutput<Long> output) {
       LockSupport.parkNanos(POLL_DELAY_NANOS);
-      return iterator != null && iterator.getCurrent() == idleIndex
+      return (iterator == null ? firstIndex : iterator.getCurrent()) == idleIndex
           ? InputStatus.MORE_AVAILABLE
           : super.pollNext(output);
     }

@@ -1,0 +1,163 @@
+package io.epochlog.connector.flink;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Collections2;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import com.google.common.primitives.Ints;
+import io.epochlog.core.row.ColumnVector;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.ColumnType;
+import io.epochlog.core.schema.Schema;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * Computes, from a row's key columns alone, the hash code that a usual kind of key selector returns
+ * for the row's record.
+ */
+interface HashCodeFormula {
+  /** Up to this key width, every order, subset and conversion of the columns has a formula. */
+  int MAX_PERMUTED_COLUMN_COUNT = 3;
+
+  int computeHashCode(RowBatch rows, int row);
+
+  /** Flink state holds indexes into this list, so a change needs a new name for that state. */
+  static List<HashCodeFormula> listFormulas(Schema schema) {
+    List<HashCodeFormula> formulas = new ArrayList<>();
+    for (List<Integer> columns : listColumnOrders(Ints.asList(schema.getKeyIndexes()))) {
+      List<List<Field>> alternatives = new ArrayList<>();
+      for (int column : columns) {
+        alternatives.add(
+            listConversions(schema.getColumn(column).type().kind()).stream()
+                .limit(columns.size() > MAX_PERMUTED_COLUMN_COUNT ? 1 : Long.MAX_VALUE)
+                .map(conversion -> new Field(column, conversion))
+                .toList());
+      }
+      for (List<Field> fields : Lists.cartesianProduct(alternatives)) {
+        // A single value, a tuple or a record; then a list or Objects.hash; then generated methods.
+        for (int seed : new int[] {0, 1, 7, 17}) {
+          formulas.add(new Polynomial(List.copyOf(fields), seed, 31, 0));
+        }
+        formulas.add(new Polynomial(List.copyOf(fields), 1, 59, 0)); // Lombok
+        formulas.add(new Polynomial(List.copyOf(fields), 17, 37, 0)); // Commons Lang
+        formulas.add(new Polynomial(List.copyOf(fields), 1, 31, 31)); // Flink's Row
+      }
+      for (String separator :
+          columns.size() == 1
+              ? List.of("")
+              : List.of("", "|", ":", "-", "_", "/", ",", ";", ".", "#", " ", "::")) {
+        formulas.add(new JoinedText(columns, separator));
+      }
+    }
+    return formulas;
+  }
+
+  private static List<List<Integer>> listColumnOrders(List<Integer> keyColumns) {
+    if (keyColumns.size() > MAX_PERMUTED_COLUMN_COUNT) {
+      return Stream.of(keyColumns, keyColumns.stream().sorted().toList()).distinct().toList();
+    }
+    return Sets.powerSet(new TreeSet<>(keyColumns)).stream()
+        .filter(subset -> !subset.isEmpty())
+        .flatMap(subset -> Collections2.orderedPermutations(subset).stream())
+        .toList();
+  }
+
+  private static List<Conversion> listConversions(ColumnType.Kind kind) {
+    return switch (kind) {
+      case INT8, INT16, INT32 -> List.of(Conversion.INTEGER, Conversion.LONG);
+      case INT64 -> List.of(Conversion.LONG, Conversion.INTEGER);
+      case DATE -> List.of(Conversion.OBJECT, Conversion.INTEGER);
+      case TIMESTAMP -> List.of(Conversion.OBJECT, Conversion.LONG, Conversion.MILLISECONDS);
+      case STRING -> List.of(Conversion.OBJECT, Conversion.PARSED_LONG, Conversion.PARSED_UUID);
+      default -> List.of(Conversion.OBJECT);
+    };
+  }
+
+  /** Returns equal objects for equal keys, which include zero and negative zero. */
+  private static Object getValue(ColumnVector column, int row) {
+    return switch (column.getDefinition().type().kind()) {
+      case FLOAT32 -> column.getFloat(row) + 0.0f;
+      case FLOAT64 -> column.getDouble(row) + 0.0;
+      case BYTES -> new String(column.getBytes(row), StandardCharsets.UTF_8);
+      default -> requireNonNull(column.getObject(row));
+    };
+  }
+
+  /** The Java type that a selector has for a column's value. */
+  enum Conversion {
+    OBJECT,
+    INTEGER,
+    LONG,
+    MILLISECONDS,
+    /** The number that the digits of a string form. */
+    PARSED_LONG,
+    PARSED_UUID
+  }
+
+  /** One value of a selector's result. */
+  record Field(int columnIndex, Conversion conversion) {
+    int computeHashCode(RowBatch rows, int row) {
+      ColumnVector column = rows.getColumn(columnIndex);
+      return switch (conversion) {
+        case OBJECT -> getValue(column, row).hashCode();
+        case INTEGER -> (int) column.getLong(row);
+        case LONG -> Long.hashCode(column.getLong(row));
+        case MILLISECONDS -> Long.hashCode(column.getLong(row) / 1000);
+        case PARSED_LONG -> Long.hashCode(parseDigits(column.getBytes(row)));
+        case PARSED_UUID -> hashUuidText(column.getBytes(row));
+      };
+    }
+
+    /** The hash code of a UUID is the exclusive or of its four groups of eight digits. */
+    private static int hashUuidText(byte[] text) {
+      int hashCode = 0;
+      for (byte character : text) {
+        if (character != '-') {
+          hashCode = Integer.rotateLeft(hashCode, 4) ^ Character.digit(character, 16);
+        }
+      }
+      return hashCode;
+    }
+
+    private static long parseDigits(byte[] text) {
+      long number = 0;
+      for (byte character : text) {
+        if (character >= '0' && character <= '9') {
+          number = 10 * number + (character - '0');
+        }
+      }
+      return text.length > 0 && text[0] == '-' ? -number : number;
+    }
+  }
+
+  /** A selector that returns one value, or an object with several. */
+  record Polynomial(List<Field> fields, int seed, int multiplier, int addend)
+      implements HashCodeFormula {
+    @Override
+    public int computeHashCode(RowBatch rows, int row) {
+      int hashCode = seed;
+      for (int index = 0; index < fields.size(); index++) {
+        hashCode = multiplier * hashCode + addend + fields.get(index).computeHashCode(rows, row);
+      }
+      return hashCode;
+    }
+  }
+
+  /** A selector that formats the values as one string. */
+  record JoinedText(List<Integer> columnIndexes, String separator) implements HashCodeFormula {
+    @Override
+    public int computeHashCode(RowBatch rows, int row) {
+      StringJoiner text = new StringJoiner(separator);
+      for (int columnIndex : columnIndexes) {
+        text.add(getValue(rows.getColumn(columnIndex), row).toString());
+      }
+      return text.toString().hashCode();
+    }
+  }
+}

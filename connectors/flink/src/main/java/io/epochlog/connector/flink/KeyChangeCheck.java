@@ -1,0 +1,98 @@
+package io.epochlog.connector.flink;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Decides whether the {@code UPDATE_BEFORE} records that have timed out belong to key changes. A
+ * key change has an unpaired {@code UPDATE_AFTER} in some subtask, in the same interval between
+ * barriers or a later one. A stalled source has none, and neither has a filtered update.
+ */
+final class KeyChangeCheck {
+  /** The records of one interval that any {@link UpdatePairer} holds. */
+  private static final class HeldRecords {
+    long heldCount;
+
+    /** The records for which no {@code UPDATE_AFTER} of any key has arrived. */
+    long unexplainedCount;
+
+    /** Set if the input had more second halves than first, since they then prove no key change. */
+    boolean isAmbiguous;
+  }
+
+  private final NavigableMap<Long, HeldRecords> heldRecordsByInterval = new TreeMap<>();
+  private final NavigableMap<Long, List<byte[]>> reportsByBarrierId = new TreeMap<>();
+
+  /** Restores a result of {@link #toState}. */
+  void restoreState(long[] state) {
+    HeldRecords held = getHeldRecords(UpdateReport.RESTORED_INTERVAL);
+    held.heldCount = state[0];
+    held.unexplainedCount = state[1];
+    held.isAmbiguous = state[2] != 0;
+  }
+
+  long[] toState() {
+    Collection<HeldRecords> all = heldRecordsByInterval.values();
+    return new long[] {
+      all.stream().mapToLong(held -> held.heldCount).sum(),
+      all.stream().mapToLong(held -> held.unexplainedCount).sum(),
+      all.stream().filter(held -> held.isAmbiguous).count()
+    };
+  }
+
+  void addReport(long barrierId, byte[] report) {
+    reportsByBarrierId.computeIfAbsent(barrierId, unused -> new ArrayList<>()).add(report);
+  }
+
+  /** Applies the reports up to {@code barrierId}. Returns false if an update could be a delete. */
+  boolean tryApplyReports(long barrierId) {
+    UpdateReport total = new UpdateReport();
+    Map<Long, List<byte[]>> dueReports = reportsByBarrierId.headMap(barrierId, true);
+    dueReports.values().forEach(reports -> reports.forEach(total::addSerialized));
+    dueReports.clear();
+
+    long unpairedAfterCount = total.unpairedAfterCount;
+    for (long interval : total.countsByInterval.keySet()) {
+      UpdateReport.Counts counts = total.getCounts(interval);
+      HeldRecords held = getHeldRecords(interval);
+      held.heldCount += counts.arrivedCount - counts.emittedCount;
+      held.unexplainedCount += counts.arrivedCount;
+      // A record that was explained already is completed when another row takes over its key.
+      unpairedAfterCount += explainRecords(interval, counts.completedCount);
+    }
+    if (explainRecords(Long.MAX_VALUE, unpairedAfterCount) > 0) {
+      heldRecordsByInterval.values().forEach(held -> held.isAmbiguous = true);
+    }
+    boolean isSafe = true;
+    for (long interval : total.countsByInterval.keySet()) {
+      HeldRecords held = getHeldRecords(interval);
+      isSafe &=
+          total.getCounts(interval).expiredCount == 0
+              || (held.unexplainedCount == 0 && !held.isAmbiguous);
+    }
+    heldRecordsByInterval.values().removeIf(held -> held.heldCount <= 0);
+    return isSafe;
+  }
+
+  /**
+   * Assigns second halves to records up to {@code lastInterval}, newest first. Returns the rest.
+   */
+  private long explainRecords(long lastInterval, long afterCount) {
+    long remainingCount = afterCount;
+    for (HeldRecords held :
+        heldRecordsByInterval.headMap(lastInterval, true).descendingMap().values()) {
+      long explainedCount = Math.min(remainingCount, held.unexplainedCount);
+      held.unexplainedCount -= explainedCount;
+      remainingCount -= explainedCount;
+    }
+    return remainingCount;
+  }
+
+  private HeldRecords getHeldRecords(long interval) {
+    return heldRecordsByInterval.computeIfAbsent(interval, unused -> new HeldRecords());
+  }
+}

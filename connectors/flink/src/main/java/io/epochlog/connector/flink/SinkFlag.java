@@ -1,0 +1,9 @@
+package io.epochlog.connector.flink;
+
+/** The settings that the methods of {@link EpochlogSink} with the same names turn on. */
+enum SinkFlag {
+  PARTITIONED_INPUT,
+  START_WITHOUT_STATE,
+  DELETE_ON_UPDATE_TIMEOUT,
+  UNCHECKED_KEY_SELECTOR
+}
