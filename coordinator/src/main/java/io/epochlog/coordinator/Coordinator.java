@@ -85,7 +85,9 @@ public final class Coordinator implements ReplicatedStateMachine, RequestHandler
   @Override
   public void startLeading() {
     stopLeading();
-    leader = new Leader(self, new Term(loop, random, log, options, stateMachine, EVENT_LOGGER));
+    Term term = new Term(loop, random, log, options, stateMachine, EVENT_LOGGER);
+    log.describeMove().ifPresent(term::recordEvent);
+    leader = new Leader(self, term);
     leader.start();
     // The commit of this term's first entry has just confirmed the leadership.
     Response empty = Response.newBuilder().setEmpty(Empty.getDefaultInstance()).build();
@@ -93,8 +95,8 @@ public final class Coordinator implements ReplicatedStateMachine, RequestHandler
     heldProbes.clear();
   }
 
-  /** Completes once a change of leader would delay no checkpoint, or after about a second. */
-  CompletableFuture<Void> prepareHandover() {
+  @Override
+  public CompletableFuture<Void> prepareHandover() {
     return leader == null ? CompletableFuture.completedFuture(null) : leader.prepareHandover();
   }
 

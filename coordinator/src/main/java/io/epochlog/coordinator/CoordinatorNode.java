@@ -10,7 +10,6 @@ import io.epochlog.core.storage.DataDirectory;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.Reply;
-import io.epochlog.rpc.RequestHandler;
 import io.epochlog.rpc.config.CoordinatorAddress;
 import io.epochlog.rpc.config.NodeConfig;
 import io.epochlog.rpc.netty.NettyRuntime;
@@ -84,7 +83,7 @@ public final class CoordinatorNode implements AutoCloseable {
       Coordinator coordinator =
           new Coordinator(
               config.nodeId(), endpoint.getLoop(), runtime.createRandom(), log, options);
-      endpoint.listen(config.listenAddress(), routeRequests(log, coordinator));
+      endpoint.listen(config.listenAddress(), log.routeRequests(coordinator));
       log.start(coordinator);
       scheduleWarmUp(runtime);
       return new CoordinatorNode(directory, runtime, log, endpoint.getLoop(), coordinator);
@@ -104,11 +103,6 @@ public final class CoordinatorNode implements AutoCloseable {
             new LeaderWarmUp(loop, runtime.createRandom())
                 .runTerm()
                 .whenComplete((_, _) -> endpoint.close()));
-  }
-
-  private static RequestHandler routeRequests(RatisLog log, Coordinator coordinator) {
-    return (request, payload) ->
-        (request.hasRaft() ? log : coordinator).handleRequest(request, payload);
   }
 
   /**

@@ -53,7 +53,7 @@ public final class CoordinatorClient implements AutoCloseable {
             Duration.ofMillis(500),
             Duration.ofMillis(500),
             Duration.ofMillis(200),
-            Duration.ofMillis(500),
+            Duration.ofMillis(300),
             Duration.ofMillis(4),
             Duration.ofMillis(100));
 
@@ -153,6 +153,7 @@ public final class CoordinatorClient implements AutoCloseable {
       return call.result;
     }
     openCalls.add(call);
+    prober.identifySender(request);
     if (!awaitingLeader) {
       awaitingLeader = true;
       awaitingSinceNanos = loop.getNanoTime();
@@ -325,6 +326,7 @@ public final class CoordinatorClient implements AutoCloseable {
                   reply.payload().release();
                   if (number == attemptNumber) {
                     confirmLeader(finish());
+                    prober.answerSurvey(reply.response().getSurveyNumber());
                     result.complete(reply.response());
                   }
                 } else if (number == attemptNumber) {

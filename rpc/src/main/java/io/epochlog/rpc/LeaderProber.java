@@ -2,16 +2,19 @@ package io.epochlog.rpc;
 
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.rpc.config.CoordinatorAddress;
+import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ProbeLeaderRequest;
 import io.epochlog.rpc.proto.Request;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 
 /**
  * Asks every coordinator whether it leads, with at most one open probe for each, for as long as a
- * {@link CoordinatorClient} searches for the leader. Confined to the endpoint's loop.
+ * {@link CoordinatorClient} searches for the leader. The probes of a worker or a blob node also
+ * show each coordinator that it reaches this node. Confined to the endpoint's loop.
  */
 final class LeaderProber {
   private final Endpoint endpoint;
@@ -23,6 +26,9 @@ final class LeaderProber {
 
   /** By coordinator index, whether a probe is open or its interval has not passed. */
   private final boolean[] active;
+
+  private ProbeLeaderRequest template = ProbeLeaderRequest.getDefaultInstance();
+  private long answeredSurveyNumber;
 
   /** {@code onLeader} receives the index of a coordinator that answers during the search. */
   LeaderProber(
@@ -40,39 +46,79 @@ final class LeaderProber {
     this.active = new boolean[coordinators.size()];
   }
 
+  /** Names this node in later probes, if {@code request} is its heartbeat. */
+  void identifySender(Request request) {
+    if (template.hasWorkerId() || template.hasBlobNodeId()) {
+      return;
+    }
+    if (request.hasPollAssignments()) {
+      template =
+          template.toBuilder()
+              .setWorkerId(request.getPollAssignments().getWorker().getNodeId())
+              .build();
+    } else if (request.hasBlobHeartbeat()) {
+      template =
+          template.toBuilder()
+              .setBlobNodeId(request.getBlobHeartbeat().getNode().getNodeId())
+              .build();
+    }
+  }
+
+  /** Completes a round trip with each coordinator and tells it so, if {@code number} is new. */
+  void answerSurvey(long number) {
+    if (number == 0 || number == answeredSurveyNumber) {
+      return;
+    }
+    answeredSurveyNumber = number;
+    for (CoordinatorAddress coordinator : coordinators) {
+      sendProbe(coordinator, template.toBuilder().setSurvey(true))
+          .thenRun(
+              () ->
+                  sendProbe(
+                      coordinator, template.toBuilder().setSurvey(true).setPreviousAnswered(true)));
+    }
+  }
+
   /** Probes the coordinators until {@code searching} returns false. */
   void startProbes() {
     for (int index = 0; index < active.length; index++) {
       if (!active[index]) {
-        probeIfSearching(index);
+        probeIfSearching(index, false);
       }
     }
   }
 
-  private void probeIfSearching(int index) {
+  private void probeIfSearching(int index, boolean previousAnswered) {
     active[index] = searching.getAsBoolean();
     if (!active[index]) {
       return;
     }
     long nextProbeNanos = loop.getNanoTime() + options.probeInterval().toNanos();
     int holdMillis = (int) options.probeHoldDuration().toMillis();
-    Request probe =
-        Request.newBuilder()
-            .setProbeLeader(ProbeLeaderRequest.newBuilder().setHoldMs(holdMillis))
-            .build();
-    endpoint
-        .call(coordinators.get(index).rpcAddress(), probe, options.attemptTimeout())
+    sendProbe(
+            coordinators.get(index),
+            template.toBuilder().setHoldMs(holdMillis).setPreviousAnswered(previousAnswered))
         .whenComplete(
-            (reply, failure) -> {
-              if (failure == null) {
-                reply.payload().release();
-                if (searching.getAsBoolean()) {
-                  onLeader.accept(index);
-                }
+            (ignored, failure) -> {
+              if (failure == null && searching.getAsBoolean()) {
+                onLeader.accept(index);
               }
+              boolean answered =
+                  failure == null
+                      || RpcException.convertFailure(failure).getCode() == ErrorCode.NOT_LEADER;
               loop.schedule(
                   Duration.ofNanos(Math.max(0, nextProbeNanos - loop.getNanoTime())),
-                  () -> probeIfSearching(index));
+                  () -> probeIfSearching(index, answered));
             });
+  }
+
+  private CompletableFuture<Void> sendProbe(
+      CoordinatorAddress coordinator, ProbeLeaderRequest.Builder probe) {
+    return endpoint
+        .call(
+            coordinator.rpcAddress(),
+            Request.newBuilder().setProbeLeader(probe).build(),
+            options.attemptTimeout())
+        .thenAccept(reply -> reply.payload().release());
   }
 }

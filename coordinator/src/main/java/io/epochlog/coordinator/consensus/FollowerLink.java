@@ -92,8 +92,21 @@ final class FollowerLink {
         && appender.getFollower().getLastRpcResponseTime().elapsedTimeMs() < timeout.toMillis();
   }
 
-  synchronized long getMatchIndex() {
-    return appender == null ? RaftLog.INVALID_LOG_INDEX : appender.getFollower().getMatchIndex();
+  /** Sends a heartbeat now, if {@code always} or if the follower lacks the commit index. */
+  void sendHeartbeat(boolean always) {
+    LogAppender current;
+    synchronized (this) {
+      current = appender;
+    }
+    // A heartbeat goes before waiting entries, so a slow follower would never get them.
+    if (current != null
+        && current.isRunning()
+        && !current.hasAppendEntries()
+        && (always
+            || current.getFollower().getCommitIndex()
+                < current.getRaftLog().getLastCommittedIndex())) {
+      current.triggerHeartbeat();
+    }
   }
 
   synchronized boolean isCaughtUp() {

@@ -29,6 +29,7 @@ final class GroupJoiner {
   private final PeerClient peers;
   private final RaftMember member;
   private final RaftDirectory directory;
+  private final CompletableFuture<Void> joined = new CompletableFuture<>();
   private long nextReportNanos;
   private String waitReason = "starting";
 
@@ -37,7 +38,9 @@ final class GroupJoiner {
       EventLoop loop,
       PeerClient peers,
       RaftMember member,
-      RaftDirectory directory) {
+      RaftDirectory directory,
+      Runnable onJoined) {
+    joined.thenRun(onJoined);
     this.membership = membership;
     this.loop = loop;
     this.peers = peers;
@@ -82,6 +85,9 @@ final class GroupJoiner {
   }
 
   private void recordDecision(JoinRule.Decision decision, Map<NodeId, String> errors) {
+    if (decision instanceof JoinRule.Join) {
+      joined.complete(null);
+    }
     waitReason =
         switch (decision) {
           case JoinRule.Wait wait -> wait.reason();

@@ -1,51 +1,120 @@
 package io.epochlog.coordinator.consensus;
 
+import io.epochlog.core.id.NodeId;
+import io.epochlog.rpc.proto.DelaySummary;
+import io.epochlog.rpc.proto.LeadershipMove;
+import io.epochlog.rpc.proto.MemberReport;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/**
- * Finds the conditions under which a leader must step down and Ratis keeps it in office. It counts
- * checks instead of time, so a pause of this process alone triggers nothing.
- */
+/** Applies {@link LeadershipPolicy} to one term's leader. Guarded by its {@link GroupMonitor}. */
 final class LeaderMonitor {
-  static final int MAX_SILENT_CHECKS = 4;
-  static final int MAX_STALLED_CHECKS = 10;
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderMonitor.class);
+  private static final Duration URGENT_MOVE_TIMEOUT = Duration.ofMillis(800);
 
-  /**
-   * One check's view of the leader.
-   *
-   * @param respondingCount the followers that have responded within an election timeout
-   * @param flushIndex the last entry on the leader's own disk
-   */
-  record Observation(
-      int respondingCount, boolean appenderFailed, long lastIndex, long flushIndex) {}
+  /** Includes the wait for the end of a checkpoint. */
+  private static final Duration PLANNED_MOVE_TIMEOUT = Duration.ofMillis(2500);
 
-  private final int majorityCount;
-  private int silentCheckCount;
-  private int stalledCheckCount;
-  private long previousFlushIndex;
+  private static final long FAST_SAMPLING_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long EVIDENCE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
-  LeaderMonitor(int majorityCount) {
-    this.majorityCount = majorityCount;
+  private final long term;
+  private final RaftEngine engine;
+  private final MemberSampler sampler;
+  private final LeadershipPolicy policy;
+  private final ReachSurvey survey;
+  private final SortedMap<String, String> evidenceByMemberId = new TreeMap<>();
+  private @Nullable LeadershipMove move;
+  private long moveDeadlineNanos;
+  private long fastSamplingEndNanos;
+  private long nextEvidenceNanos;
+
+  LeaderMonitor(
+      long term,
+      RaftEngine engine,
+      MemberSampler sampler,
+      int inheritedDelayMillis,
+      RandomGenerator random) {
+    this.term = term;
+    this.engine = engine;
+    this.sampler = sampler;
+    policy = new LeadershipPolicy(sampler.getRunningNanos(), inheritedDelayMillis);
+    survey = new ReachSurvey(sampler.getActiveNanos(), random.nextLong(Long.MAX_VALUE / 2));
   }
 
-  Optional<String> findStepDownReason(Observation observation) {
-    // Ratis checks for a majority only while it has no events, and each append is an event.
-    boolean silent = observation.respondingCount() + 1 < majorityCount;
-    silentCheckCount = silent ? silentCheckCount + 1 : 0;
-    // Ratis commits nothing beyond the leader's own fsync, and its heartbeats continue meanwhile.
-    long flushIndex = observation.flushIndex();
-    boolean stalled = flushIndex < observation.lastIndex() && flushIndex == previousFlushIndex;
-    stalledCheckCount = stalled ? stalledCheckCount + 1 : 0;
-    previousFlushIndex = flushIndex;
+  /** Returns whether a move is in progress. The first of {@code members} is this leader. */
+  boolean checkMembers(List<MemberReport> members) {
+    MemberReport leader = members.getFirst();
+    long nowNanos = sampler.getRunningNanos();
+    // A survey takes active time, because a leader whose loop is busy counts its probes late.
+    boolean surveyEnded = survey.advanceState(sampler.getActiveNanos(), members);
+    if (move == null) {
+      policy
+          .checkDelays(nowNanos, leader, members.subList(1, members.size()))
+          .or(
+              () ->
+                  surveyEnded
+                      ? LeadershipPolicy.checkReach(leader, survey.getResult())
+                      : Optional.empty())
+          .ifPresent(decided -> startMove(leader, decided));
+    }
+    if (nowNanos >= nextEvidenceNanos) {
+      nextEvidenceNanos = nowNanos + EVIDENCE_INTERVAL_NANOS;
+      evidenceByMemberId.clear();
+      for (MemberReport member : members) {
+        LeadershipPolicy.findEvidence(member, members, survey.getResult())
+            .ifPresent(evidence -> evidenceByMemberId.put(member.getMemberId(), evidence));
+      }
+    }
+    return move != null;
+  }
 
-    if (silentCheckCount >= MAX_SILENT_CHECKS) {
-      return Optional.of("no majority responds");
+  private void startMove(MemberReport leader, LeadershipMove decided) {
+    LOG.warn(
+        "{} passes its leadership to {}: {}",
+        leader.getMemberId(),
+        decided.getSuccessorId(),
+        decided.getReason());
+    move = decided;
+    moveDeadlineNanos =
+        sampler.getRunningNanos()
+            + (decided.getUrgent() ? URGENT_MOVE_TIMEOUT : PLANNED_MOVE_TIMEOUT).toNanos();
+    sampler.recordOutage(true);
+    engine.transferLeadership(term, decided);
+  }
+
+  boolean hasMoveTimedOut() {
+    return move != null && sampler.getRunningNanos() >= moveDeadlineNanos;
+  }
+
+  /** Packet loss and short bursts escape ten samples a second, so a long delay raises the rate. */
+  void recordOwnDelay(DelaySummary delay) {
+    if (delay.getPeakMs() >= LeadershipPolicy.MIN_DELAY_MILLIS) {
+      fastSamplingEndNanos = sampler.getRunningNanos() + FAST_SAMPLING_NANOS;
     }
-    if (stalledCheckCount >= MAX_STALLED_CHECKS && majorityCount > 1) {
-      return Optional.of("the disk has not completed the write of entry " + (flushIndex + 1));
+  }
+
+  long getSurveyNumber() {
+    return survey.getOpenNumber();
+  }
+
+  Optional<String> findEvidence(NodeId member) {
+    return Optional.ofNullable(evidenceByMemberId.get(member.value()));
+  }
+
+  void describeLeader(MemberReport.Builder report) {
+    report
+        .addAllDegradedIds(evidenceByMemberId.keySet())
+        .setFastSampling(sampler.getRunningNanos() < fastSamplingEndNanos);
+    if (move != null) {
+      report.setMove(move);
     }
-    return observation.appenderFailed()
-        ? Optional.of("replication to a follower has failed")
-        : Optional.empty();
   }
 }

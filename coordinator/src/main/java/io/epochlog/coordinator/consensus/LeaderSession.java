@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The commands of one term of leadership that await their commit. Confined to the loop. */
 final class LeaderSession {
+  static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration STEP_DOWN_TIMEOUT = Duration.ofSeconds(5);
 
   private record PendingCommand(CompletableFuture<byte[]> result, int sizeBytes) {}
@@ -54,14 +55,8 @@ final class LeaderSession {
     return info.isLeader() && info.getCurrentTerm() == term;
   }
 
-  /** Returns the last entry that this member has appended as a leader. */
-  long getLastAppendedIndex() {
-    return ((RatisStateMachine) division.getStateMachine()).getLastAppendedIndex();
-  }
-
-  /** Returns the last entry on this member's disk. */
-  long getFlushIndex() {
-    return division.getRaftLog().getFlushIndex();
+  long getTerm() {
+    return term;
   }
 
   CompletableFuture<byte[]> appendCommand(byte[] command) {
@@ -142,7 +137,7 @@ final class LeaderSession {
 
   /** Makes {@code successor} start an election. The future completes on any thread. */
   CompletableFuture<?> transferLeadership(NodeId successor) {
-    return requestTransfer(RaftPeerId.valueOf(successor.value()), LeadershipTransfer.TIMEOUT);
+    return requestTransfer(RaftPeerId.valueOf(successor.value()), TRANSFER_TIMEOUT);
   }
 
   private CompletableFuture<?> requestTransfer(@Nullable RaftPeerId successor, Duration timeout) {

@@ -10,7 +10,7 @@ import org.apache.ratis.server.protocol.TermIndex;
  * @param caughtUp the log holds every entry that the member may have acknowledged before its start
  * @param committedEntry an entry known to be committed; beyond {@code lastEntry} after disk damage
  */
-record MemberState(
+public record MemberState(
     long term, boolean leader, boolean caughtUp, TermIndex lastEntry, TermIndex committedEntry) {
   static MemberState fromMessage(RaftMemberState message) {
     return new MemberState(
@@ -31,11 +31,11 @@ record MemberState(
         .build();
   }
 
-  private static TermIndex convertPosition(RaftLogPosition position) {
+  static TermIndex convertPosition(RaftLogPosition position) {
     return TermIndex.valueOf(position.getTerm(), position.getIndex());
   }
 
-  private static RaftLogPosition convertPosition(TermIndex position) {
+  static RaftLogPosition convertPosition(TermIndex position) {
     return RaftLogPosition.newBuilder()
         .setTerm(position.getTerm())
         .setIndex(position.getIndex())

@@ -16,8 +16,9 @@ import org.apache.ratis.protocol.RaftPeer;
  * The members of the group and their addresses. The ids are fixed for the life of the group. The
  * addresses are not replicated, so each member's configuration may change them.
  */
-record Membership(NodeId self, ImmutableSortedMap<NodeId, String> addresses) {
-  Membership {
+public record Membership(NodeId self, ImmutableSortedMap<NodeId, String> addresses) {
+  /** Checks that {@code self} is a member. */
+  public Membership {
     Preconditions.checkArgument(
         addresses.containsKey(self),
         "node_id %s is not among the coordinators %s; add it to cluster.coordinators",

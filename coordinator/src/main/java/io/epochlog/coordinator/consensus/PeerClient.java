@@ -41,8 +41,12 @@ final class PeerClient {
 
   /** Sends a request without a payload. Must be called on the endpoint's loop. */
   CompletableFuture<RaftResponse> queryPeer(NodeId peer, RaftRequest.Kind kind, Duration timeout) {
-    return sendRequest(peer, createRequest(kind), new byte[0], timeout)
-        .thenApply(PeerReply::response);
+    return queryPeer(peer, createRequest(kind), timeout);
+  }
+
+  CompletableFuture<RaftResponse> queryPeer(
+      NodeId peer, RaftRequest.Builder request, Duration timeout) {
+    return sendRequest(peer, request, new byte[0], timeout).thenApply(PeerReply::response);
   }
 
   RaftRequest.Builder createRequest(RaftRequest.Kind kind) {
@@ -53,8 +57,8 @@ final class PeerClient {
   PeerReply callPeer(NodeId peer, RaftRequest.Builder request, MessageLite message)
       throws IOException {
     byte[] payload = message.toByteArray();
-    // Two seconds for the peer's fsync, and one more for each MiB.
-    Duration timeout = Duration.ofMillis(2000 + payload.length / 1024);
+    // Four seconds for the peer's fsyncs, and one more for each MiB.
+    Duration timeout = Duration.ofMillis(4000 + payload.length / 1024);
     CompletableFuture<PeerReply> reply =
         CompletableFuture.supplyAsync(
                 () -> sendRequest(peer, request, payload, timeout), endpoint.getLoop())

@@ -1,8 +1,8 @@
 package io.epochlog.coordinator.consensus;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import io.epochlog.core.id.NodeId;
-import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.core.runtime.TaskExecutor;
 import io.epochlog.core.storage.DurableFiles;
 import io.epochlog.rpc.Reply;
@@ -13,12 +13,15 @@ import io.epochlog.rpc.proto.RaftResponse;
 import io.epochlog.rpc.proto.Response;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -47,16 +50,9 @@ final class RaftMember {
   private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
   private static final int MAX_QUEUED_REQUESTS = 16;
 
-  /** What the parts of a member share. */
-  record Context(
-      Membership membership,
-      long bootId,
-      EventLoop loop,
-      RaftDirectory directory,
-      VoteGuard voteGuard,
-      StopSignal stopSignal) {}
-
-  private final Context context;
+  private final MemberContext context;
+  private final RaftDirectory directory;
+  private final StopSignal stopSignal;
   private final TaskExecutor executor;
   private final RatisTransport transport;
   private final RatisStateMachine stateMachine;
@@ -67,12 +63,16 @@ final class RaftMember {
   private volatile boolean caughtUp;
 
   RaftMember(
-      Context context,
+      MemberContext context,
+      RaftDirectory directory,
+      StopSignal stopSignal,
       TaskExecutor executor,
       RatisTransport transport,
       RatisStateMachine stateMachine,
       RaftOptions options) {
     this.context = context;
+    this.directory = directory;
+    this.stopSignal = stopSignal;
     this.executor = executor;
     this.transport = transport;
     this.stateMachine = stateMachine;
@@ -89,7 +89,7 @@ final class RaftMember {
   }
 
   boolean isStopped() {
-    return context.stopSignal().isStopped();
+    return stopSignal.isStopped();
   }
 
   /** Applies {@link JoinRule} and acts on its decision. The future completes on the loop. */
@@ -97,7 +97,7 @@ final class RaftMember {
     CompletableFuture<JoinRule.Decision> result = new CompletableFuture<>();
     submitStep(
         () -> {
-          boolean forced = Files.exists(context.directory().getForceJoinFile());
+          boolean forced = Files.exists(directory.getForceJoinFile());
           JoinRule.Decision decision =
               JoinRule.decideJoin(context.membership(), readState(), answers, forced);
           if (decision instanceof JoinRule.Join join) {
@@ -109,7 +109,6 @@ final class RaftMember {
   }
 
   private void joinGroup(JoinRule.Join join) throws IOException {
-    RaftDirectory directory = context.directory();
     if (Files.deleteIfExists(directory.getForceJoinFile())) {
       DurableFiles.syncDirectory(directory.getForceJoinFile().resolveSibling("."));
     }
@@ -144,8 +143,8 @@ final class RaftMember {
     }
   }
 
-  private MemberState readState() {
-    RaftDirectory directory = context.directory();
+  /** Returns the state without waiting for the request in progress. */
+  MemberState readState() {
     RaftServer.Division running = division;
     if (running == null) {
       return directory.getInitialState();
@@ -162,11 +161,50 @@ final class RaftMember {
         info.getCurrentTerm(), info.isLeader(), caughtUp, lastEntry, committedEntry);
   }
 
+  /**
+   * Starts an election without a pre-vote. Ratis's public method for that refuses a member whose
+   * log has no entry of its current term, as at the first start or after a failed election.
+   */
+  void startElection(long term) {
+    submitStep(
+        () -> {
+          RaftServer.Division running = getDivision();
+          synchronized (running) {
+            if (running.getInfo().isFollower() && running.getInfo().getCurrentTerm() == term) {
+              LOG.info("{} starts the election of term {}", context.membership().self(), term + 1);
+              changeToCandidate(running);
+            }
+          }
+        });
+  }
+
+  private static void changeToCandidate(RaftServer.Division running) throws IOException {
+    try {
+      Method method = running.getClass().getDeclaredMethod("changeToCandidate", boolean.class);
+      method.setAccessible(true);
+      method.invoke(running, true);
+    } catch (ReflectiveOperationException failure) {
+      throw new IOException(
+          "cannot start an election: " + Throwables.getRootCause(failure), failure);
+    }
+  }
+
+  OptionalLong sampleWriteNanos() {
+    return stateMachine
+        .getWriteTimer()
+        .sampleWriteNanos(Objects.requireNonNull(division).getRaftLog().getFlushIndex());
+  }
+
+  /** Returns the answer to {@code GET_TERM}, or fails if the member has not joined. */
+  RaftResponse.Builder reportTerm() {
+    return createResponse().setTerm(getDivision().getInfo().getCurrentTerm());
+  }
+
   /** Publishes a written snapshot, and deletes the entries that the previous one covers. */
   void publishSnapshot(TermIndex position, Runnable onPublished) {
     submitStep(
         () -> {
-          SnapshotStore snapshots = context.directory().getSnapshots();
+          SnapshotStore snapshots = directory.getSnapshots();
           // Keeping one interval of entries spares a follower that lags a little the snapshot.
           long purgeIndex = snapshots.getPosition().getIndex();
           if (!stateMachine.isRestoring()) {
@@ -179,11 +217,6 @@ final class RaftMember {
 
   /** Handles a request from a peer. Must be called on the loop, where the future completes. */
   CompletableFuture<Reply> handleRequest(RaftRequest request, byte[] payload) {
-    if (request.getKind() == RaftRequest.Kind.GET_TERM) {
-      long term = getDivision().getInfo().getCurrentTerm();
-      return CompletableFuture.completedFuture(
-          createReply(createResponse().setTerm(term), new byte[0]));
-    }
     if (queuedRequestCount.get() >= MAX_QUEUED_REQUESTS) {
       throw new RpcException(ErrorCode.OVERLOADED, "Raft requests are waiting for the disk");
     }
@@ -205,7 +238,7 @@ final class RaftMember {
                 requestVote(
                     running, RequestVoteRequestProto.parseFrom(payload), request.getVoteToken());
             case APPEND_ENTRIES ->
-                running.appendEntries(AppendEntriesRequestProto.parseFrom(payload));
+                appendEntries(running, AppendEntriesRequestProto.parseFrom(payload));
             case INSTALL_SNAPSHOT ->
                 installSnapshot(running, InstallSnapshotRequestProto.parseFrom(payload));
             case START_LEADER_ELECTION ->
@@ -219,9 +252,22 @@ final class RaftMember {
     }
   }
 
+  private AppendEntriesReplyProto appendEntries(
+      RaftServer running, AppendEntriesRequestProto request) throws IOException {
+    if (request.getEntriesCount() > 0) {
+      stateMachine.getWriteTimer().startWrite(request.getEntriesList().getLast().getIndex());
+    }
+    try {
+      return running.appendEntries(request);
+    } finally {
+      stateMachine.getWriteTimer().finishWrite();
+    }
+  }
+
   private Reply reportState(NodeId peer, long peerBootId) {
     context.voteGuard().recordPeerStart(peer, peerBootId);
     if (!transport.getLink(peer).announceBoot(peerBootId)) {
+      transport.getLink(peer).sendHeartbeat(true);
       throw new RpcException(
           ErrorCode.UNAVAILABLE, "the leader still counts acknowledgements of the previous boot");
     }
@@ -252,9 +298,7 @@ final class RaftMember {
     }
     InstallSnapshotReplyProto reply = running.installSnapshot(request);
     // The reply acknowledges the snapshot, so it waits for the fsync.
-    context
-        .stopSignal()
-        .runAndWait(Runnable::run, context.directory().getSnapshots()::adoptNewestFile);
+    stopSignal.runAndWait(Runnable::run, directory.getSnapshots()::adoptNewestFile);
     return reply;
   }
 
@@ -279,7 +323,7 @@ final class RaftMember {
   }
 
   private void submitStep(StopSignal.Step step) {
-    context.stopSignal().submitStep(executor, step);
+    stopSignal.submitStep(executor, step);
   }
 
   /** Closes Ratis after the request in progress. The future completes on the executor. */
@@ -287,7 +331,7 @@ final class RaftMember {
     return CompletableFuture.runAsync(
         () -> {
           // The server closes its division asynchronously, so the division is closed first.
-          IOUtils.cleanup(LOG, division, server, context.directory());
+          IOUtils.cleanup(LOG, division, server, directory);
         },
         executor);
   }

@@ -5,8 +5,7 @@ import java.time.Duration;
 /**
  * Settings of a {@link RatisLog}.
  *
- * @param electionTimeout the shortest silence of a leader after which a follower starts an
- *     election. Heartbeats are sent at half of it, and a failover takes one to three times as long.
+ * @param electionTimeout the shortest silence of a leader after which the followers replace it
  * @param snapshotThresholdBytes the log growth that causes a snapshot, unless the last snapshot was
  *     larger, in which case its size applies
  * @param segmentBytes the size of a log file, which is the unit of compaction and caching. Starting
@@ -15,7 +14,7 @@ import java.time.Duration;
 public record RaftOptions(Duration electionTimeout, long snapshotThresholdBytes, int segmentBytes) {
   /** See journal/coordinator-consensus.md for the measurements behind these values. */
   public static final RaftOptions DEFAULTS =
-      new RaftOptions(Duration.ofMillis(350), 16 << 20, 16 << 20);
+      new RaftOptions(Duration.ofMillis(500), 16 << 20, 16 << 20);
 
   /** The largest command that {@link ReplicatedLog#appendCommand} accepts. */
   public static final int MAX_COMMAND_BYTES = 8 << 20;
@@ -29,7 +28,16 @@ public record RaftOptions(Duration electionTimeout, long snapshotThresholdBytes,
   /** The cost of a log entry beyond its command, so that many small ones also reach a limit. */
   static final int ENTRY_OVERHEAD_BYTES = 1024;
 
-  Duration getMaxElectionTimeout() {
-    return electionTimeout.multipliedBy(3).dividedBy(2);
+  /**
+   * Raft's own timeouts are this many election timeouts, because they must cover several fsyncs.
+   */
+  static final int FALLBACK_TIMEOUT_FACTOR = 6;
+
+  /**
+   * Returns the shortest timeout of Raft itself, which applies if {@link GroupMonitor} does not
+   * act.
+   */
+  public Duration getFallbackTimeout() {
+    return electionTimeout.multipliedBy(FALLBACK_TIMEOUT_FACTOR);
   }
 }

@@ -10,9 +10,13 @@ import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RequestHandler;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.LeadershipMove;
+import io.epochlog.rpc.proto.MemberReport;
 import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.RaftRequest;
+import io.epochlog.rpc.proto.RaftResponse;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.RpcError;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -23,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -43,8 +48,10 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
-  private record Leadership(
-      LeaderSession session, LeadershipConfirmer confirmer, LeaderMonitor monitor) {}
+  /** Below half of the election timeout of a member that sends no reports. */
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(170);
+
+  private record Leadership(LeaderSession session, LeadershipConfirmer confirmer) {}
 
   private final Membership membership;
   private final String groupId;
@@ -55,7 +62,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
   private final RatisTransport transport;
   private final RaftMember member;
   private final GroupJoiner joiner;
-  private final LeadershipTransfer transfer;
+  private final GroupMonitor monitor;
   private final SnapshotScheduler snapshotScheduler;
   private final TaskExecutor submitExecutor;
   private @Nullable ReplicatedStateMachine stateMachine;
@@ -81,22 +88,36 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
     loop = endpoint.getLoop();
     RaftDirectory directory = new RaftDirectory(membership, dataDirectory);
     SnapshotStore snapshots = directory.getSnapshots();
-    long bootId = runtime.createRandom().nextLong();
-    VoteGuard voteGuard = new VoteGuard(runtime.createRandom());
-    peers = new PeerClient(membership, endpoint, bootId);
-    // Heartbeats have their own loop, so that a busy leader does not cause an election.
-    PeerClient ratisPeers = new PeerClient(membership, runtime.createEndpoint("raft"), bootId);
+    MemberContext context = MemberContext.create(membership, runtime, loop);
+    peers = new PeerClient(membership, endpoint, context.bootId());
+    monitor =
+        new GroupMonitor(
+            context,
+            runtime,
+            new Engine(),
+            new ProcessCpuMeter(runtime.createExecutor("cpu-probe", 1)),
+            options.electionTimeout());
+    // Replication has its own loop, so that it does not wait for a busy leader.
+    PeerClient ratisPeers =
+        new PeerClient(membership, runtime.createEndpoint("raft"), context.bootId());
     transport =
-        new RatisTransport(membership, ratisPeers, voteGuard, snapshots, stopSignal::reportFailure);
+        new RatisTransport(
+            membership,
+            ratisPeers,
+            context.voteGuard(),
+            snapshots,
+            peer -> monitor.findReport(peer).isPresent(),
+            stopSignal::reportFailure);
     member =
         new RaftMember(
-            new RaftMember.Context(membership, bootId, loop, directory, voteGuard, stopSignal),
+            context,
+            directory,
+            stopSignal,
             runtime.createExecutor("raft-member", 1),
             transport,
             new RatisStateMachine(loop, directory, new LogListener(), stopSignal),
             options);
-    joiner = new GroupJoiner(membership, loop, peers, member, directory);
-    transfer = new LeadershipTransfer(membership, transport, peers, voteGuard);
+    joiner = new GroupJoiner(membership, loop, peers, member, directory, monitor::start);
     snapshotScheduler =
         new SnapshotScheduler(
             loop,
@@ -159,6 +180,18 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
     return membership.addresses().keySet().stream().map(this::getMemberStatus).toList();
   }
 
+  @Override
+  public Optional<String> describeMove() {
+    return monitor.describeMove();
+  }
+
+  /** Returns the handler of the server, which passes other requests to {@code coordinator}. */
+  public RequestHandler routeRequests(RequestHandler coordinator) {
+    RequestHandler observed = monitor.observeRequests(coordinator);
+    return (request, payload) ->
+        (request.hasRaft() ? this : observed).handleRequest(request, payload);
+  }
+
   /** Returns why this member cannot take part in a commit, or an empty string if it can. */
   public String findProblem() {
     return joiner
@@ -170,17 +203,21 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
     String error;
     if (id.equals(membership.self())) {
       error = joiner.findWaitReason().orElse("");
-    } else if (!transport.getLink(id).hasResponded(options.electionTimeout().multipliedBy(4))) {
+    } else if (monitor.findReport(id).isEmpty()
+        || !transport.getLink(id).hasResponded(options.getFallbackTimeout())) {
       error = "no response to heartbeats";
     } else {
-      error = transport.getLink(id).isCaughtUp() ? "" : "catching up";
+      boolean reportsCaughtUp =
+          monitor.findReport(id).filter(report -> report.getState().getCaughtUp()).isPresent();
+      error = reportsCaughtUp && transport.getLink(id).isCaughtUp() ? "" : "catching up";
     }
     return NodeStatus.newBuilder()
         .setId(id.value())
         .setRole("coordinator")
         .setState(error.isEmpty() ? "up" : "down")
         .setAddress(membership.getAddress(id))
-        .setError(error)
+        .setError(
+            error.isEmpty() ? monitor.findEvidence(id).map("degraded: "::concat).orElse("") : error)
         .build();
   }
 
@@ -198,16 +235,22 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
           "a request for %s reached %s of the group %s; make cluster.coordinators agree"
               .formatted(request.getReceiverId(), membership.self(), membership.addresses()));
     }
-    return request.getKind() == RaftRequest.Kind.START_LEADER_ELECTION
-        ? transfer.fetchVoteTokens().thenCompose(_ -> member.handleRequest(request, message))
-        : member.handleRequest(request, message);
+    if (request.getKind() != RaftRequest.Kind.GET_TERM) {
+      return member.handleRequest(request, message);
+    }
+    RaftResponse.Builder response = member.reportTerm();
+    if (request.hasReport()) {
+      response.setReport(monitor.exchangeReports(request));
+    }
+    return CompletableFuture.completedFuture(
+        new Reply(Response.newBuilder().setRaft(response).build()));
   }
 
   private void checkHealth() {
     if (stopSignal.isStopped()) {
       return;
     }
-    loop.schedule(options.electionTimeout().dividedBy(2), this::checkHealth);
+    loop.schedule(CHECK_INTERVAL, this::checkHealth);
     if (member.findDivision().filter(division -> !division.getInfo().isAlive()).isPresent()) {
       stopSignal.reportFailure(new IOException("Ratis has closed itself after the error above"));
     } else if (leadership != null) {
@@ -216,19 +259,15 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
   }
 
   private void checkLeader(Leadership current) {
-    List<FollowerLink> links = membership.getPeers().stream().map(transport::getLink).toList();
-    LeaderSession session = current.session();
-    LeaderMonitor.Observation observation =
-        new LeaderMonitor.Observation(
-            (int)
-                links.stream().filter(link -> link.hasResponded(options.electionTimeout())).count(),
-            links.stream().anyMatch(FollowerLink::hasReplacedAppender),
-            session.getLastAppendedIndex(),
-            session.getFlushIndex());
-    Optional<String> reason = current.monitor().findStepDownReason(observation);
-    if (reason.isPresent()) {
-      LOG.warn("{} steps down: {}", membership.self(), reason.get());
-      session.requestStepDown();
+    for (NodeId peer : membership.getPeers()) {
+      FollowerLink link = transport.getLink(peer);
+      if (link.hasReplacedAppender()) {
+        LOG.warn("{} steps down: replication to {} has failed", membership.self(), peer);
+        current.session().requestStepDown();
+      }
+      boolean sendsReports =
+          monitor.findReport(peer).filter(MemberReport::hasNetworkDelay).isPresent();
+      stopSignal.runStep(() -> link.sendHeartbeat(!sendsReports));
     }
   }
 
@@ -266,7 +305,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
     }
     CompletableFuture.supplyAsync(this::startTransfer, loop)
         .thenCompose(outcome -> outcome.thenRun(() -> {}))
-        .orTimeout(LeadershipTransfer.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .orTimeout(LeaderSession.TRANSFER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .exceptionally(
             failure -> {
               LOG.info(
@@ -280,7 +319,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
 
   private CompletableFuture<?> startTransfer() {
     Leadership current = leadership;
-    Optional<NodeId> successor = transfer.findSuccessor(options.electionTimeout());
+    Optional<NodeId> successor = monitor.findSuccessor();
     if (current == null || successor.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -296,8 +335,66 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
   }
 
   private CompletableFuture<Void> stopMember() {
+    monitor.stop();
     loop.execute(this::stopLeading);
     return member.closeServer();
+  }
+
+  private final class Engine implements RaftEngine {
+    @Override
+    public MemberState readState() {
+      return member.readState();
+    }
+
+    @Override
+    public boolean isCandidate() {
+      return member.findDivision().filter(division -> division.getInfo().isCandidate()).isPresent();
+    }
+
+    @Override
+    public OptionalLong sampleWriteNanos() {
+      return member.sampleWriteNanos();
+    }
+
+    @Override
+    public void startElection(long term) {
+      member.startElection(term);
+    }
+
+    @Override
+    public void transferLeadership(long term, LeadershipMove move) {
+      Runnable transfer =
+          () ->
+              findSession(term)
+                  .ifPresent(
+                      session -> session.transferLeadership(new NodeId(move.getSuccessorId())));
+      loop.execute(
+          move.getUrgent()
+              ? transfer
+              : () -> getStateMachine().prepareHandover().thenRun(transfer));
+    }
+
+    @Override
+    public void stepDown(long term) {
+      loop.execute(
+          () -> {
+            if (findSession(term).isPresent()) {
+              stopLeading();
+            }
+            // A leader has no session until its first entry is committed.
+            member
+                .findDivision()
+                .ifPresent(
+                    division ->
+                        new LeaderSession(term, division, loop, submitExecutor).requestStepDown());
+          });
+    }
+
+    private Optional<LeaderSession> findSession(long term) {
+      return Optional.ofNullable(leadership)
+          .map(Leadership::session)
+          .filter(session -> session.getTerm() == term);
+    }
   }
 
   private final class LogListener implements RatisStateMachine.Listener {
@@ -332,8 +429,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
             new Leadership(
                 session,
                 new LeadershipConfirmer(
-                    term, firstEntry.getIndex(), membership, peers, commitIndex),
-                new LeaderMonitor(membership.getMajorityCount()));
+                    term, firstEntry.getIndex(), membership, peers, commitIndex));
         getStateMachine().startLeading();
       }
     }

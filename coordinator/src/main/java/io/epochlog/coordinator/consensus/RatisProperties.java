@@ -32,22 +32,21 @@ final class RatisProperties {
   }
 
   private static void setTimeouts(RaftProperties properties, RaftOptions options) {
-    Duration timeout = options.electionTimeout();
-    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, convertDuration(timeout));
-    RaftServerConfigKeys.Rpc.setTimeoutMax(
-        properties, convertDuration(options.getMaxElectionTimeout()));
-    // A short first timeout speeds up a cold start, and the pre-vote protects a live leader from
-    // it.
+    // GroupMonitor starts the elections and ends a leadership, long before these timeouts do.
+    TimeDuration minimum = convertDuration(options.getFallbackTimeout());
+    TimeDuration maximum =
+        convertDuration(options.getFallbackTimeout().multipliedBy(3).dividedBy(2));
+    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, minimum);
+    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, maximum);
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, minimum);
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, maximum);
     RaftServerConfigKeys.LeaderElection.setPreVote(properties, true);
-    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(
-        properties, convertDuration(timeout.dividedBy(5)));
-    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, convertDuration(timeout));
     // The delay between attempts to reach a follower that is down.
-    RaftServerConfigKeys.Rpc.setSleepTime(properties, convertDuration(timeout.dividedBy(5)));
+    RaftServerConfigKeys.Rpc.setSleepTime(
+        properties, convertDuration(options.electionTimeout().dividedBy(5)));
     // By default a leader that lost its majority is no candidate for 10 s, even with the best log.
-    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
-        properties, convertDuration(timeout.multipliedBy(2)));
-    // By default a server closes itself for good after a pause of 60 s.
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, minimum);
+    // By default a server closes itself permanently after a pause of 60 s.
     RaftServerConfigKeys.setCloseThreshold(properties, convertDuration(Duration.ofDays(36_500)));
   }
 

@@ -46,8 +46,8 @@ final class RatisStateMachine extends BaseStateMachine {
   private final RaftDirectory directory;
   private final Listener listener;
   private final StopSignal stopSignal;
+  private final WriteTimer writeTimer = new WriteTimer();
   private volatile boolean paused;
-  private volatile long lastAppendedIndex;
 
   /** Confined to the thread that applies entries. */
   private TermIndex configurationEntry = TermIndex.INITIAL_VALUE;
@@ -112,13 +112,12 @@ final class RatisStateMachine extends BaseStateMachine {
       throw new StateMachineException(
           "a command of term " + command.term() + " arrived in term " + term, false);
     }
-    lastAppendedIndex = getDivision().getRaftLog().getNextIndex();
+    writeTimer.startWrite(getDivision().getRaftLog().getNextIndex());
     return transaction;
   }
 
-  /** Unlike the log's own method, this takes no lock that a stalled disk could hold. */
-  long getLastAppendedIndex() {
-    return lastAppendedIndex;
+  WriteTimer getWriteTimer() {
+    return writeTimer;
   }
 
   @Override
@@ -153,7 +152,6 @@ final class RatisStateMachine extends BaseStateMachine {
   @Override
   public void notifyLeaderReady() {
     TermIndex entry = configurationEntry;
-    lastAppendedIndex = entry.getIndex();
     stopSignal.submitStep(loop, () -> listener.startLeading(getDivision(), entry));
   }
 

@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -47,6 +48,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
   private final PeerClient peers;
   private final VoteGuard voteGuard;
   private final SnapshotStore snapshots;
+  private final Predicate<NodeId> isConnected;
   private final Consumer<Throwable> onFailure;
   private final ImmutableMap<NodeId, FollowerLink> links;
 
@@ -55,7 +57,9 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
       PeerClient peers,
       VoteGuard voteGuard,
       SnapshotStore snapshots,
+      Predicate<NodeId> isConnected,
       Consumer<Throwable> onFailure) {
+    this.isConnected = isConnected;
     this.peers = peers;
     this.voteGuard = voteGuard;
     this.snapshots = snapshots;
@@ -74,6 +78,10 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
       throw new IOException("this member has not caught up, so it is not a candidate");
     }
     NodeId peer = getReceiver(request.getServerRequest());
+    if (!request.getPreVote() && !isConnected.test(peer)) {
+      // After a split vote, the candidate would wait for this reply before it tries again.
+      throw new IOException(peer + " is not connected");
+    }
     RaftRequest.Builder header = peers.createRequest(RaftRequest.Kind.REQUEST_VOTE);
     if (!request.getPreVote()) {
       header.setVoteToken(voteGuard.getElectionToken(peer, request.getCandidateTerm()));

@@ -24,4 +24,9 @@ public interface ReplicatedLog {
 
   /** Describes each member of the group, as the leader sees it. */
   List<NodeStatus> getMemberStatuses();
+
+  /** Returns why the previous leader passed its leadership on, if it was degraded. */
+  default Optional<String> describeMove() {
+    return Optional.empty();
+  }
 }

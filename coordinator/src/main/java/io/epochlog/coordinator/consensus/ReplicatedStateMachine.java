@@ -3,6 +3,7 @@ package io.epochlog.coordinator.consensus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.concurrent.CompletableFuture;
 
 /** The consumer of a {@link ReplicatedLog}. Every method is called on the coordinator's loop. */
 public interface ReplicatedStateMachine {
@@ -17,6 +18,11 @@ public interface ReplicatedStateMachine {
 
   /** This node leads, and has applied every command of earlier leaders. */
   void startLeading();
+
+  /** Completes once a change of leader would delay no checkpoint, or after about a second. */
+  default CompletableFuture<Void> prepareHandover() {
+    return CompletableFuture.completedFuture(null);
+  }
 
   /** This node no longer leads. Called between any two calls of {@link #startLeading}. */
   void stopLeading();

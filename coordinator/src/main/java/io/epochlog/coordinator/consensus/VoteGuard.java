@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Those peers change their tokens when they answer, and a vote is granted only against a token that
  * the candidate knew before its election began, so that election can no longer succeed.
  */
-final class VoteGuard {
+public final class VoteGuard {
   private final RandomGenerator random;
   private final Map<NodeId, Long> peerBootIds = new HashMap<>();
   private final Map<NodeId, Long> peerTokens = new HashMap<>();
@@ -42,6 +42,11 @@ final class VoteGuard {
   /** Returns whether a log that ends at {@code lastEntry} is complete enough to lead. */
   synchronized boolean reachesMinimumEntry(TermIndex lastEntry) {
     return minimumEntry != null && lastEntry.compareTo(minimumEntry) >= 0;
+  }
+
+  /** Returns the later of {@code lastEntry} and the minimum entry. */
+  synchronized TermIndex raiseToMinimumEntry(TermIndex lastEntry) {
+    return minimumEntry == null ? lastEntry : Comparators.max(minimumEntry, lastEntry);
   }
 
   /** Returns whether Ratis may consider {@code request}, which carried {@code token}. */

@@ -1,0 +1,465 @@
+package io.epochlog.coordinator.consensus;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import io.epochlog.core.id.NodeId;
+import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.rpc.Endpoint;
+import io.epochlog.rpc.NodeRuntime;
+import io.epochlog.rpc.Reply;
+import io.epochlog.rpc.RequestHandler;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.DelaySummary;
+import io.epochlog.rpc.proto.Empty;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.LeadershipMove;
+import io.epochlog.rpc.proto.MemberReport;
+import io.epochlog.rpc.proto.ProbeLeaderRequest;
+import io.epochlog.rpc.proto.RaftMemberState;
+import io.epochlog.rpc.proto.RaftRequest;
+import io.epochlog.rpc.proto.RaftResponse;
+import io.epochlog.rpc.proto.Response;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToIntFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Exchanges {@link MemberReport}s with the peers, starts elections and ends a degraded leadership.
+ * Thread-safe.
+ *
+ * <p>Raft's own heartbeats wait for fsyncs, so their timeouts are long and only a fallback. Reports
+ * have their own loop and connections and touch no disk. A member without a connected leader
+ * nominates one, and a member that a majority nominates starts an election. That replaces the
+ * pre-vote, and needs no random delay.
+ */
+public final class GroupMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupMonitor.class);
+
+  /** Ticks are jittered, so that samples have no fixed offset from the barriers. */
+  private static final long MIN_TICK_NANOS = Duration.ofMillis(45).toNanos();
+
+  private static final long MAX_TICK_NANOS = Duration.ofMillis(55).toNanos();
+  private static final int FAST_SAMPLING_FACTOR = 5;
+  private static final long REPORT_INTERVAL_NANOS = 2 * MIN_TICK_NANOS;
+
+  /** After this silence both ends of a link send reports, so a dead peer's refusal is seen. */
+  private static final long LATE_REPORT_NANOS = Duration.ofMillis(140).toNanos();
+
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
+
+  private final Membership membership;
+  private final PeerClient peers;
+  private final EventLoop loop;
+  private final RaftEngine engine;
+  private final VoteGuard voteGuard;
+  private final RandomGenerator random;
+  private final MemberSampler sampler;
+  private final long electionTimeoutNanos;
+  private final ImmutableMap<NodeId, PeerSession> sessions;
+  private final ProbeCounter searchingNodes = new ProbeCounter(Duration.ofMillis(500));
+  private final ProbeCounter reachedNodes = new ProbeCounter(ReachSurvey.DURATION.plusMillis(200));
+  private @Nullable LeaderMonitor leaderMonitor;
+  private MemberReport ownReport = MemberReport.getDefaultInstance();
+  private MemberReport broadcastReport = MemberReport.getDefaultInstance();
+  private MemberReport lastLeaderReport = MemberReport.getDefaultInstance();
+  private String moveDescription = "";
+  private long term = -1;
+  private long resignedTerm = -1;
+  private long termChangeNanos;
+  private long electionStartNanos;
+  private long lastMajorityActiveNanos;
+  private boolean fastSampling;
+  private boolean stopped;
+  private volatile long surveyNumber;
+
+  /** Creates a monitor that sends its reports through a new endpoint of {@code runtime}. */
+  public GroupMonitor(
+      MemberContext context,
+      NodeRuntime runtime,
+      RaftEngine engine,
+      CpuMeter cpu,
+      Duration electionTimeout) {
+    Endpoint endpoint = runtime.createEndpoint("raft-reports");
+    this.engine = engine;
+    membership = context.membership();
+    voteGuard = context.voteGuard();
+    peers = new PeerClient(membership, endpoint, context.bootId());
+    loop = endpoint.getLoop();
+    random = runtime.createRandom();
+    sampler = new MemberSampler(context.loop(), engine, cpu);
+    electionTimeoutNanos = electionTimeout.toNanos();
+    sessions = Maps.toMap(membership.getPeers(), _ -> new PeerSession());
+    termChangeNanos =
+        loop.getNanoTime() - RaftOptions.FALLBACK_TIMEOUT_FACTOR * electionTimeoutNanos;
+    electionStartNanos = termChangeNanos;
+  }
+
+  /** Starts the reports, once the member has joined. */
+  public void start() {
+    long dueNanos = loop.getNanoTime();
+    loop.execute(() -> runTick(dueNanos));
+  }
+
+  /** Ends the reports and the elections. */
+  public synchronized void stop() {
+    stopped = true;
+  }
+
+  /** Records the report in {@code request}, and returns this member's. */
+  public synchronized MemberReport exchangeReports(RaftRequest request) {
+    NodeId peer = new NodeId(request.getSenderId());
+    if (request.hasRoundTripMs()) {
+      getSession(peer)
+          .getRoundTrips()
+          .recordDelay(loop.getNanoTime(), TimeUnit.MILLISECONDS.toNanos(request.getRoundTripMs()));
+    }
+    recordReport(peer, request.getBootId(), request.getReport());
+    return ownReport;
+  }
+
+  /** Returns a handler that counts the probes for {@code coordinator} and announces surveys. */
+  public RequestHandler observeRequests(RequestHandler coordinator) {
+    return (request, payload) -> {
+      if (request.hasProbeLeader()) {
+        recordProbe(request.getProbeLeader());
+      }
+      if (request.getProbeLeader().getSurvey()) {
+        payload.release();
+        return CompletableFuture.completedFuture(
+            new Reply(Response.newBuilder().setEmpty(Empty.getDefaultInstance()).build()));
+      }
+      CompletableFuture<Reply> reply = coordinator.handleRequest(request, payload);
+      return request.hasPollAssignments() || request.hasBlobHeartbeat()
+          ? reply.thenApply(this::announceSurvey)
+          : reply;
+    };
+  }
+
+  /** Returns why {@code member} is degraded, if it is and this member leads. */
+  public synchronized Optional<String> findEvidence(NodeId member) {
+    return leaderMonitor == null ? Optional.empty() : leaderMonitor.findEvidence(member);
+  }
+
+  /** Describes the move that made this member the leader, if one did. */
+  public synchronized Optional<String> describeMove() {
+    updateState();
+    return moveDescription.isEmpty() ? Optional.empty() : Optional.of(moveDescription);
+  }
+
+  /** Returns the follower that should lead when this leader stops. */
+  public synchronized Optional<NodeId> findSuccessor() {
+    return LeadershipPolicy.chooseSuccessor(listConnectedPeers()).map(NodeId::new);
+  }
+
+  /** Returns the last report of {@code peer}, if the link works in both directions. */
+  synchronized Optional<MemberReport> findReport(NodeId peer) {
+    return Optional.of(getSession(peer)).filter(this::isConnected).map(PeerSession::getReport);
+  }
+
+  private Reply announceSurvey(Reply reply) {
+    long number = surveyNumber;
+    return number == 0
+        ? reply
+        : new Reply(reply.response().toBuilder().setSurveyNumber(number).build(), reply.payload());
+  }
+
+  private synchronized void recordProbe(ProbeLeaderRequest probe) {
+    if (!probe.getSurvey()) {
+      searchingNodes.recordProbe(sampler.getActiveNanos(), probe);
+    }
+    if (probe.getPreviousAnswered()) {
+      reachedNodes.recordProbe(sampler.getActiveNanos(), probe);
+    }
+  }
+
+  private synchronized void runTick(long dueNanos) {
+    if (stopped) {
+      return;
+    }
+    long nowNanos = loop.getNanoTime();
+    long delayNanos =
+        random.nextLong(MIN_TICK_NANOS, MAX_TICK_NANOS) / (fastSampling ? FAST_SAMPLING_FACTOR : 1);
+    loop.schedule(Duration.ofNanos(delayNanos), () -> runTick(nowNanos + delayNanos));
+    sampler.takeSamples(dueNanos);
+    List<MemberReport> members = updateState();
+    boolean hasMajority = members.size() >= membership.getMajorityCount();
+    sampler.recordOutage(!hasMajority || nowNanos - dueNanos >= electionTimeoutNanos);
+    if (hasMajority || leaderMonitor == null) {
+      lastMajorityActiveNanos = sampler.getActiveNanos();
+    }
+    if (leaderMonitor != null && !sessions.isEmpty()) {
+      checkLeadership(leaderMonitor, members);
+    }
+    sendReports();
+  }
+
+  private void checkLeadership(LeaderMonitor monitor, List<MemberReport> members) {
+    if (monitor.checkMembers(members)) {
+      updateState();
+    }
+    surveyNumber = monitor.getSurveyNumber();
+    monitor.recordOwnDelay(ownReport.getDiskDelay());
+    monitor.recordOwnDelay(ownReport.getCpuDelay());
+    for (PeerSession session : sessions.values()) {
+      if (isConnected(session)
+          && session.getReport().getNetworkDelay().getPeakMs()
+              < LeadershipPolicy.MIN_DELAY_MILLIS) {
+        monitor.recordOwnDelay(session.getRoundTrips().getSummary());
+      }
+    }
+    if (members.stream()
+        .anyMatch(member -> member.getState().getLeader() && member.getState().getTerm() > term)) {
+      resignLeadership("another member leads in a higher term");
+    } else if (sampler.getActiveNanos() - lastMajorityActiveNanos >= electionTimeoutNanos) {
+      resignLeadership("no majority responds");
+    } else if (monitor.hasMoveTimedOut()) {
+      resignLeadership("the transfer of the leadership has timed out");
+    }
+  }
+
+  /** The peers learn of it at once, even if a stalled disk keeps Raft from stepping down. */
+  private void resignLeadership(String reason) {
+    LOG.warn("{} steps down: {}", membership.self(), reason);
+    resignedTerm = term;
+    engine.stepDown(term);
+    updateState();
+  }
+
+  /** Renews this member's report, and returns it followed by those of the connected peers. */
+  private List<MemberReport> updateState() {
+    if (stopped) {
+      return List.of(ownReport);
+    }
+    List<MemberReport> members = listConnectedPeers();
+    MemberReport.Builder report = createReport();
+    members.addFirst(report.build());
+    Optional<MemberReport> leader =
+        members.stream()
+            .filter(member -> member.getState().getLeader() && member.getState().getTerm() >= term)
+            .findFirst();
+    fastSampling = leader.isPresent() && leader.get().getFastSampling();
+    if (leader.isPresent()) {
+      lastLeaderReport = leader.get();
+      if (leaderMonitor == null
+          && lastLeaderReport.getCpuDelay().getSustainedMs() >= LeadershipPolicy.MIN_DELAY_MILLIS) {
+        sampler.probeProcessor();
+      }
+    } else if (report.getCandidate()
+        || loop.getNanoTime() - termChangeNanos >= electionTimeoutNanos) {
+      // A new term shows an election in progress, which gets one timeout to finish.
+      members.set(0, report.setNomineeId(nominateMember(members)).build());
+    }
+    ownReport = members.getFirst();
+    return members;
+  }
+
+  private String nominateMember(List<MemberReport> members) {
+    String self = membership.self().value();
+    List<MemberReport> voters =
+        members.stream()
+            .filter(member -> member.getMemberId().equals(self) || !member.getNomineeId().isEmpty())
+            .toList();
+    Optional<String> nominee =
+        LeadershipPolicy.chooseNominee(voters, membership.getMajorityCount());
+    long nominationCount =
+        1 + voters.stream().filter(voter -> voter.getNomineeId().equals(self)).count();
+    if (nominee.equals(Optional.of(self))
+        && nominationCount >= membership.getMajorityCount()
+        && loop.getNanoTime() - electionStartNanos >= electionTimeoutNanos) {
+      electionStartNanos = loop.getNanoTime();
+      engine.startElection(term);
+    }
+    return nominee.orElse(self);
+  }
+
+  private MemberReport.Builder createReport() {
+    MemberState state = engine.readState();
+    boolean leading = state.leader() && state.term() != resignedTerm;
+    updateRole(state.term(), leading);
+    long activeNanos = sampler.getActiveNanos();
+    MemberReport.Builder report =
+        MemberReport.newBuilder()
+            .setMemberId(membership.self().value())
+            .setSequenceNumber(ownReport.getSequenceNumber() + 1)
+            .setState(state.toMessage().toBuilder().setLeader(leading))
+            .setRequiredEntry(
+                MemberState.convertPosition(voteGuard.raiseToMinimumEntry(state.lastEntry())))
+            .setVoteToken(voteGuard.getOwnToken())
+            .setCandidate(
+                engine.isCandidate()
+                    && loop.getNanoTime() - termChangeNanos
+                        < RaftOptions.FALLBACK_TIMEOUT_FACTOR * electionTimeoutNanos)
+            .setDegraded(lastLeaderReport.getDegradedIdsList().contains(membership.self().value()))
+            .setNetworkDelay(summarizeLinks())
+            .setSearchingNodes(searchingNodes.countNodes(activeNanos));
+    if (activeNanos > ReachSurvey.DURATION.toNanos()) {
+      report.setReachedNodes(reachedNodes.countNodes(activeNanos));
+    }
+    sessions.forEach(
+        (peer, session) -> {
+          if (session.getSilenceNanos(activeNanos) < getTimeoutNanos()) {
+            report.addHeardIds(peer.value());
+          }
+        });
+    sampler.describeMember(report);
+    if (leaderMonitor != null) {
+      leaderMonitor.describeLeader(report);
+    }
+    return report;
+  }
+
+  private void updateRole(long newTerm, boolean leading) {
+    if (newTerm != term || !leading) {
+      leaderMonitor = null;
+      surveyNumber = 0;
+    }
+    if (newTerm != term && term >= 0) {
+      termChangeNanos = loop.getNanoTime();
+      searchingNodes.clearProbes();
+    }
+    term = newTerm;
+    if (leading && leaderMonitor == null) {
+      LeadershipMove move = lastLeaderReport.getMove();
+      leaderMonitor = new LeaderMonitor(term, engine, sampler, move.getDelayMs(), random);
+      moveDescription =
+          lastLeaderReport.hasMove()
+              ? lastLeaderReport.getMemberId() + " gave up the leadership: " + move.getReason()
+              : "";
+    }
+  }
+
+  /** Returns the delays of the link that this member would wait for to reach a majority. */
+  private DelaySummary summarizeLinks() {
+    List<DelaySummary> links =
+        sessions.values().stream()
+            .filter(this::isConnected)
+            .map(session -> session.getRoundTrips().getSummary())
+            .toList();
+    return DelaySummary.newBuilder()
+        .setCurrentMs(selectMajorityDelay(links, DelaySummary::getCurrentMs))
+        .setSustainedMs(selectMajorityDelay(links, DelaySummary::getSustainedMs))
+        .setPeakMs(selectMajorityDelay(links, DelaySummary::getPeakMs))
+        .build();
+  }
+
+  private int selectMajorityDelay(List<DelaySummary> links, ToIntFunction<DelaySummary> measure) {
+    return links.stream()
+        .mapToInt(measure)
+        .sorted()
+        .limit(membership.getMajorityCount() - 1L)
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * Returns the election timeout, which grows while even the best links of this member are slow.
+   */
+  private long getTimeoutNanos() {
+    long peakNanos = TimeUnit.MILLISECONDS.toNanos(ownReport.getNetworkDelay().getPeakMs());
+    return electionTimeoutNanos + 2 * Math.min(peakNanos, electionTimeoutNanos);
+  }
+
+  private boolean isConnected(PeerSession session) {
+    return session.getDisconnectedNanos(sampler.getActiveNanos()) < getTimeoutNanos();
+  }
+
+  private List<MemberReport> listConnectedPeers() {
+    return sessions.values().stream()
+        .filter(this::isConnected)
+        .map(PeerSession::getReport)
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  private PeerSession getSession(NodeId peer) {
+    return Objects.requireNonNull(sessions.get(peer));
+  }
+
+  private void recordReport(NodeId peer, long bootId, MemberReport report) {
+    PeerSession session = getSession(peer);
+    session.recordReport(sampler.getActiveNanos(), bootId, report, membership.self());
+    voteGuard.recordPeerToken(peer, session.getReport().getVoteToken());
+    updateState();
+    if (needsBroadcast()) {
+      loop.execute(this::sendReports);
+    }
+  }
+
+  private boolean needsBroadcast() {
+    return !ownReport.getNomineeId().equals(broadcastReport.getNomineeId())
+        || ownReport.getState().getLeader() != broadcastReport.getState().getLeader()
+        || ownReport.hasMove() != broadcastReport.hasMove();
+  }
+
+  /** A leader measures its links, because its server's loop would add the load to each sample. */
+  private synchronized void sendReports() {
+    boolean broadcasting = needsBroadcast();
+    broadcastReport = ownReport;
+    sessions.forEach(
+        (peer, session) -> {
+          boolean measuring =
+              leaderMonitor != null
+                  || (!session.getReport().getState().getLeader()
+                      && membership.self().compareTo(peer) < 0);
+          boolean late = session.getSilenceNanos(sampler.getActiveNanos()) >= LATE_REPORT_NANOS;
+          boolean due =
+              (measuring || late)
+                  && session.getNanosSinceSend(loop.getNanoTime()) >= REPORT_INTERVAL_NANOS;
+          boolean sampling = measuring && fastSampling && !late && !session.hasOpenRoundTrip();
+          if (!stopped && (broadcasting || due || sampling)) {
+            sendReport(peer, session, measuring && isConnected(session));
+          }
+        });
+  }
+
+  private void sendReport(NodeId peer, PeerSession session, boolean measuring) {
+    long sendNanos = loop.getNanoTime();
+    RaftRequest.Builder request =
+        peers.createRequest(RaftRequest.Kind.GET_TERM).setReport(ownReport);
+    session.recordSend(sendNanos);
+    if (measuring) {
+      session.startRoundTrip(sendNanos, request);
+    }
+    peers
+        .queryPeer(peer, request, REPORT_TIMEOUT)
+        .whenComplete(
+            (response, failure) -> {
+              synchronized (this) {
+                if (measuring) {
+                  session.finishRoundTrip(loop.getNanoTime(), sendNanos);
+                }
+                if (failure == null) {
+                  recordReport(peer, response.getBootId(), extractReport(peer, response));
+                } else if (RpcException.convertFailure(failure).getCode()
+                    == ErrorCode.UNAVAILABLE) {
+                  session.recordRefusal();
+                  updateState();
+                }
+              }
+            });
+  }
+
+  /** A member of an earlier version sends no report, and holds elections on its own timeout. */
+  private MemberReport extractReport(NodeId peer, RaftResponse response) {
+    return response.hasReport()
+        ? response.getReport()
+        : MemberReport.newBuilder()
+            .setMemberId(peer.value())
+            .setState(
+                RaftMemberState.newBuilder()
+                    .setTerm(response.getTerm())
+                    .setCaughtUp(response.getCaughtUp()))
+            .setVoteToken(response.getVoteToken())
+            .addHeardIds(membership.self().value())
+            .build();
+  }
+}

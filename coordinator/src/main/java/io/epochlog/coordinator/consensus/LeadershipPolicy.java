@@ -1,0 +1,280 @@
+package io.epochlog.coordinator.consensus;
+
+import io.epochlog.rpc.proto.DelaySummary;
+import io.epochlog.rpc.proto.LeadershipMove;
+import io.epochlog.rpc.proto.MemberReport;
+import io.epochlog.rpc.proto.NodeCounts;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+
+/**
+ * Decides which coordinator should lead, from the reports of the members that are connected. It
+ * does no I/O and reads no clock. It only chooses candidates, so safety rests on Raft alone.
+ *
+ * <p>A member is degraded only in comparison with another. Leadership cannot pass back and forth:
+ * every leader computes the same coverage from a survey, and moves only to a clearly higher one;
+ * and a delay that follows the leadership to the successor is attributed to the load.
+ */
+final class LeadershipPolicy {
+  /** The shortest delay that is evidence against a member. */
+  static final int MIN_DELAY_MILLIS = 60;
+
+  /** A delay of this length blocks checkpoints, so it need not be sustained. */
+  static final int STALL_MILLIS = 700;
+
+  /** Lets the followers report a stall that began at the same time. */
+  static final Duration STALL_CONFIRMATION = Duration.ofMillis(300);
+
+  /** Lets the followers measure their processors under load. */
+  static final Duration DELAY_CONFIRMATION = Duration.ofSeconds(1);
+
+  /** A term of this length has shown its own sustained delays. */
+  static final Duration SETTLING_DURATION = Duration.ofSeconds(8);
+
+  private static final int DELAY_FACTOR = 3;
+  private static final int FLAPPING_OUTAGE_COUNT = 3;
+
+  /** Below one zone of three. */
+  private static final double COVERAGE_MARGIN = 0.3;
+
+  private static final Comparator<MemberReport> PREFERENCE =
+      Comparator.comparing((MemberReport member) -> !member.getCandidate())
+          .thenComparing(MemberReport::getDegraded)
+          .thenComparing(MemberReport::getUnstable)
+          .thenComparingInt(MemberReport::getOutageCount)
+          .thenComparing(MemberReport::getMemberId);
+
+  private enum Resource {
+    NETWORK("round trips to other coordinators"),
+    DISK("Raft log writes"),
+    CPU("waits for a processor");
+
+    private final String description;
+
+    Resource(String description) {
+      this.description = description;
+    }
+
+    DelaySummary getDelay(MemberReport member) {
+      return switch (this) {
+        case NETWORK -> member.getNetworkDelay();
+        case DISK -> member.getDiskDelay();
+        case CPU -> member.getCpuDelay();
+      };
+    }
+  }
+
+  private enum NodeRole {
+    WORKER("workers"),
+    BLOB("blob nodes");
+
+    private final String description;
+
+    NodeRole(String description) {
+      this.description = description;
+    }
+
+    int getCount(NodeCounts counts) {
+      return this == WORKER ? counts.getWorkerCount() : counts.getBlobNodeCount();
+    }
+
+    int getHighestCount(List<MemberReport> survey) {
+      return survey.stream().mapToInt(member -> getCount(member.getReachedNodes())).max().orElse(0);
+    }
+  }
+
+  private record Delay(Resource resource, int millis) {}
+
+  private final long termStartNanos;
+  private int inheritedDelayMillis;
+  private long lastUnstalledNanos;
+  private long lastUndelayedNanos;
+
+  /**
+   * Creates the policy of one term of leadership.
+   *
+   * @param inheritedDelayMillis the delay for which the predecessor moved the leadership, or 0
+   */
+  LeadershipPolicy(long nowNanos, int inheritedDelayMillis) {
+    this.inheritedDelayMillis = inheritedDelayMillis;
+    termStartNanos = nowNanos;
+    lastUnstalledNanos = nowNanos;
+    lastUndelayedNanos = nowNanos;
+  }
+
+  /** Returns the best of {@code voters}, which have no leader, that a majority would elect. */
+  static Optional<String> chooseNominee(List<MemberReport> voters, int majorityCount) {
+    return voters.stream()
+        .filter(member -> member.getHeardIdsCount() + 1 >= majorityCount)
+        .filter(member -> acceptsLog(member, member))
+        .filter(
+            member ->
+                voters.stream().filter(voter -> acceptsLog(voter, member)).count() >= majorityCount)
+        .min(PREFERENCE)
+        .map(MemberReport::getMemberId);
+  }
+
+  /** Returns the follower that a leader which is about to stop should pass its leadership to. */
+  static Optional<String> chooseSuccessor(List<MemberReport> followers) {
+    return listSuccessors(followers).findFirst().map(MemberReport::getMemberId);
+  }
+
+  /** Returns a move if {@code leader} has been clearly slower than a follower for long enough. */
+  Optional<LeadershipMove> checkDelays(
+      long nowNanos, MemberReport leader, List<MemberReport> followers) {
+    Delay current = findLongestDelay(leader, DelaySummary::getCurrentMs);
+    Delay sustained = findLongestDelay(leader, DelaySummary::getSustainedMs);
+    if (nowNanos - termStartNanos >= SETTLING_DURATION.toNanos()
+        && DELAY_FACTOR * sustained.millis() <= inheritedDelayMillis) {
+      inheritedDelayMillis = 0;
+    }
+    Optional<LeadershipMove> urgentMove =
+        current.millis() < STALL_MILLIS
+            ? Optional.empty()
+            : findFasterMember(current, listSuccessors(followers))
+                .map(move -> move.setUrgent(true).build());
+    Optional<LeadershipMove> plannedMove =
+        sustained.millis() < Math.max(MIN_DELAY_MILLIS, DELAY_FACTOR * inheritedDelayMillis)
+            ? Optional.empty()
+            : findFasterMember(
+                    sustained,
+                    listSuccessors(followers).filter(follower -> !follower.getUnstable()))
+                .map(move -> move.setDelayMs(sustained.millis()).build());
+    lastUnstalledNanos = urgentMove.isEmpty() ? nowNanos : lastUnstalledNanos;
+    lastUndelayedNanos = plannedMove.isEmpty() ? nowNanos : lastUndelayedNanos;
+    if (nowNanos - lastUnstalledNanos >= STALL_CONFIRMATION.toNanos()) {
+      return urgentMove;
+    }
+    return nowNanos - lastUndelayedNanos >= DELAY_CONFIRMATION.toNanos()
+        ? plannedMove
+        : Optional.empty();
+  }
+
+  /** Returns a move if, at the end of a survey, a follower reaches nodes that have no leader. */
+  static Optional<LeadershipMove> checkReach(MemberReport leader, List<MemberReport> survey) {
+    return listSuccessors(survey)
+        .filter(follower -> !follower.getSearchingNodes().equals(NodeCounts.getDefaultInstance()))
+        .sorted(Comparator.comparingDouble(follower -> -computeCoverage(follower, survey)))
+        .flatMap(
+            follower ->
+                compareReach(leader, follower, survey).stream()
+                    .map(reason -> createMove(follower, reason).setUrgent(true).build()))
+        .findFirst();
+  }
+
+  /** Returns whether so many nodes probe {@code follower} that a survey could cause a move. */
+  static boolean needsSurvey(MemberReport follower, List<MemberReport> lastSurvey) {
+    for (NodeRole role : NodeRole.values()) {
+      if (role.getCount(follower.getSearchingNodes())
+          > role.getHighestCount(lastSurvey) * COVERAGE_MARGIN / 2) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns why {@code member}, one of {@code members}, is degraded, if it is. */
+  static Optional<String> findEvidence(
+      MemberReport member, List<MemberReport> members, List<MemberReport> lastSurvey) {
+    if (member.getUnstable() && member.getOutageCount() >= FLAPPING_OUTAGE_COUNT) {
+      return Optional.of(
+          "it was paused or disconnected %d times".formatted(member.getOutageCount()));
+    }
+    return findFasterMember(
+            findLongestDelay(member, DelaySummary::getSustainedMs), members.stream())
+        .map(LeadershipMove.Builder::getReason)
+        .or(
+            () ->
+                lastSurvey.stream()
+                    .filter(surveyed -> surveyed.getMemberId().equals(member.getMemberId()))
+                    .flatMap(
+                        surveyed ->
+                            lastSurvey.stream()
+                                .flatMap(
+                                    other -> compareReach(surveyed, other, lastSurvey).stream()))
+                    .findFirst());
+  }
+
+  private static boolean acceptsLog(MemberReport voter, MemberReport candidate) {
+    return MemberState.convertPosition(candidate.getState().getLastEntry())
+            .compareTo(MemberState.convertPosition(voter.getRequiredEntry()))
+        >= 0;
+  }
+
+  private static Stream<MemberReport> listSuccessors(List<MemberReport> members) {
+    return members.stream().filter(member -> member.getState().getCaughtUp()).sorted(PREFERENCE);
+  }
+
+  private static Optional<LeadershipMove.Builder> findFasterMember(
+      Delay delay, Stream<MemberReport> members) {
+    return members
+        .filter(member -> member.hasNetworkDelay() && !member.getDegraded())
+        .filter(
+            member ->
+                delay.millis() >= Math.max(MIN_DELAY_MILLIS, DELAY_FACTOR * getPeakMillis(member)))
+        .findFirst()
+        .map(
+            member ->
+                createMove(
+                    member,
+                    "its %s take %d ms, and the longest delay of %s is %d ms"
+                        .formatted(
+                            delay.resource().description,
+                            delay.millis(),
+                            member.getMemberId(),
+                            getPeakMillis(member))));
+  }
+
+  private static int getPeakMillis(MemberReport member) {
+    return findLongestDelay(member, DelaySummary::getPeakMs).millis();
+  }
+
+  private static Delay findLongestDelay(MemberReport member, ToIntFunction<DelaySummary> measure) {
+    Delay longest = new Delay(Resource.NETWORK, 0);
+    for (Resource resource : Resource.values()) {
+      int millis = measure.applyAsInt(resource.getDelay(member));
+      longest = millis > longest.millis() ? new Delay(resource, millis) : longest;
+    }
+    return longest;
+  }
+
+  /** Describes the nodes that {@code member} lacks, if {@code other} reaches clearly more. */
+  private static Optional<String> compareReach(
+      MemberReport member, MemberReport other, List<MemberReport> survey) {
+    if (computeCoverage(other, survey) - computeCoverage(member, survey) < COVERAGE_MARGIN) {
+      return Optional.empty();
+    }
+    for (NodeRole role : NodeRole.values()) {
+      int count = role.getCount(member.getReachedNodes());
+      int otherCount = role.getCount(other.getReachedNodes());
+      // The fault of a single node among several is more likely that node's own.
+      if (otherCount - count >= Math.max(count == 0 ? 1 : 2, otherCount * COVERAGE_MARGIN)) {
+        return Optional.of(
+            "it reaches %d %s, and %s reaches %d"
+                .formatted(count, role.description, other.getMemberId(), otherCount));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the lowest fraction of a role's nodes that {@code member} reaches. */
+  private static double computeCoverage(MemberReport member, List<MemberReport> survey) {
+    double coverage = 1;
+    for (NodeRole role : NodeRole.values()) {
+      int highestCount = role.getHighestCount(survey);
+      if (highestCount > 0) {
+        coverage =
+            Math.min(coverage, (double) role.getCount(member.getReachedNodes()) / highestCount);
+      }
+    }
+    return coverage;
+  }
+
+  private static LeadershipMove.Builder createMove(MemberReport successor, String reason) {
+    return LeadershipMove.newBuilder().setSuccessorId(successor.getMemberId()).setReason(reason);
+  }
+}

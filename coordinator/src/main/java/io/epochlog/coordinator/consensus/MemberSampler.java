@@ -1,0 +1,109 @@
+package io.epochlog.coordinator.consensus;
+
+import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.rpc.proto.MemberReport;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+
+/** Measures a member's own disk, processor and outages. Guarded by its {@link GroupMonitor}. */
+final class MemberSampler {
+  /** A longer gap between two samples is a pause of this process. */
+  private static final long MAX_ACTIVE_GAP_NANOS = Duration.ofMillis(100).toNanos();
+
+  private static final long CPU_PROBE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long FIRST_BACKOFF_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final int MAX_BACKOFF_DOUBLING_COUNT = 3;
+  private static final long OUTAGE_EXPIRY_NANOS = Duration.ofMinutes(2).toNanos();
+
+  private final EventLoop serverLoop;
+  private final RaftEngine engine;
+  private final CpuMeter cpu;
+  private final DelayWindow diskDelays = new DelayWindow();
+  private final DelayWindow cpuDelays = new DelayWindow();
+
+  /** A task on the server's loop, which returns how long it waited for a processor. */
+  private CompletableFuture<Long> loopTask = CompletableFuture.completedFuture(0L);
+
+  private LongSupplier loopTaskWaitNanos = () -> 0;
+  private CompletableFuture<Long> cpuProbe = CompletableFuture.completedFuture(0L);
+  private long lastCpuProbeActiveNanos;
+  private long lastSampleNanos;
+  private long lastProcessNanos;
+  private long runningNanos;
+  private long activeNanos;
+  private long lastOutageActiveNanos;
+  private int outageCount;
+  private boolean inOutage;
+
+  MemberSampler(EventLoop serverLoop, RaftEngine engine, CpuMeter cpu) {
+    this.serverLoop = serverLoop;
+    this.engine = engine;
+    this.cpu = cpu;
+    lastSampleNanos = serverLoop.getNanoTime();
+    recordOutage(true);
+  }
+
+  /** Takes the samples that were due at {@code dueNanos}. */
+  void takeSamples(long dueNanos) {
+    long nowNanos = serverLoop.getNanoTime();
+    long elapsedNanos = Math.min(nowNanos - lastSampleNanos, MAX_ACTIVE_GAP_NANOS);
+    lastSampleNanos = nowNanos;
+    runningNanos += elapsedNanos;
+    engine.sampleWriteNanos().ifPresent(nanos -> diskDelays.recordDelay(nowNanos, nanos));
+    long waitNanos = loopTask.isDone() ? loopTask.join() : loopTaskWaitNanos.getAsLong();
+    if (cpuProbe.isDone()) {
+      waitNanos = Math.max(waitNanos, cpuProbe.join());
+      cpuProbe = CompletableFuture.completedFuture(0L);
+    }
+    cpuDelays.recordDelay(nowNanos, waitNanos);
+    long startProcessNanos = lastProcessNanos;
+    lastProcessNanos = cpu.getProcessNanos();
+    if (loopTask.isDone()) {
+      activeNanos += elapsedNanos;
+      // The time that this process spent on its own work would follow the leadership.
+      loopTaskWaitNanos =
+          () -> serverLoop.getNanoTime() - dueNanos - (cpu.getProcessNanos() - startProcessNanos);
+      loopTask = CompletableFuture.supplyAsync(loopTaskWaitNanos::getAsLong, serverLoop);
+    }
+  }
+
+  /** An idle follower gets a processor at once even if few cycles are left, so it creates load. */
+  void probeProcessor() {
+    if (cpuProbe.isDone() && activeNanos - lastCpuProbeActiveNanos >= CPU_PROBE_INTERVAL_NANOS) {
+      lastCpuProbeActiveNanos = activeNanos;
+      cpuProbe = cpu.measureWaitNanos();
+    }
+  }
+
+  /** Returns the time since the start, less the pauses of this process. */
+  long getRunningNanos() {
+    return runningNanos;
+  }
+
+  /** Returns the part of the running time in which the server's loop could receive messages. */
+  long getActiveNanos() {
+    return activeNanos;
+  }
+
+  /** Records whether this member is paused, lacks a majority or is giving up its leadership. */
+  void recordOutage(boolean isInOutage) {
+    if (isInOutage) {
+      outageCount += inOutage ? 0 : 1;
+      lastOutageActiveNanos = activeNanos;
+    } else if (activeNanos - lastOutageActiveNanos > OUTAGE_EXPIRY_NANOS) {
+      outageCount = 0;
+    }
+    inOutage = isInOutage;
+  }
+
+  void describeMember(MemberReport.Builder report) {
+    long backoffNanos =
+        FIRST_BACKOFF_NANOS << Math.clamp(outageCount - 1L, 0, MAX_BACKOFF_DOUBLING_COUNT);
+    report
+        .setDiskDelay(diskDelays.getSummary())
+        .setCpuDelay(cpuDelays.getSummary())
+        .setOutageCount(outageCount)
+        .setUnstable(activeNanos - lastOutageActiveNanos < backoffNanos);
+  }
+}

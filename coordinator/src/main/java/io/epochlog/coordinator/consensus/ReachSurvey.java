@@ -1,0 +1,70 @@
+package io.epochlog.coordinator.consensus;
+
+import com.google.common.collect.Comparators;
+import io.epochlog.rpc.proto.MemberReport;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Schedules one leader's surveys. During a survey, each worker and blob node that gets a response
+ * from the leader probes every member twice. Nodes that get none are probing anyway, so at its end
+ * each member has counted the nodes that it reaches. Between surveys, followers get no requests.
+ */
+final class ReachSurvey {
+  /** Covers the longest heartbeat interval, two probes and a follower's report. */
+  static final Duration DURATION = Duration.ofMillis(750);
+
+  /** The pause before a survey that no follower's report asks for. */
+  private static final Duration ROUTINE_PAUSE = Duration.ofSeconds(30);
+
+  private static final Duration FIRST_ROUTINE_PAUSE = Duration.ofSeconds(5);
+
+  /** Lets the nodes find a new leader. It doubles with each survey that they search through. */
+  private static final Duration MIN_PAUSE = Duration.ofMillis(500);
+
+  private long number;
+  private boolean open;
+  private long lastChangeNanos;
+  private Duration minPause = MIN_PAUSE;
+  private List<MemberReport> result = List.of();
+
+  /** {@code firstNumber} is random, so that nodes do not mistake a survey for an earlier one. */
+  ReachSurvey(long nowNanos, long firstNumber) {
+    lastChangeNanos = nowNanos;
+    number = firstNumber;
+  }
+
+  /** Returns whether a survey has just ended, with {@code members} as its result. */
+  boolean advanceState(long nowNanos, List<MemberReport> members) {
+    boolean needed =
+        members.stream()
+            .anyMatch(
+                member ->
+                    !member.getState().getLeader() && LeadershipPolicy.needsSurvey(member, result));
+    minPause = needed ? minPause : MIN_PAUSE;
+    Duration routinePause = result.isEmpty() ? FIRST_ROUTINE_PAUSE : ROUTINE_PAUSE;
+    Duration pause = needed ? minPause : routinePause;
+    if (nowNanos - lastChangeNanos < (open ? DURATION : pause).toNanos()) {
+      return false;
+    }
+    lastChangeNanos = nowNanos;
+    open = !open;
+    if (open) {
+      number++;
+    } else {
+      minPause = Comparators.min(minPause.multipliedBy(2), FIRST_ROUTINE_PAUSE);
+      result = members.stream().filter(MemberReport::hasReachedNodes).toList();
+    }
+    return !open;
+  }
+
+  /** Returns 0 between surveys. */
+  long getOpenNumber() {
+    return open ? number : 0;
+  }
+
+  /** Returns the reports at the end of the last survey. */
+  List<MemberReport> getResult() {
+    return result;
+  }
+}
