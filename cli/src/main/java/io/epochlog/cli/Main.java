@@ -154,11 +154,14 @@ public final class Main implements IVersionProvider {
 
   private static int reportFailure(Exception failure, PrintWriter errors) {
     LoggerFactory.getLogger(Main.class).debug("The command failed", failure);
-    boolean isTimeout = failure instanceof RpcException e && e.getCode() == ErrorCode.TIMEOUT;
+    boolean needsAdvice =
+        failure instanceof RpcException e
+            && e.getCode() == ErrorCode.TIMEOUT
+            && e.getError().getWaitReason().isEmpty();
     errors.println(
         "epochlog: "
             + ErrorMessages.describeFailure(failure)
-            + (isTimeout ? "; check that a majority of the coordinators is running" : ""));
+            + (needsAdvice ? "; check that a majority of the coordinators is running" : ""));
     return ExitCode.SOFTWARE;
   }
 }

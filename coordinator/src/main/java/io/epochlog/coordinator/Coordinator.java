@@ -146,6 +146,8 @@ public final class Coordinator implements ReplicatedStateMachine, RequestHandler
             .setCode(ErrorCode.NOT_LEADER)
             .setMessage(self + " is not the leader")
             .setLeaderId(leaderId)
+            .setWaitReason(
+                log.findWaitReason().map(reason -> self + " is waiting: " + reason).orElse(""))
             .build());
   }
 }

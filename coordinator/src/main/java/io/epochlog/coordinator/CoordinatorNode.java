@@ -134,6 +134,7 @@ public final class CoordinatorNode implements AutoCloseable {
       closed = true;
       waitForHandoverTime();
       log.transferLeadership();
+      log.leaveGroup();
       closeResources(directory, runtime, log);
     }
   }

@@ -8,6 +8,7 @@ import io.epochlog.rpc.config.CoordinatorAddress;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.RpcError;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -381,15 +382,25 @@ public final class CoordinatorClient implements AutoCloseable {
 
     private void failAtDeadline(NodeFailure last) {
       finish();
+      String waitReason = prober.describeWaitReasons();
+      String cause =
+          waitReason.isEmpty()
+              ? "last error, from %s: %s"
+                  .formatted(last.coordinator().id(), last.failure().getMessage())
+              : waitReason;
+      String message =
+          "no coordinator leader answered within %d ms at %s; %s"
+              .formatted(
+                  timeout.toMillis(),
+                  coordinators.stream().map(CoordinatorAddress::rpcAddress).toList(),
+                  cause);
       result.completeExceptionally(
           new RpcException(
-              ErrorCode.TIMEOUT,
-              "no coordinator leader answered within %d ms at %s; last error, from %s: %s"
-                  .formatted(
-                      timeout.toMillis(),
-                      coordinators.stream().map(CoordinatorAddress::rpcAddress).toList(),
-                      last.coordinator().id(),
-                      last.failure().getMessage())));
+              RpcError.newBuilder()
+                  .setCode(ErrorCode.TIMEOUT)
+                  .setMessage(message)
+                  .setWaitReason(waitReason)
+                  .build()));
     }
 
     void failAsClosed() {

@@ -5,11 +5,15 @@ import io.epochlog.rpc.config.CoordinatorAddress;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ProbeLeaderRequest;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.RpcError;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 
 /**
  * Asks every coordinator whether it leads, with at most one open probe for each, for as long as a
@@ -27,6 +31,7 @@ final class LeaderProber {
   /** By coordinator index, whether a probe is open or its interval has not passed. */
   private final boolean[] active;
 
+  private final Map<Integer, String> waitReasonsByIndex = new TreeMap<>();
   private ProbeLeaderRequest template = ProbeLeaderRequest.getDefaultInstance();
   private long answeredSurveyNumber;
 
@@ -79,6 +84,13 @@ final class LeaderProber {
     }
   }
 
+  /** Returns why coordinators wait to join, as they answered in this search, or an empty string. */
+  String describeWaitReasons() {
+    return waitReasonsByIndex.values().stream()
+        .filter(reason -> !reason.isEmpty())
+        .collect(Collectors.joining("; "));
+  }
+
   /** Probes the coordinators until {@code searching} returns false. */
   void startProbes() {
     for (int index = 0; index < active.length; index++) {
@@ -91,6 +103,7 @@ final class LeaderProber {
   private void probeIfSearching(int index, boolean previousAnswered) {
     active[index] = searching.getAsBoolean();
     if (!active[index]) {
+      waitReasonsByIndex.remove(index);
       return;
     }
     long nextProbeNanos = loop.getNanoTime() + options.probeInterval().toNanos();
@@ -103,9 +116,12 @@ final class LeaderProber {
               if (failure == null && searching.getAsBoolean()) {
                 onLeader.accept(index);
               }
-              boolean answered =
+              RpcError error =
                   failure == null
-                      || RpcException.convertFailure(failure).getCode() == ErrorCode.NOT_LEADER;
+                      ? RpcError.getDefaultInstance()
+                      : RpcException.convertFailure(failure).getError();
+              boolean answered = failure == null || error.getCode() == ErrorCode.NOT_LEADER;
+              waitReasonsByIndex.put(index, error.getWaitReason());
               loop.schedule(
                   Duration.ofNanos(Math.max(0, nextProbeNanos - loop.getNanoTime())),
                   () -> probeIfSearching(index, answered));

@@ -1,10 +1,16 @@
 package io.epochlog.coordinator.consensus;
 
+import com.google.common.collect.Maps;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.RaftDeparture;
 import io.epochlog.rpc.proto.RaftRequest;
+import io.epochlog.rpc.proto.RaftResponse;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -17,35 +23,48 @@ import org.slf4j.LoggerFactory;
  * Polling continues after the join, because the only holder of the minimum entry may lose it, and
  * the group would then wait for an entry that no longer exists. Confined to the loop.
  */
-final class GroupJoiner {
+public final class GroupJoiner {
   private static final Logger LOG = LoggerFactory.getLogger(GroupJoiner.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration FIRST_REPORT_DELAY = Duration.ofSeconds(3);
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(10);
 
+  /** The member that joins. */
+  public interface Member {
+    /** Returns whether the member has failed or is closed. */
+    boolean isStopped();
+
+    /** See {@link MemberState#caughtUp}. */
+    boolean isCaughtUp();
+
+    /** Applies {@link JoinRule} and acts on its decision. The future completes on the loop. */
+    CompletableFuture<JoinRule.Decision> evaluateAnswers(
+        Map<NodeId, MemberState> answers, List<RaftDeparture> departures);
+  }
+
   private final Membership membership;
   private final EventLoop loop;
   private final PeerClient peers;
-  private final RaftMember member;
-  private final RaftDirectory directory;
+  private final Member member;
+  private final Path forceJoinFile;
   private final CompletableFuture<Void> joined = new CompletableFuture<>();
   private long nextReportNanos;
   private String waitReason = "starting";
 
-  GroupJoiner(
-      Membership membership,
-      EventLoop loop,
-      PeerClient peers,
-      RaftMember member,
-      RaftDirectory directory,
+  /** Creates a joiner that runs {@code onJoined} once, on the loop. */
+  public GroupJoiner(
+      MemberContext context,
+      Endpoint endpoint,
+      Member member,
+      Path forceJoinFile,
       Runnable onJoined) {
-    joined.thenRun(onJoined);
-    this.membership = membership;
-    this.loop = loop;
-    this.peers = peers;
     this.member = member;
-    this.directory = directory;
+    this.forceJoinFile = forceJoinFile;
+    membership = context.membership();
+    loop = context.loop();
+    peers = new PeerClient(membership, endpoint, context.bootId());
+    joined.thenRun(onJoined);
     nextReportNanos = loop.getNanoTime() + FIRST_REPORT_DELAY.toNanos();
   }
 
@@ -54,18 +73,19 @@ final class GroupJoiner {
     return member.isCaughtUp() ? Optional.empty() : Optional.of(waitReason);
   }
 
-  void pollPeers() {
+  /** Polls until the member has caught up or stopped. */
+  public void pollPeers() {
     if (member.isStopped() || member.isCaughtUp()) {
       return;
     }
-    Map<NodeId, MemberState> answers = new TreeMap<>();
+    Map<NodeId, RaftResponse> answers = new TreeMap<>();
     Map<NodeId, String> errors = new TreeMap<>();
     CompletableFuture<?>[] calls =
         membership.getPeers().stream()
             .map(peer -> pollPeer(peer, answers, errors))
             .toArray(CompletableFuture<?>[]::new);
     CompletableFuture.allOf(calls)
-        .thenCompose(ignored -> member.evaluateAnswers(answers))
+        .thenCompose(ignored -> evaluateAnswers(answers))
         .thenAccept(
             decision -> {
               recordDecision(decision, errors);
@@ -73,14 +93,23 @@ final class GroupJoiner {
             });
   }
 
+  private CompletableFuture<JoinRule.Decision> evaluateAnswers(Map<NodeId, RaftResponse> answers) {
+    return member.evaluateAnswers(
+        Maps.transformValues(answers, answer -> MemberState.fromMessage(answer.getMemberState())),
+        answers.values().stream()
+            .filter(RaftResponse::hasDeparture)
+            .map(RaftResponse::getDeparture)
+            .toList());
+  }
+
   private CompletableFuture<?> pollPeer(
-      NodeId peer, Map<NodeId, MemberState> answers, Map<NodeId, String> errors) {
+      NodeId peer, Map<NodeId, RaftResponse> answers, Map<NodeId, String> errors) {
     return peers
         .queryPeer(peer, RaftRequest.Kind.GET_MEMBER_STATE, POLL_TIMEOUT)
         .handle(
             (response, failure) ->
                 failure == null
-                    ? answers.put(peer, MemberState.fromMessage(response.getMemberState()))
+                    ? answers.put(peer, response)
                     : errors.put(peer, RpcException.convertFailure(failure).getMessage()));
   }
 
@@ -90,19 +119,16 @@ final class GroupJoiner {
     }
     waitReason =
         switch (decision) {
-          case JoinRule.Wait wait -> wait.reason();
+          case JoinRule.Wait wait ->
+              ("%s. Start every coordinator, on an empty disk if its own is lost. To continue"
+                      + " with a majority instead, which may lose commits, create %s"
+                      + " (docs/coordinator.md)")
+                  .formatted(wait.reason(), forceJoinFile.toAbsolutePath());
           case JoinRule.Join join -> "catching up to entry " + join.minimumEntry().getIndex();
         };
     if (!member.isCaughtUp() && loop.getNanoTime() - nextReportNanos >= 0) {
       nextReportNanos = loop.getNanoTime() + REPORT_INTERVAL.toNanos();
-      LOG.warn(
-          "{} is waiting: {}. Peer errors: {}. Start every coordinator. If one is lost for good,"
-              + " create {} to continue with a majority, which may lose commits"
-              + " (docs/coordinator.md).",
-          membership.self(),
-          waitReason,
-          errors,
-          directory.getForceJoinFile());
+      LOG.warn("{} is waiting: {}. Peer errors: {}", membership.self(), waitReason, errors);
     }
   }
 }

@@ -187,16 +187,17 @@ final class LeadershipPolicy {
     return findFasterMember(
             findLongestDelay(member, DelaySummary::getSustainedMs), members.stream())
         .map(LeadershipMove.Builder::getReason)
-        .or(
-            () ->
-                lastSurvey.stream()
-                    .filter(surveyed -> surveyed.getMemberId().equals(member.getMemberId()))
-                    .flatMap(
-                        surveyed ->
-                            lastSurvey.stream()
-                                .flatMap(
-                                    other -> compareReach(surveyed, other, lastSurvey).stream()))
-                    .findFirst());
+        .or(() -> findMissingNodes(member.getMemberId(), lastSurvey));
+  }
+
+  /** Describes the nodes that {@code memberId} lacks, if another member reaches clearly more. */
+  static Optional<String> findMissingNodes(String memberId, List<MemberReport> survey) {
+    return survey.stream()
+        .filter(member -> member.getMemberId().equals(memberId))
+        .flatMap(
+            member ->
+                survey.stream().flatMap(other -> compareReach(member, other, survey).stream()))
+        .findFirst();
   }
 
   private static boolean acceptsLog(MemberReport voter, MemberReport candidate) {

@@ -8,6 +8,7 @@ import io.epochlog.core.storage.DurableFiles;
 import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.RaftDeparture;
 import io.epochlog.rpc.proto.RaftRequest;
 import io.epochlog.rpc.proto.RaftResponse;
 import io.epochlog.rpc.proto.Response;
@@ -15,6 +16,7 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -46,7 +48,7 @@ import org.slf4j.LoggerFactory;
  * {@link RatisTransport}. Any thread may call these methods. Their work runs on one executor
  * thread, so no vote, append or installation overlaps with another or with a report of the state.
  */
-final class RaftMember {
+final class RaftMember implements GroupJoiner.Member {
   private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
   private static final int MAX_QUEUED_REQUESTS = 16;
 
@@ -84,22 +86,25 @@ final class RaftMember {
     return isStopped() ? Optional.empty() : Optional.ofNullable(division);
   }
 
-  boolean isCaughtUp() {
+  @Override
+  public boolean isCaughtUp() {
     return caughtUp;
   }
 
-  boolean isStopped() {
+  @Override
+  public boolean isStopped() {
     return stopSignal.isStopped();
   }
 
-  /** Applies {@link JoinRule} and acts on its decision. The future completes on the loop. */
-  CompletableFuture<JoinRule.Decision> evaluateAnswers(Map<NodeId, MemberState> answers) {
+  @Override
+  public CompletableFuture<JoinRule.Decision> evaluateAnswers(
+      Map<NodeId, MemberState> answers, List<RaftDeparture> departures) {
     CompletableFuture<JoinRule.Decision> result = new CompletableFuture<>();
     submitStep(
         () -> {
           boolean forced = Files.exists(directory.getForceJoinFile());
           JoinRule.Decision decision =
-              JoinRule.decideJoin(context.membership(), readState(), answers, forced);
+              JoinRule.decideJoin(context.membership(), readState(), answers, departures, forced);
           if (decision instanceof JoinRule.Join join) {
             joinGroup(join);
           }
@@ -230,6 +235,10 @@ final class RaftMember {
     if (request.getKind() == RaftRequest.Kind.GET_MEMBER_STATE) {
       return reportState(new NodeId(request.getSenderId()), request.getBootId());
     }
+    if (request.getKind() == RaftRequest.Kind.LEAVE_GROUP) {
+      context.voteGuard().recordDeparture(request);
+      return createReply(createResponse(), new byte[0]);
+    }
     RaftServer running = getDivision().getRaftServer();
     try {
       MessageLite reply =
@@ -265,13 +274,15 @@ final class RaftMember {
   }
 
   private Reply reportState(NodeId peer, long peerBootId) {
-    context.voteGuard().recordPeerStart(peer, peerBootId);
+    Optional<RaftDeparture> departure = context.voteGuard().recordPeerStart(peer, peerBootId);
     if (!transport.getLink(peer).announceBoot(peerBootId)) {
       transport.getLink(peer).sendHeartbeat(true);
       throw new RpcException(
           ErrorCode.UNAVAILABLE, "the leader still counts acknowledgements of the previous boot");
     }
-    return createReply(createResponse().setMemberState(readState().toMessage()), new byte[0]);
+    RaftResponse.Builder response = createResponse().setMemberState(readState().toMessage());
+    departure.ifPresent(response::setDeparture);
+    return createReply(response, new byte[0]);
   }
 
   private RequestVoteReplyProto requestVote(
@@ -326,13 +337,42 @@ final class RaftMember {
     stopSignal.submitStep(executor, step);
   }
 
-  /** Closes Ratis after the request in progress. The future completes on the executor. */
-  CompletableFuture<Void> closeServer() {
-    return CompletableFuture.runAsync(
+  /**
+   * Closes Ratis after the request in progress. The future completes on the executor.
+   *
+   * @return the final term, and the last entry that may have been acknowledged, if Ratis was
+   *     running
+   */
+  CompletableFuture<Optional<MemberState>> closeServer() {
+    return CompletableFuture.supplyAsync(
         () -> {
+          RaftServer.Division running = division;
+          Optional<MemberState> lastState =
+              running != null && running.getInfo().isAlive() && !stopSignal.getFailure().isDone()
+                  ? Optional.of(readState())
+                  : Optional.empty();
           // The server closes its division asynchronously, so the division is closed first.
-          IOUtils.cleanup(LOG, division, server, directory);
+          IOUtils.cleanup(LOG, running, server, directory);
+          return lastState.map(state -> addFinalWrites(Objects.requireNonNull(running), state));
         },
         executor);
+  }
+
+  /**
+   * A closed log has no readable entry. Any that followed {@code state} is of this member's term.
+   */
+  private MemberState addFinalWrites(RaftServer.Division closed, MemberState state) {
+    long term = closed.getInfo().getCurrentTerm();
+    long flushIndex = closed.getRaftLog().getFlushIndex();
+    TermIndex flushedEntry =
+        TermIndex.valueOf(
+            flushIndex > state.lastEntry().getIndex() ? term : state.lastEntry().getTerm(),
+            flushIndex);
+    return new MemberState(
+        term,
+        false,
+        state.caughtUp(),
+        Comparators.max(flushedEntry, directory.getSnapshots().getPosition()),
+        state.committedEntry());
   }
 }

@@ -56,6 +56,8 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
   private final Membership membership;
   private final String groupId;
   private final RaftOptions options;
+  private final Endpoint endpoint;
+  private final MemberContext context;
   private final EventLoop loop;
   private final StopSignal stopSignal = new StopSignal();
   private final PeerClient peers;
@@ -83,12 +85,13 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
       RaftOptions options)
       throws IOException {
     this.options = options;
+    this.endpoint = endpoint;
     membership = new Membership(self, ImmutableSortedMap.copyOf(addresses));
     groupId = membership.computeGroupId().toString();
     loop = endpoint.getLoop();
     RaftDirectory directory = new RaftDirectory(membership, dataDirectory);
     SnapshotStore snapshots = directory.getSnapshots();
-    MemberContext context = MemberContext.create(membership, runtime, loop);
+    context = MemberContext.create(membership, runtime, loop);
     peers = new PeerClient(membership, endpoint, context.bootId());
     monitor =
         new GroupMonitor(
@@ -117,7 +120,8 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
             transport,
             new RatisStateMachine(loop, directory, new LogListener(), stopSignal),
             options);
-    joiner = new GroupJoiner(membership, loop, peers, member, directory, monitor::start);
+    joiner =
+        new GroupJoiner(context, endpoint, member, directory.getForceJoinFile(), monitor::start);
     snapshotScheduler =
         new SnapshotScheduler(
             loop,
@@ -171,7 +175,9 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
     return member
         .findDivision()
         .map(division -> division.getInfo().getLeaderId())
-        .map(leader -> new NodeId(leader.toString()));
+        .map(leader -> new NodeId(leader.toString()))
+        .filter(
+            leader -> leader.equals(membership.self()) || monitor.findReport(leader).isPresent());
   }
 
   /** A member is up only if it has caught up, so it is safe to stop another one. */
@@ -183,6 +189,11 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
   @Override
   public Optional<String> describeMove() {
     return monitor.describeMove();
+  }
+
+  @Override
+  public Optional<String> findWaitReason() {
+    return joiner.findWaitReason();
   }
 
   /** Returns the handler of the server, which passes other requests to {@code coordinator}. */
@@ -327,14 +338,42 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
     return current.session().transferLeadership(successor.get());
   }
 
+  /**
+   * Like {@link #close}, and then leaves the final state with the peers, so that the next start
+   * need not wait for a member that is down.
+   */
+  public void leaveGroup() {
+    stopSignal.requestStop();
+    boolean stored =
+        stopMember()
+            .thenComposeAsync(
+                finalState ->
+                    finalState
+                        .map(
+                            state ->
+                                GroupLeaver.leaveGroup(
+                                    context, endpoint, state.term(), state.lastEntry()))
+                        .orElseGet(() -> CompletableFuture.completedFuture(false)),
+                loop)
+            .completeOnTimeout(false, CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+            .join();
+    if (!stored) {
+      LOG.info(
+          "No peer holds the final state of {}, so its next start waits for the others",
+          membership.self());
+    }
+  }
+
   /** Stops the member and closes its files. Must not be called on the loop. */
   @Override
   public void close() {
     stopSignal.requestStop();
-    stopMember().completeOnTimeout(null, CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
+    stopMember()
+        .completeOnTimeout(Optional.empty(), CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
   }
 
-  private CompletableFuture<Void> stopMember() {
+  private CompletableFuture<Optional<MemberState>> stopMember() {
     monitor.stop();
     loop.execute(this::stopLeading);
     return member.closeServer();

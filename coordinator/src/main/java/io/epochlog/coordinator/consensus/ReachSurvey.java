@@ -24,6 +24,7 @@ final class ReachSurvey {
 
   private long number;
   private boolean open;
+  private boolean foundDifference;
   private long lastChangeNanos;
   private Duration minPause = MIN_PAUSE;
   private List<MemberReport> result = List.of();
@@ -42,7 +43,8 @@ final class ReachSurvey {
                 member ->
                     !member.getState().getLeader() && LeadershipPolicy.needsSurvey(member, result));
     minPause = needed ? minPause : MIN_PAUSE;
-    Duration routinePause = result.isEmpty() ? FIRST_ROUTINE_PAUSE : ROUTINE_PAUSE;
+    Duration routinePause =
+        result.isEmpty() ? FIRST_ROUTINE_PAUSE : ROUTINE_PAUSE.dividedBy(foundDifference ? 3 : 1);
     Duration pause = needed ? minPause : routinePause;
     if (nowNanos - lastChangeNanos < (open ? DURATION : pause).toNanos()) {
       return false;
@@ -54,6 +56,11 @@ final class ReachSurvey {
     } else {
       minPause = Comparators.min(minPause.multipliedBy(2), FIRST_ROUTINE_PAUSE);
       result = members.stream().filter(MemberReport::hasReachedNodes).toList();
+      foundDifference =
+          result.stream()
+              .anyMatch(
+                  member ->
+                      LeadershipPolicy.findMissingNodes(member.getMemberId(), result).isPresent());
     }
     return !open;
   }

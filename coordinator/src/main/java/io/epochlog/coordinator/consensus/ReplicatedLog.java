@@ -25,6 +25,11 @@ public interface ReplicatedLog {
   /** Describes each member of the group, as the leader sees it. */
   List<NodeStatus> getMemberStatuses();
 
+  /** Returns why this member takes no part in commits yet, and what the operator can do. */
+  default Optional<String> findWaitReason() {
+    return Optional.empty();
+  }
+
   /** Returns why the previous leader passed its leadership on, if it was degraded. */
   default Optional<String> describeMove() {
     return Optional.empty();

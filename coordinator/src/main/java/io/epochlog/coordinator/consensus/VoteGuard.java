@@ -2,9 +2,14 @@ package io.epochlog.coordinator.consensus;
 
 import com.google.common.collect.Comparators;
 import io.epochlog.core.id.NodeId;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.RaftDeparture;
+import io.epochlog.rpc.proto.RaftRequest;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -19,11 +24,15 @@ import org.jspecify.annotations.Nullable;
  * forgets it, and joins on the answers of three peers that have not yet heard from the candidate.
  * Those peers change their tokens when they answer, and a vote is granted only against a token that
  * the candidate knew before its election began, so that election can no longer succeed.
+ *
+ * <p>A departure describes a member only until its next boot joins, so it is served to one boot.
  */
 public final class VoteGuard {
   private final RandomGenerator random;
   private final Map<NodeId, Long> peerBootIds = new HashMap<>();
   private final Map<NodeId, Long> peerTokens = new HashMap<>();
+  private final Map<NodeId, RaftDeparture> departures = new HashMap<>();
+  private final Map<NodeId, Long> successorBootIds = new HashMap<>();
   private Map<NodeId, Long> electionTokens = Map.of();
   private long electionTerm = -1;
   private long ownToken;
@@ -55,11 +64,34 @@ public final class VoteGuard {
         && (request.getPreVote() || token == ownToken);
   }
 
-  /** Invalidates the elections in progress, if {@code bootId} is new for {@code peer}. */
-  synchronized void recordPeerStart(NodeId peer, long bootId) {
+  /**
+   * Invalidates the elections and departures in progress, if {@code bootId} is new for {@code
+   * peer}.
+   *
+   * @return the departure of {@code peer}, unless another boot has asked for it first
+   */
+  synchronized Optional<RaftDeparture> recordPeerStart(NodeId peer, long bootId) {
     if (!Objects.equals(peerBootIds.put(peer, bootId), bootId)) {
       ownToken = random.nextLong();
     }
+    RaftDeparture departure = departures.get(peer);
+    if (departure == null || departure.getBootId() == bootId) {
+      return Optional.empty();
+    }
+    long successorBootId = successorBootIds.computeIfAbsent(peer, _ -> bootId);
+    return successorBootId == bootId ? Optional.of(departure) : Optional.empty();
+  }
+
+  /** Stores the departure in {@code request}, unless a restart has overtaken it. */
+  synchronized void recordDeparture(RaftRequest request) {
+    if (request.getVoteToken() != ownToken) {
+      throw new RpcException(
+          ErrorCode.FAILED_PRECONDITION,
+          "a member has restarted since " + request.getSenderId() + " left");
+    }
+    NodeId peer = new NodeId(request.getSenderId());
+    departures.put(peer, request.getDeparture());
+    successorBootIds.remove(peer);
   }
 
   synchronized long getOwnToken() {

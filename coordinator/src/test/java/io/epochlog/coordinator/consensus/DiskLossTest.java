@@ -96,6 +96,23 @@ class DiskLossTest extends RaftClusterTestBase {
   }
 
   @Test
+  void electsNoLeaderAfterCleanRestartOnOlderDiskWhileOnlyHolderIsDown() throws IOException {
+    int holder = commitWithoutThirdMember();
+    cluster.stopMember(holder);
+    cluster.dropRequests((sender, receiver, kind) -> kind == RaftRequest.Kind.REQUEST_VOTE);
+    cluster.stopMemberCleanly(0);
+    cluster.rollBackDisk(0);
+    cluster.isolateMembers();
+
+    cluster.startMember(0);
+    cluster.assertNoElection();
+
+    cluster.startMember(holder);
+    cluster.commitValues(1);
+    cluster.waitForConvergence();
+  }
+
+  @Test
   void refillsTwoWipedMembersFromThird() throws IOException {
     startCluster(3, RaftCluster.SNAPSHOT_OPTIONS);
     cluster.commitValues(30);

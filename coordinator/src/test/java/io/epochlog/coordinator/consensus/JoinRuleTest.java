@@ -64,6 +64,6 @@ class JoinRuleTest {
       answers.put(new NodeId("c" + (answers.size() + 1)), peer);
     }
     Membership membership = new Membership(new NodeId("c0"), ImmutableSortedMap.copyOf(addresses));
-    return JoinRule.decideJoin(membership, EMPTY, answers, forced);
+    return JoinRule.decideJoin(membership, EMPTY, answers, List.of(), forced);
   }
 }

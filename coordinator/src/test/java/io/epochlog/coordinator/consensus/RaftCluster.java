@@ -123,6 +123,13 @@ final class RaftCluster implements AutoCloseable {
     member.runtime().close();
   }
 
+  /** Stops a member as SIGTERM does, whereas {@link #stopMember} tells no peer. */
+  void stopMemberCleanly(int index) {
+    getMember(index).log().transferLeadership();
+    getMember(index).log().leaveGroup();
+    stopMember(index);
+  }
+
   void stopAll() {
     // Ratis takes up to a second to close.
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
@@ -229,14 +236,19 @@ final class RaftCluster implements AutoCloseable {
   /** Restarts a member, and keeps a copy of its disk for {@link #rollBackDisk}. */
   void backUpDisk(int index) throws IOException {
     stopMember(index);
+    copyDisk(index);
+    startMember(index);
+    waitForConvergence();
+  }
+
+  /** Keeps a copy of a stopped member's disk for {@link #rollBackDisk}. */
+  void copyDisk(int index) throws IOException {
     Path source = getDirectory(index);
     try (Stream<Path> files = Files.walk(source)) {
       for (Path file : files.toList()) {
         Files.copy(file, root.resolve("backup" + index).resolve(source.relativize(file)));
       }
     }
-    startMember(index);
-    waitForConvergence();
   }
 
   void rollBackDisk(int index) throws IOException {
