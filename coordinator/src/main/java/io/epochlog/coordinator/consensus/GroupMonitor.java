@@ -67,7 +67,7 @@ public final class GroupMonitor {
   private final long electionTimeoutNanos;
   private final ImmutableMap<NodeId, PeerSession> sessions;
   private final ProbeCounter searchingNodes = new ProbeCounter(Duration.ofMillis(500));
-  private final ProbeCounter reachedNodes = new ProbeCounter(ReachSurvey.DURATION.plusMillis(200));
+  private final ProbeCounter reachedNodes = new ProbeCounter(Duration.ofMillis(500));
   private @Nullable LeaderMonitor leaderMonitor;
   private MemberReport ownReport = MemberReport.getDefaultInstance();
   private MemberReport broadcastReport = MemberReport.getDefaultInstance();
@@ -75,6 +75,7 @@ public final class GroupMonitor {
   private String moveDescription = "";
   private long term = -1;
   private long resignedTerm = -1;
+  private long surveyStartActiveNanos = -1;
   private long termChangeNanos;
   private long electionStartNanos;
   private long lastMajorityActiveNanos;
@@ -222,8 +223,8 @@ public final class GroupMonitor {
       resignLeadership("another member leads in a higher term");
     } else if (sampler.getActiveNanos() - lastMajorityActiveNanos >= electionTimeoutNanos) {
       resignLeadership("no majority responds");
-    } else if (monitor.hasMoveTimedOut()) {
-      resignLeadership("the transfer of the leadership has timed out");
+    } else if (monitor.shouldResign()) {
+      resignLeadership("it is degraded");
     }
   }
 
@@ -265,9 +266,17 @@ public final class GroupMonitor {
 
   private String nominateMember(List<MemberReport> members) {
     String self = membership.self().value();
+    // After a resignation, the members that have not learned of it yet are about to.
+    boolean resigned =
+        members.stream()
+            .anyMatch(member -> member.hasMove() && member.getState().getTerm() == term);
     List<MemberReport> voters =
         members.stream()
-            .filter(member -> member.getMemberId().equals(self) || !member.getNomineeId().isEmpty())
+            .filter(
+                member ->
+                    resigned
+                        || member.getMemberId().equals(self)
+                        || !member.getNomineeId().isEmpty())
             .toList();
     Optional<String> nominee =
         LeadershipPolicy.chooseNominee(voters, membership.getMajorityCount());
@@ -302,8 +311,12 @@ public final class GroupMonitor {
             .setDegraded(lastLeaderReport.getDegradedIdsList().contains(membership.self().value()))
             .setNetworkDelay(summarizeLinks())
             .setSearchingNodes(searchingNodes.countNodes(activeNanos));
-    if (activeNanos > ReachSurvey.DURATION.toNanos()) {
-      report.setReachedNodes(reachedNodes.countNodes(activeNanos));
+    // No probe expires during a survey, and a member that joins during one takes no part in it.
+    if (lastLeaderReport.hasState() && !lastLeaderReport.getSurveying()) {
+      surveyStartActiveNanos = activeNanos;
+    }
+    if (surveyStartActiveNanos >= 0) {
+      report.setReachedNodes(reachedNodes.countNodes(surveyStartActiveNanos));
     }
     sessions.forEach(
         (peer, session) -> {
@@ -314,6 +327,8 @@ public final class GroupMonitor {
     sampler.describeMember(report);
     if (leaderMonitor != null) {
       leaderMonitor.describeLeader(report);
+    } else if (term == resignedTerm && ownReport.hasMove()) {
+      report.setMove(ownReport.getMove());
     }
     return report;
   }
@@ -388,6 +403,9 @@ public final class GroupMonitor {
     PeerSession session = getSession(peer);
     session.recordReport(sampler.getActiveNanos(), bootId, report, membership.self());
     voteGuard.recordPeerToken(peer, session.getReport().getVoteToken());
+    if (report.hasMove() && report.getState().getTerm() >= lastLeaderReport.getState().getTerm()) {
+      lastLeaderReport = report;
+    }
     updateState();
     if (needsBroadcast()) {
       loop.execute(this::sendReports);

@@ -17,10 +17,9 @@ import org.slf4j.LoggerFactory;
 /** Applies {@link LeadershipPolicy} to one term's leader. Guarded by its {@link GroupMonitor}. */
 final class LeaderMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderMonitor.class);
-  private static final Duration URGENT_MOVE_TIMEOUT = Duration.ofMillis(800);
 
   /** Includes the wait for the end of a checkpoint. */
-  private static final Duration PLANNED_MOVE_TIMEOUT = Duration.ofMillis(2500);
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofMillis(2500);
 
   private static final long FAST_SAMPLING_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long EVIDENCE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
@@ -83,14 +82,18 @@ final class LeaderMonitor {
         decided.getSuccessorId(),
         decided.getReason());
     move = decided;
-    moveDeadlineNanos =
-        sampler.getRunningNanos()
-            + (decided.getUrgent() ? URGENT_MOVE_TIMEOUT : PLANNED_MOVE_TIMEOUT).toNanos();
+    moveDeadlineNanos = sampler.getRunningNanos();
     sampler.recordOutage(true);
-    engine.transferLeadership(term, decided);
+    if (!decided.getUrgent()) {
+      moveDeadlineNanos += TRANSFER_TIMEOUT.toNanos();
+      engine.transferLeadership(term, new NodeId(decided.getSuccessorId()));
+    }
   }
 
-  boolean hasMoveTimedOut() {
+  /**
+   * A transfer takes round trips and the disk of the degraded leader, so an urgent move has none.
+   */
+  boolean shouldResign() {
     return move != null && sampler.getRunningNanos() >= moveDeadlineNanos;
   }
 
@@ -112,6 +115,7 @@ final class LeaderMonitor {
   void describeLeader(MemberReport.Builder report) {
     report
         .addAllDegradedIds(evidenceByMemberId.keySet())
+        .setSurveying(survey.getOpenNumber() != 0)
         .setFastSampling(sampler.getRunningNanos() < fastSamplingEndNanos);
     if (move != null) {
       report.setMove(move);

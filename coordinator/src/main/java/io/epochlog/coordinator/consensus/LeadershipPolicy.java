@@ -42,8 +42,7 @@ final class LeadershipPolicy {
   private static final double COVERAGE_MARGIN = 0.3;
 
   private static final Comparator<MemberReport> PREFERENCE =
-      Comparator.comparing((MemberReport member) -> !member.getCandidate())
-          .thenComparing(MemberReport::getDegraded)
+      Comparator.comparing(MemberReport::getDegraded)
           .thenComparing(MemberReport::getUnstable)
           .thenComparingInt(MemberReport::getOutageCount)
           .thenComparing(MemberReport::getMemberId);
@@ -108,13 +107,18 @@ final class LeadershipPolicy {
 
   /** Returns the best of {@code voters}, which have no leader, that a majority would elect. */
   static Optional<String> chooseNominee(List<MemberReport> voters, int majorityCount) {
+    List<String> successorIds =
+        voters.stream().map(voter -> voter.getMove().getSuccessorId()).toList();
     return voters.stream()
         .filter(member -> member.getHeardIdsCount() + 1 >= majorityCount)
         .filter(member -> acceptsLog(member, member))
         .filter(
             member ->
                 voters.stream().filter(voter -> acceptsLog(voter, member)).count() >= majorityCount)
-        .min(PREFERENCE)
+        .min(
+            Comparator.comparing((MemberReport member) -> !member.getCandidate())
+                .thenComparing(member -> !successorIds.contains(member.getMemberId()))
+                .thenComparing(PREFERENCE))
         .map(MemberReport::getMemberId);
   }
 

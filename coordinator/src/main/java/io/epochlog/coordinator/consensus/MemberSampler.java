@@ -13,7 +13,11 @@ final class MemberSampler {
 
   private static final long CPU_PROBE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long FIRST_BACKOFF_NANOS = Duration.ofSeconds(5).toNanos();
-  private static final int MAX_BACKOFF_DOUBLING_COUNT = 3;
+  private static final int MAX_BACKOFF_DOUBLING_COUNT = 2;
+
+  /** Symptoms that follow each other more closely are one outage. */
+  private static final long MIN_OUTAGE_GAP_NANOS = Duration.ofSeconds(1).toNanos();
+
   private static final long OUTAGE_EXPIRY_NANOS = Duration.ofMinutes(2).toNanos();
 
   private final EventLoop serverLoop;
@@ -33,15 +37,15 @@ final class MemberSampler {
   private long runningNanos;
   private long activeNanos;
   private long lastOutageActiveNanos;
-  private int outageCount;
-  private boolean inOutage;
+
+  /** The start counts, so that a member that keeps crashing is not preferred. */
+  private int outageCount = 1;
 
   MemberSampler(EventLoop serverLoop, RaftEngine engine, CpuMeter cpu) {
     this.serverLoop = serverLoop;
     this.engine = engine;
     this.cpu = cpu;
     lastSampleNanos = serverLoop.getNanoTime();
-    recordOutage(true);
   }
 
   /** Takes the samples that were due at {@code dueNanos}. */
@@ -89,12 +93,11 @@ final class MemberSampler {
   /** Records whether this member is paused, lacks a majority or is giving up its leadership. */
   void recordOutage(boolean isInOutage) {
     if (isInOutage) {
-      outageCount += inOutage ? 0 : 1;
+      outageCount += activeNanos - lastOutageActiveNanos < MIN_OUTAGE_GAP_NANOS ? 0 : 1;
       lastOutageActiveNanos = activeNanos;
     } else if (activeNanos - lastOutageActiveNanos > OUTAGE_EXPIRY_NANOS) {
       outageCount = 0;
     }
-    inOutage = isInOutage;
   }
 
   void describeMember(MemberReport.Builder report) {

@@ -1,6 +1,6 @@
 package io.epochlog.coordinator.consensus;
 
-import io.epochlog.rpc.proto.LeadershipMove;
+import io.epochlog.core.id.NodeId;
 import java.util.OptionalLong;
 
 /**
@@ -21,8 +21,8 @@ public interface RaftEngine {
   /** Makes a follower a candidate of the next term, without a pre-vote. */
   void startElection(long term);
 
-  /** Makes a leader pass its leadership to the successor that {@code move} names. */
-  void transferLeadership(long term, LeadershipMove move);
+  /** Makes a leader pass its leadership to {@code successor}, between two checkpoints. */
+  void transferLeadership(long term, NodeId successor);
 
   /** Makes a leader a follower. */
   void stepDown(long term);

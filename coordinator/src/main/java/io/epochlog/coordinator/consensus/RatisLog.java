@@ -10,7 +10,6 @@ import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RequestHandler;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
-import io.epochlog.rpc.proto.LeadershipMove;
 import io.epochlog.rpc.proto.MemberReport;
 import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.RaftRequest;
@@ -222,13 +221,15 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
           monitor.findReport(id).filter(report -> report.getState().getCaughtUp()).isPresent();
       error = reportsCaughtUp && transport.getLink(id).isCaughtUp() ? "" : "catching up";
     }
+    Optional<String> evidence = monitor.findEvidence(id);
     return NodeStatus.newBuilder()
         .setId(id.value())
         .setRole("coordinator")
         .setState(error.isEmpty() ? "up" : "down")
         .setAddress(membership.getAddress(id))
-        .setError(
-            error.isEmpty() ? monitor.findEvidence(id).map("degraded: "::concat).orElse("") : error)
+        .setError(error)
+        .setHealth(evidence.isPresent() ? "degraded" : "healthy")
+        .setEvidence(evidence.orElse(""))
         .build();
   }
 
@@ -401,16 +402,10 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
     }
 
     @Override
-    public void transferLeadership(long term, LeadershipMove move) {
+    public void transferLeadership(long term, NodeId successor) {
       Runnable transfer =
-          () ->
-              findSession(term)
-                  .ifPresent(
-                      session -> session.transferLeadership(new NodeId(move.getSuccessorId())));
-      loop.execute(
-          move.getUrgent()
-              ? transfer
-              : () -> getStateMachine().prepareHandover().thenRun(transfer));
+          () -> findSession(term).ifPresent(session -> session.transferLeadership(successor));
+      loop.execute(() -> getStateMachine().prepareHandover().thenRun(transfer));
     }
 
     @Override

@@ -12,7 +12,7 @@ import java.util.List;
  */
 final class ReachSurvey {
   /** Covers the longest heartbeat interval, two probes and a follower's report. */
-  static final Duration DURATION = Duration.ofMillis(750);
+  private static final Duration DURATION = Duration.ofMillis(750);
 
   /** The pause before a survey that no follower's report asks for. */
   private static final Duration ROUTINE_PAUSE = Duration.ofSeconds(30);

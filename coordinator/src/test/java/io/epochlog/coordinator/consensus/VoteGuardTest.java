@@ -1,8 +1,12 @@
 package io.epochlog.coordinator.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.core.id.NodeId;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.RaftDeparture;
+import io.epochlog.rpc.proto.RaftRequest;
 import java.util.SplittableRandom;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -25,6 +29,23 @@ class VoteGuardTest {
     assertThat(voter.admitsCandidate(REQUEST, voter.getOwnToken())).isFalse();
     voter.lowerMinimumEntry(TermIndex.valueOf(2, 10));
     assertThat(voter.admitsCandidate(REQUEST, voter.getOwnToken())).isTrue();
+  }
+
+  @Test
+  void servesDepartureToOneBootAndRefusesItsLateDuplicate() {
+    RaftDeparture departure = RaftDeparture.newBuilder().setBootId(1).setTerm(4).build();
+    RaftRequest request =
+        RaftRequest.newBuilder()
+            .setSenderId(PEER.value())
+            .setDeparture(departure)
+            .setVoteToken(voter.getOwnToken())
+            .build();
+    voter.recordDeparture(request);
+
+    assertThat(voter.recordPeerStart(PEER, 2)).contains(departure);
+    assertThat(voter.recordPeerStart(PEER, 2)).contains(departure);
+    assertThatThrownBy(() -> voter.recordDeparture(request)).isInstanceOf(RpcException.class);
+    assertThat(voter.recordPeerStart(PEER, 3)).isEmpty();
   }
 
   @Test
