@@ -36,6 +36,10 @@ final class LeadershipPolicy {
   static final Duration SETTLING_DURATION = Duration.ofSeconds(8);
 
   private static final int DELAY_FACTOR = 3;
+
+  /** One sample varies more than a sustained delay, above all when every machine is overloaded. */
+  private static final int STALL_FACTOR = 8;
+
   private static final int FLAPPING_OUTAGE_COUNT = 3;
 
   /** Below one zone of three. */
@@ -139,7 +143,11 @@ final class LeadershipPolicy {
     Optional<LeadershipMove> urgentMove =
         current.millis() < STALL_MILLIS
             ? Optional.empty()
-            : findFasterMember(current, listSuccessors(followers))
+            : findFasterMember(
+                    current,
+                    listSuccessors(followers)
+                        .filter(
+                            follower -> current.millis() >= STALL_FACTOR * getPeakMillis(follower)))
                 .map(move -> move.setUrgent(true).build());
     Optional<LeadershipMove> plannedMove =
         sustained.millis() < Math.max(MIN_DELAY_MILLIS, DELAY_FACTOR * inheritedDelayMillis)
