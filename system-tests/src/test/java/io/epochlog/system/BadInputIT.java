@@ -3,6 +3,7 @@ package io.epochlog.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.cli.verify.SinkDatabase;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -76,6 +77,41 @@ class BadInputIT {
 
     cluster.runCommand("job", "update", cluster.getDirectory().resolve("job.yaml").toString());
     assertFinalRows("a1 b1234 c3");
+  }
+
+  @Test
+  void noticesAFinishedFileThatGrowsWhileTheJobReadsOrDelivers() throws Exception {
+    Path input = writeOldFile("a.csv", "card_id,amount\na,1\nb,12");
+    writeOldFile("b.csv", "card_id,amount\nd,four\n");
+    cluster.submitJob(JOB);
+    cluster.runCommand("sink", "pause", TestCluster.JOB_NAME, "local");
+    cluster.waitForJob("the end of a.csv", job -> job.getSavedRows() == 2);
+    cluster.waitForCheckpoints(1);
+
+    Files.writeString(input, "\nc,3\n", StandardOpenOption.APPEND);
+    writeOldFile("b.csv", "card_id,amount\nd,4\n");
+    cluster.waitForJob("the end of b.csv", job -> job.getSavedRows() == 3);
+    assertThat(cluster.tryCommand("job", "wait", TestCluster.JOB_NAME, "--timeout", "20s").errors())
+        .contains("a.csv, line 3", "may be partial");
+    assertThat(cluster.getJob().getLastError()).contains("a.csv, line 3");
+
+    String jobFile = cluster.getDirectory().resolve("job.yaml").toString();
+    cluster.runCommand("job", "update", jobFile);
+    cluster.waitForJob("the end of the input", job -> job.getState().equals("draining"));
+    Files.writeString(input, "e,5\n", StandardOpenOption.APPEND);
+    cluster.runCommand("sink", "resume", TestCluster.JOB_NAME, "local");
+    assertThat(cluster.tryCommand("job", "wait", TestCluster.JOB_NAME).errors())
+        .contains("a.csv, line 4", "may be partial");
+
+    cluster.runCommand("job", "update", jobFile);
+    assertFinalRows("a1 b12 c3 d4 e5");
+    cluster.runCommand("job", "wait", TestCluster.JOB_NAME);
+  }
+
+  private Path writeOldFile(String name, String text) throws IOException {
+    return Files.setLastModifiedTime(
+        Files.writeString(cluster.getDirectory().resolve(name), text),
+        FileTime.from(Instant.now().minusSeconds(60)));
   }
 
   private void assertFinalRows(String expected) throws Exception {

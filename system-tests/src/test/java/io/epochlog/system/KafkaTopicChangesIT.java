@@ -94,6 +94,28 @@ class KafkaTopicChangesIT {
     }
   }
 
+  /** At the submission no key is in two partitions yet, so no scan can find one. */
+  @Test
+  void keysThatMoveAfterTheSubmissionOfAGrownTopicEndAtTheirLastVersion() throws Exception {
+    try (KafkaTopic topic = new KafkaTopic(kafka, 2);
+        Connection locker = postgres.openConnection()) {
+      sendVersion(topic, 1);
+      topic.addPartitions(3);
+      locker.createStatement().execute("CREATE TABLE grown (id bigint PRIMARY KEY, v bigint)");
+      locker.setAutoCommit(false);
+      locker.createStatement().execute("LOCK TABLE grown IN SHARE MODE");
+      cluster.runCommand(
+          "job", "submit", writeJob("grown", topic, ", rows_per_second: 1000", UPSERT));
+      sendVersion(topic, 2);
+      waitForJob("grown", job -> job.getSavedRows() == 2 * KEY_COUNT);
+      locker.commit();
+
+      waitForJob("grown", job -> job.getSinks(0).getCommittedRows() == 2 * KEY_COUNT);
+      assertThat(queryLongs("SELECT count(*) FROM grown WHERE v = 2"))
+          .containsExactly((long) KEY_COUNT);
+    }
+  }
+
   @Test
   void compactionStopsOnlyTheJobsThatMayHaveMissedRecords() throws Exception {
     try (KafkaTopic topic = new KafkaTopic(kafka, 1)) {

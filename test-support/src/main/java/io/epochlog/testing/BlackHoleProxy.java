@@ -16,10 +16,14 @@ public final class BlackHoleProxy implements AutoCloseable {
   private final int serverPort;
   private volatile boolean forwarding = true;
 
-  /** Listens on a free port, and forwards to the PostgreSQL server on {@code serverPort}. */
+  /** Listens on a free port, and forwards to the server on {@code serverPort}. */
   public BlackHoleProxy(int serverPort) throws IOException {
     this.serverPort = serverPort;
     Thread.startVirtualThread(this::acceptConnections);
+  }
+
+  public int getPort() {
+    return listener.getLocalPort();
   }
 
   /** Returns the JDBC URL of the database {@code postgres} through this proxy. */

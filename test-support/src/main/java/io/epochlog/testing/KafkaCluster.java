@@ -45,6 +45,8 @@ public final class KafkaCluster implements AutoCloseable {
       </configuration>
       """;
 
+  private final String clusterId =
+      UUID.randomUUID().toString().replace("-", "").substring(0, 21) + "A";
   private final Options options;
   private final Path directory;
   private final Map<String, int[]> portsByListener = new LinkedHashMap<>();
@@ -123,21 +125,48 @@ public final class KafkaCluster implements AutoCloseable {
   /** Starts the stopped brokers, and returns when they accept requests. */
   public void startBrokers() throws IOException {
     for (int broker = 0; broker < options.brokerCount(); broker++) {
-      startJvm(
-          getBrokerName(broker),
-          options.jvmOptions(),
-          List.of("kafka.Kafka", getSettingsFile(broker).toString()));
+      startBroker(broker);
     }
     for (int broker = 0; broker < options.brokerCount(); broker++) {
-      String name = getBrokerName(broker);
-      ProcessHandle process = getBrokerProcess(broker);
-      await(name)
-          .atMost(START_TIMEOUT)
-          .until(() -> !process.isAlive() || readLog(name).contains("Kafka Server started"));
-      if (!process.isAlive()) {
-        throw new IOException(name + " exited at start: " + readLog(name));
-      }
+      waitForBroker(broker);
     }
+  }
+
+  /** Starts one stopped broker, and does not wait for it. */
+  public void startBroker(int broker) throws IOException {
+    startJvm(
+        getBrokerName(broker),
+        options.jvmOptions(),
+        List.of("kafka.Kafka", getSettingsFile(broker).toString()));
+  }
+
+  private void waitForBroker(int broker) throws IOException {
+    String name = getBrokerName(broker);
+    ProcessHandle process = getBrokerProcess(broker);
+    await(name)
+        .atMost(START_TIMEOUT)
+        .until(() -> !process.isAlive() || readLog(name).contains("Kafka Server started"));
+    if (!process.isAlive()) {
+      throw new IOException(name + " exited at start: " + readLog(name));
+    }
+  }
+
+  /**
+   * Adds broker 1, which is no controller, to a cluster of one broker. It returns the proxy through
+   * which that broker gets its metadata.
+   */
+  public BlackHoleProxy addProxiedBroker() throws IOException {
+    BlackHoleProxy proxy = new BlackHoleProxy(requireNonNull(portsByListener.get(CONTROLLER))[0]);
+    Properties settings = createSettings(0);
+    settings.put("process.roles", "broker");
+    settings.put("node.id", "1");
+    settings.put("log.dirs", getDataDirectory(1).toString());
+    settings.put("controller.quorum.voters", "0@127.0.0.1:" + proxy.getPort());
+    settings.put("listeners", PLAINTEXT + "://" + LocalPorts.findFreeAddress());
+    waitForFormat(1, startFormat(1, settings));
+    startBroker(1);
+    waitForBroker(1);
+    return proxy;
   }
 
   /**
@@ -222,25 +251,29 @@ public final class KafkaCluster implements AutoCloseable {
   }
 
   private void formatStorage() throws IOException {
-    String clusterId = UUID.randomUUID().toString().replace("-", "").substring(0, 21) + "A";
-    Map<String, Process> tools = new LinkedHashMap<>();
+    List<Process> tools = new ArrayList<>();
     for (int broker = 0; broker < options.brokerCount(); broker++) {
-      try (Writer writer = Files.newBufferedWriter(getSettingsFile(broker))) {
-        createSettings(broker).store(writer, null);
-      }
-      String name = "format-" + broker;
-      String file = getSettingsFile(broker).toString();
-      tools.put(
-          name,
-          startJvm(
-              name,
-              List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"),
-              List.of("kafka.tools.StorageTool", "format", "-t", clusterId, "-c", file)));
+      tools.add(startFormat(broker, createSettings(broker)));
     }
-    for (Map.Entry<String, Process> tool : tools.entrySet()) {
-      if (tool.getValue().onExit().join().exitValue() != 0) {
-        throw new IOException("cannot format a broker's storage: " + readLog(tool.getKey()));
-      }
+    for (int broker = 0; broker < tools.size(); broker++) {
+      waitForFormat(broker, tools.get(broker));
+    }
+  }
+
+  private Process startFormat(int broker, Properties settings) throws IOException {
+    try (Writer writer = Files.newBufferedWriter(getSettingsFile(broker))) {
+      settings.store(writer, null);
+    }
+    String file = getSettingsFile(broker).toString();
+    return startJvm(
+        "format-" + broker,
+        List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"),
+        List.of("kafka.tools.StorageTool", "format", "-t", clusterId, "-c", file));
+  }
+
+  private void waitForFormat(int broker, Process tool) throws IOException {
+    if (tool.onExit().join().exitValue() != 0) {
+      throw new IOException("cannot format a broker's storage: " + readLog("format-" + broker));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.epochlog.testing;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
@@ -8,12 +9,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -29,6 +33,7 @@ import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
@@ -104,6 +109,46 @@ public final class KafkaTopic implements AutoCloseable {
   public void addPartitions(int totalCount) throws ExecutionException, InterruptedException {
     admin.createPartitions(Map.of(name, NewPartitions.increaseTo(totalCount))).all().get();
     waitForLeaders(totalCount);
+  }
+
+  /** Adds one partition, whose only replica is on {@code broker}. */
+  public void addPartitionOnBroker(int totalCount, int broker) {
+    // A broker without a link to the controller cannot forward the request, so it gets no more than
+    // a second.
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .untilAsserted(
+            () -> {
+              Admin client = Admin.create(Map.of("bootstrap.servers", servers));
+              try {
+                client
+                    .createPartitions(
+                        Map.of(
+                            name, NewPartitions.increaseTo(totalCount, List.of(List.of(broker)))))
+                    .all()
+                    .get(1, TimeUnit.SECONDS);
+              } catch (ExecutionException e) {
+                assertThat(e).hasCauseInstanceOf(InvalidPartitionsException.class);
+              } finally {
+                client.close(Duration.ZERO);
+              }
+            });
+  }
+
+  /** Moves the only replica of {@code partition} to {@code broker}. */
+  public void movePartition(int partition, int broker)
+      throws ExecutionException, InterruptedException {
+    admin
+        .alterPartitionReassignments(
+            Map.of(
+                new TopicPartition(name, partition),
+                Optional.of(new NewPartitionReassignment(List.of(broker)))))
+        .all()
+        .get();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> admin.listPartitionReassignments().reassignments().get().isEmpty());
   }
 
   /** Removes the records below {@code offset}, as retention does. */

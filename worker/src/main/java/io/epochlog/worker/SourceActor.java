@@ -69,6 +69,7 @@ final class SourceActor {
   private boolean singlePolls;
 
   private boolean ended;
+  private boolean canReopenSplits;
   private volatile boolean hasCloseFailed;
   private volatile int unfinishedSplitCount;
   private volatile List<SplitError> errors = List.of();
@@ -144,7 +145,7 @@ final class SourceActor {
         poll, new SplitError(describeSource() + " has not answered a poll and is retried", false));
     runningPoll = null;
     abandonedPolls.put(poll, resources.threads().abandonCall(resources.logId(), poll.thread));
-    return unfinishedSplitCount == 0 ? PollOutcome.ENDED : PollOutcome.FAILED;
+    return unfinishedSplitCount == 0 && !canReopenSplits ? PollOutcome.ENDED : PollOutcome.FAILED;
   }
 
   synchronized void flushRows() {
@@ -211,8 +212,10 @@ final class SourceActor {
     singlePolls &= poll.outcome != PollOutcome.DRAINED;
     errors = poll.errors;
     unfinishedSplitCount = poll.unfinishedSplitCount;
-    if (unfinishedSplitCount == 0) {
-      return new PollResult(finishInput(source), rowCount, byteCount);
+    canReopenSplits = poll.canReopenSplits;
+    ended = unfinishedSplitCount == 0 && !source.canAddSplits();
+    if (unfinishedSplitCount == 0 && !canReopenSplits) {
+      return new PollResult(PollOutcome.ENDED, rowCount, byteCount);
     }
     reader = poll.reader;
     poll.reader = null;

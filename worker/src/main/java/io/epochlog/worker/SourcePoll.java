@@ -35,6 +35,7 @@ final class SourcePoll {
 
   PollOutcome outcome = PollOutcome.MORE_AVAILABLE;
   int unfinishedSplitCount;
+  boolean canReopenSplits;
 
   SourcePoll(ActorWriter.PendingRows output, @Nullable SourceReader reader, List<Split> splits) {
     this.output = output;
@@ -60,6 +61,7 @@ final class SourcePoll {
       errors.add(new SplitError(message, error.inputRejected()));
     }
     unfinishedSplitCount = current.getUnfinishedSplitCount();
+    canReopenSplits = current.canReopenSplits();
   }
 
   private void fillBuffer(SourceReader current, int maxRowCount, boolean singleCall) {

@@ -110,7 +110,10 @@ public final class JobCommand extends AdminCommand {
               defaultValue = DEFAULT_TIMEOUT,
               description = TIMEOUT_DESCRIPTION)
           Duration timeout) {
-    waitForGoal(admin -> JobProgress.measureCompletion(admin.getJobStatus(jobName)), timeout);
+    EndedInputCheck check = new EndedInputCheck();
+    waitForGoal(
+        admin -> JobProgress.measureCompletion(check.checkJob(admin, admin.getJobStatus(jobName))),
+        timeout);
   }
 
   @Command(name = "rescale", description = "Change the number of writers and readers.")

@@ -7,6 +7,7 @@ import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import io.epochlog.client.connector.SourceFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +46,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
   private static void setLevels(LoggerContext loggers, Level projectLevel, Level libraryLevel) {
     if (System.getProperty("logback.configurationFile") == null) {
       loggers.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(libraryLevel);
+      loggers.getLogger(SourceFactory.NOTICE_LOGGER).setLevel(Level.INFO);
       loggers
           .getLogger("io.epochlog")
           .setLevel(Level.toLevel(System.getenv("EPOCHLOG_LOG_LEVEL"), projectLevel));

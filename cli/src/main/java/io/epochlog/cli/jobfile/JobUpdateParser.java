@@ -280,10 +280,12 @@ public final class JobUpdateParser {
     Source source = entry.createSource(connectors, spec, sinks);
     int splitCount = stored.record().getSplitsCount() + update.getAddedSplitIdsCount();
     entry.section().runConnector(() -> SourceEntry.checkKeyOrder(spec, source, splitCount, sinks));
-    if (update.hasSource()
-        || update.getAddedSplitIdsCount() > 0
-        || stored.gainsRequirement(connectors, update.getSinksList())) {
+    if (stored.gainsRequirement(connectors, update.getSinksList())) {
       entry.section().runConnector(source::checkInput);
+    } else if (update.hasSource() || update.getAddedSplitIdsCount() > 0) {
+      entry
+          .section()
+          .runConnector(() -> source.checkUpdatedInput(stored.getSourceState().options()));
     }
   }
 

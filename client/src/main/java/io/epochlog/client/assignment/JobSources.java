@@ -38,6 +38,10 @@ public final class JobSources {
       for (String name : sink.getInputRequirementsList()) {
         requirements.add(InputRequirement.valueOf(name));
       }
+      if (sink.getInputRequirementsList().contains(InputRequirement.KEY_ORDER.name())
+          && (sink.getShardCount() > 1 || sink.getCoordinated())) {
+        requirements.add(InputRequirement.FIXED_SPLIT_PER_KEY);
+      }
     }
     return requirements;
   }

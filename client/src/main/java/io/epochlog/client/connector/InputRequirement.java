@@ -4,6 +4,12 @@ package io.epochlog.client.connector;
 public enum InputRequirement {
   /** All records of a key are in one split, so that the log keeps their order. */
   KEY_ORDER,
+  /**
+   * No key moves between splits, even at an order barrier. It follows from {@link #KEY_ORDER} for a
+   * sharded or coordinated sink, which need not declare it.
+   */
+  FIXED_SPLIT_PER_KEY,
+
   /** No record that the input holds when the job starts, or gets later, is missed, as to append. */
   EVERY_RECORD,
   /** The latest record of each key is read, also if it is a delete, as to upsert. */

@@ -10,11 +10,19 @@ public interface Source {
 
   /**
    * Checks that the input can meet the requirements that this source was created with. The command
-   * line calls it before it submits a job, changes its source, or gives it a new requirement.
+   * line calls it before it submits a job or gives it a new requirement.
    *
    * @throws InvalidOptionException if the input cannot meet one
    */
   default void checkInput() throws IOException {}
+
+  /**
+   * Runs in place of {@link #checkInput} if only the source's options change from {@code previous},
+   * so that a source need not repeat an expensive check.
+   */
+  default void checkUpdatedInput(ConnectorOptions previous) throws IOException {
+    checkInput();
+  }
 
   /** Returns whether {@link #discoverSplits} is to be called again while the job runs. */
   default boolean canAddSplits() {

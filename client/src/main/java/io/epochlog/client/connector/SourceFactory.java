@@ -11,6 +11,16 @@ public interface SourceFactory {
   /** The keys that every source has. They say nothing about which input is read. */
   Set<String> COMMON_KEYS = Set.of("rows_per_second", "partitioned_by_key");
 
+  /**
+   * While the stored options have this key, the end of all splits does not end the job. The
+   * coordinator removes the key, adds an {@linkplain SourceUpdate#orderBarrier order barrier}, and
+   * starts the source again at its offsets. The values belong to the source.
+   */
+  String ORDER_BARRIER_KEY = "order_barrier_offsets";
+
+  /** The logger whose messages a command prints, for the progress of a long check. */
+  String NOTICE_LOGGER = "io.epochlog.notice";
+
   /** Returns the value of {@code type} in a job file. */
   String getType();
 
@@ -75,6 +85,14 @@ public interface SourceFactory {
       updated = updated.withOption(key, resolved.getList(key).toArray(String[]::new));
     }
     return new SourceUpdate(updated);
+  }
+
+  /**
+   * Describes input that has changed since the job read it to its end. No reader runs then, so
+   * {@code job wait} asks before it reports success. Its machine may have no access to the input.
+   */
+  default Optional<String> findChangedInput(SourceState ended) {
+    return Optional.empty();
   }
 
   /**

@@ -34,6 +34,14 @@ public interface SourceReader extends AutoCloseable {
   /** Returns the number of splits that have not reached their end. */
   int getUnfinishedSplitCount();
 
+  /**
+   * Returns whether a finished split can become unfinished again, as a file that grows does. Such a
+   * reader is polled until every actor of the job has finished in the same checkpoint.
+   */
+  default boolean canReopenSplits() {
+    return false;
+  }
+
   /** Returns why splits are stopped. */
   default List<SplitError> getErrors() {
     return List.of();

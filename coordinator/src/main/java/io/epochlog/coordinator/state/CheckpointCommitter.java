@@ -44,6 +44,9 @@ final class CheckpointCommitter {
 
   void commitCheckpoint() {
     epoch.commitEpoch(command.getNextDueAtMs(), inputEnded);
+    if (inputEnded) {
+      OrderBarriers.passRequestedBarrier(log);
+    }
   }
 
   private void checkCommand() {

@@ -18,6 +18,9 @@ import java.util.List;
 public final class OrderBarriers {
   private static final String KEY_ORDER = "KEY_ORDER";
 
+  /** See {@code SourceFactory.ORDER_BARRIER_KEY}. */
+  private static final String BARRIER_OPTION = "order_barrier_offsets";
+
   private OrderBarriers() {}
 
   /** Returns the last epoch that the lanes of {@code sink} may read now. */
@@ -46,6 +49,29 @@ public final class OrderBarriers {
           "keys would move between splits, which sink %s cannot follow because it is sharded or coordinated; replace it first with a sink of one shard, using sink add --replace",
           sink.getName());
     }
+    appendBarrier(log, spec);
+  }
+
+  /** If the source's splits have ended only to request a barrier, adds it and reopens the input. */
+  static void passRequestedBarrier(LogState log) {
+    JobSpec.Builder spec = log.getSpec().toBuilder();
+    int optionIndex =
+        Iterables.indexOf(
+            spec.getSource().getConnector().getOptionsList(),
+            option -> option.getKey().equals(BARRIER_OPTION) && option.getValuesCount() > 0);
+    if (optionIndex < 0) {
+      return;
+    }
+    spec.getSourceBuilder().getConnectorBuilder().removeOptions(optionIndex);
+    if (spec.getOrderBarrierEpochsCount() == 0) {
+      spec.setHistoryEndEpoch(log.getCommittedEpoch().value());
+    }
+    appendBarrier(log, spec);
+    log.setSpec(spec.build());
+    log.reopenInput();
+  }
+
+  private static void appendBarrier(LogState log, JobSpec.Builder spec) {
     long releasedEpoch = log.getReleasedEpoch(log.getAllVnodes()).value();
     List<Long> retained =
         spec.getOrderBarrierEpochsList().stream().filter(epoch -> epoch > releasedEpoch).toList();
@@ -58,7 +84,9 @@ public final class OrderBarriers {
   static void checkStart(LogState log, TruncationPoints start, SinkSpec sink) {
     for (long epoch : log.getSpec().getOrderBarrierEpochsList()) {
       require(
-          !requiresFixedVnodes(sink) || !StartingPoints.mayPrecedeRows(log, start, epoch),
+          !requiresFixedVnodes(sink)
+              || epoch == log.getSpec().getHistoryEndEpoch()
+              || !StartingPoints.mayPrecedeRows(log, start, epoch),
           ErrorCode.FAILED_PRECONDITION,
           "sink %s needs each key in one split, but keys moved between splits after epoch %d; choose a later position with --from",
           sink.getName(),

@@ -4,6 +4,8 @@ import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -31,6 +33,10 @@ final class ChangeDetector {
   private @Nullable FileVersion openedVersion;
   private long firstOpenedNanos;
   private @Nullable FileVersion checkedVersion;
+
+  /** The last version that is known to hold the rows that were read. */
+  private @Nullable FileVersion finishedVersion;
+
   private Duration awaitedAge = Duration.ZERO;
 
   /** Creates a detector. {@code submittedSizeBytes} is null if the job does not record it. */
@@ -77,6 +83,27 @@ final class ChangeDetector {
     return version != null
         && offset.fileSizeBytes() != FileOffset.UNKNOWN_SIZE
         && version.sizeBytes() > offset.fileSizeBytes();
+  }
+
+  /** Returns whether a file that was read to its end differs now. A deleted one does not. */
+  boolean hasChangedAfterEnd(FileOffset offset) {
+    FileVersion version = FileVersion.readVersion(file);
+    if (version == null || offset.fileSizeBytes() == FileOffset.UNKNOWN_SIZE) {
+      return false;
+    }
+    if (version.sizeBytes() != offset.fileSizeBytes()) {
+      return true;
+    }
+    // In another encoding the checksum costs a pass over the file, too much for each recovery.
+    boolean needsChecksum =
+        finishedVersion == null
+            ? encoding.equals(StandardCharsets.UTF_8)
+            : !version.equals(finishedVersion);
+    if (needsChecksum && !FileIdentity.beginsWith(file, encoding, offset.position())) {
+      return Files.isReadable(file);
+    }
+    finishedVersion = version;
+    return false;
   }
 
   /** Throws if {@code sizeBytes} shows a change other than the correction of a rejected record. */

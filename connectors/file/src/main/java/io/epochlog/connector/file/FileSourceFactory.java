@@ -10,6 +10,7 @@ import io.epochlog.client.connector.SourceUpdate;
 import io.epochlog.client.connector.Split;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,6 +51,24 @@ public final class FileSourceFactory implements SourceFactory {
       SourceState other, ConnectorOptions options, List<String> splitIds) throws IOException {
     return FileIdentity.findReplayedFile(
         other, splitIds.stream().map(options.getBaseDirectory()::resolve).toList());
+  }
+
+  /** The file must begin as it was read, because this machine may have another at that path. */
+  @Override
+  public Optional<String> findChangedInput(SourceState ended) {
+    FileOptions options = FileOptions.parse(ended.options());
+    for (Split split : ended.splits()) {
+      Path file = options.baseDirectory().resolve(split.id());
+      FileOffset offset = FileOffset.decode(split.offset());
+      ChangeDetector changes = new ChangeDetector(file, options.encoding(), null);
+      if (changes.hasGrown(offset)
+          && FileIdentity.beginsWith(file, options.encoding(), offset.position())) {
+        FileChangedException growth = changes.createGrowthError(offset, offset.fileSizeBytes());
+        return Optional.of(
+            "%s, line %d: %s".formatted(file, growth.getLineNumber(), growth.getMessage()));
+      }
+    }
+    return Optional.empty();
   }
 
   private static final class FileSource implements Source {

@@ -26,6 +26,9 @@ final class FileSourceReader implements SourceReader {
   /** Bounds the time of a poll among many tiny files. */
   private static final int MAX_FILES_PER_POLL = 64;
 
+  /** The time after which a poll leaves the other finished files to the next one. */
+  private static final long CHECK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
   private final List<SplitReader> splits;
   private final Deque<SplitReader> pendingSplits = new ArrayDeque<>();
   private final List<SplitReader> stoppedSplits = new ArrayList<>();
@@ -34,7 +37,7 @@ final class FileSourceReader implements SourceReader {
   private Runnable inputListener = () -> {};
   private long lastRetryNanos = System.nanoTime();
 
-  /** Whether all finished files were checked for growth after the last one finished. */
+  /** Whether all finished files were checked for changes after the last one finished. */
   private boolean endChecked;
 
   FileSourceReader(
@@ -78,7 +81,7 @@ final class FileSourceReader implements SourceReader {
     }
     if (getUnfinishedSplitCount() == 0 && !endChecked) {
       endChecked = true;
-      reopenGrownFiles(finishedSplits.size());
+      reopenChangedFiles(Long.MAX_VALUE);
     }
   }
 
@@ -95,6 +98,11 @@ final class FileSourceReader implements SourceReader {
   }
 
   @Override
+  public boolean canReopenSplits() {
+    return true;
+  }
+
+  @Override
   public List<SplitError> getErrors() {
     return splits.stream().map(SplitReader::getError).filter(Objects::nonNull).toList();
   }
@@ -105,21 +113,29 @@ final class FileSourceReader implements SourceReader {
     memory.releaseAll();
   }
 
-  /** Checks the next {@code fileCount} finished files, in rotation. */
-  private void reopenGrownFiles(int fileCount) {
-    for (int count = 0; count < fileCount; count++) {
+  /** Checks the finished files in rotation, each at most once. */
+  private void reopenChangedFiles(long timeoutNanos) {
+    long startNanos = System.nanoTime();
+    for (int count = finishedSplits.size(); count > 0; count--) {
       SplitReader split = finishedSplits.removeFirst();
-      (split.hasGrown() ? pendingSplits : finishedSplits).add(split);
+      (split.hasChangedAfterEnd() ? pendingSplits : finishedSplits).add(split);
+      if (System.nanoTime() - startNanos > timeoutNanos) {
+        return;
+      }
     }
   }
 
   /** Retries a split whose file was edited and, when there is no other work, an unreadable one. */
   private void resumeStoppedSplits() {
-    if (System.nanoTime() - lastRetryNanos < RETRY_INTERVAL_NANOS) {
+    boolean retryDue = System.nanoTime() - lastRetryNanos >= RETRY_INTERVAL_NANOS;
+    if (retryDue || getUnfinishedSplitCount() == 0) {
+      reopenChangedFiles(CHECK_TIMEOUT_NANOS);
+    }
+    if (!retryDue) {
       return;
     }
     lastRetryNanos = System.nanoTime();
-    reopenGrownFiles(Math.min(finishedSplits.size(), MAX_FILES_PER_POLL));
+
     boolean idle = pendingSplits.isEmpty();
     List<SplitReader> candidates = List.copyOf(stoppedSplits);
     stoppedSplits.clear();

@@ -81,9 +81,8 @@ final class SplitReader {
     return offset.finished();
   }
 
-  /** Returns whether the file is larger than when it was read. */
-  boolean hasGrown() {
-    return changes.hasGrown(offset);
+  boolean hasChangedAfterEnd() {
+    return changes.hasChangedAfterEnd(offset);
   }
 
   @Nullable SplitError getError() {
@@ -112,7 +111,7 @@ final class SplitReader {
   /** Appends rows until {@code output} reaches a limit, the file ends, or a record is refused. */
   Outcome readRows(RowBatch output, int rowCountLimit, long valueBytesLimit) {
     error = null;
-    if (offset.finished() && !hasGrown()) {
+    if (offset.finished() && !hasChangedAfterEnd()) {
       return Outcome.FINISHED;
     }
     Outcome outcome = Outcome.MORE_AVAILABLE;
@@ -261,7 +260,7 @@ final class SplitReader {
   }
 
   private SplitError describeFailure(IOException failure) {
-    if (input != null && !offset.rejected() && hasGrown()) {
+    if (input != null && !offset.rejected() && changes.hasGrown(offset)) {
       FileChangedException growth = changes.createGrowthError(offset, offset.fileSizeBytes());
       return createRejection(growth.getLineNumber(), growth);
     }

@@ -94,6 +94,20 @@ final class GrowingFileTest {
   }
 
   @Test
+  void stopsAtAFinishedFileThatIsRewrittenButNotAtOneThatIsTouched() throws IOException {
+    for (String text : new String[] {"id,amount\n1,5\n", "id,amount\n1,5\n2,34", PARTIAL_TEXT}) {
+      files.writeFile("a.csv", PARTIAL_TEXT).resolveOptions();
+      try (SourceReader reader = files.createReader(Map.of())) {
+        assertThat(files.pollRows(reader, 9).rows()).hasSize(2);
+        files.writeFile("a.csv", text);
+        assertThat(files.pollOnce(reader)).isZero();
+        assertThat(reader.getErrors()).as(text).hasSize(text.equals(PARTIAL_TEXT) ? 0 : 1);
+        assertThat(reader.getUnfinishedSplitCount()).isEqualTo(reader.getErrors().size());
+      }
+    }
+  }
+
+  @Test
   void acceptsACorrectionThatIsMadeWhileNoReaderRuns() throws IOException {
     Outcome stopped = files.writeFile("a.csv", "id\n1\nx\n3\n").resolveOptions().readAll();
     Outcome resumed = files.writeFile("a.csv", "id\n1\n222\n3\n").readRows(stopped.offsets(), 1);

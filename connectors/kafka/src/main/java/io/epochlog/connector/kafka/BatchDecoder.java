@@ -168,12 +168,14 @@ final class BatchDecoder implements AutoCloseable {
       data = new byte[Math.max(chunkBytes, recordBytes)];
     }
     RecordChunk.Content content = RecordChunk.Content.OMITTED;
+    int start = dataBytes;
     int end = dataBytes;
     if (!omitted) {
-      int keyLength = record.readField(data, dataBytes);
-      int valueLength = record.readField(data, dataBytes);
+      end += Math.max(0, record.readField(data, end));
+      int valueLength = record.readField(data, end);
       content = valueLength < 0 ? RecordChunk.Content.TOMBSTONE_KEY : RecordChunk.Content.VALUE;
-      end += valueLength < 0 ? Math.max(0, keyLength) : valueLength;
+      start = valueLength < 0 ? start : end;
+      end += Math.max(0, valueLength);
     }
     entries.add(
         new RecordChunk.Entry(
@@ -183,6 +185,7 @@ final class BatchDecoder implements AutoCloseable {
             record.getTimestampMillis(),
             content,
             dataBytes,
+            start,
             end));
     dataBytes = end;
     nextOffset++;

@@ -33,7 +33,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +64,7 @@ final class FetchSession implements AutoCloseable {
   private final ResponsePool pool;
   private final BrokerClient client;
   private final Metadata metadata;
+  private final MetadataCheck metadataCheck;
 
   /** A broker fills a response in request order, so the partitions served last are at the end. */
   private final SequencedMap<ChunkQueue, PartitionCursor> cursors = new LinkedHashMap<>();
@@ -89,6 +89,7 @@ final class FetchSession implements AutoCloseable {
     pool = new ResponsePool(account);
     client = new BrokerClient(config, options.topic(), pool);
     metadata = client.getMetadata();
+    metadataCheck = new MetadataCheck(guard, client);
   }
 
   void fetchUntilUnused() throws IOException {
@@ -97,8 +98,8 @@ final class FetchSession implements AutoCloseable {
     fetcher.setChangeListener(client::interruptPoll);
     while (updateCursors()) {
       checkMetadata();
+      checkResponses();
       checkedResponses.values().removeIf(this::queueChunks);
-      requestMetadataChecks();
       groupDueCursors().forEach(this::sendRequest);
       pool.setSizes(
           UNRESERVED_BYTES + UNRESERVED_BYTES_PER_PARTITION * partitionCount, getDecodeBytes());
@@ -383,24 +384,15 @@ final class FetchSession implements AutoCloseable {
     cursor.scheduleRetry();
   }
 
-  /**
-   * A producer moves keys only after the topic has grown. So records precede a growth if their
-   * broker still reports the old partition count after it has returned them.
-   */
-  private void requestMetadataChecks() {
+  private void checkResponses() {
     for (Node node : List.copyOf(uncheckedResponses.keySet())) {
-      if (client.isDisconnected(node)) {
-        requireNonNull(uncheckedResponses.remove(node)).close();
-      } else if (client.prepareNode(node)) {
-        client.sendRequest(
-            node,
-            BrokerClient.createMetadataRequest(options.topic()),
-            response -> {
-              if (response.responseBody() instanceof MetadataResponse body) {
-                guard.checkMetadata(body.buildCluster());
-                checkedResponses.put(node, requireNonNull(uncheckedResponses.remove(node)));
-              }
-            });
+      FetchedRecords records = requireNonNull(uncheckedResponses.get(node));
+      if (client.isDisconnected(node) || records.isExpired(options.timeout())) {
+        uncheckedResponses.remove(node);
+        records.close();
+      } else if (metadataCheck.checkResponse(node, records.getReceivedNanos())) {
+        uncheckedResponses.remove(node);
+        checkedResponses.put(node, records);
       }
     }
   }

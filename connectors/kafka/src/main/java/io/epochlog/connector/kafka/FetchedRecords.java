@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka;
 
+import java.time.Duration;
 import java.util.SequencedMap;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ final class FetchedRecords implements AutoCloseable {
   private final FetchMemory memory;
   private final GapPolicy gaps;
   private final @Nullable TombstoneHorizon horizon;
+  private final long receivedNanos = System.nanoTime();
   private @Nullable BatchDecoder decoder;
 
   FetchedRecords(
@@ -25,6 +27,14 @@ final class FetchedRecords implements AutoCloseable {
     this.gaps = gaps;
     this.horizon = horizon;
     partitions.keySet().forEach(PartitionCursor::markFetched);
+  }
+
+  long getReceivedNanos() {
+    return receivedNanos;
+  }
+
+  boolean isExpired(Duration timeout) {
+    return System.nanoTime() - receivedNanos > timeout.toNanos();
   }
 
   boolean isWaitingForMemory() {

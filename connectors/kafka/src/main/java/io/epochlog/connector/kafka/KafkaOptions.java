@@ -3,6 +3,7 @@ package io.epochlog.connector.kafka;
 import com.google.common.primitives.Longs;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.Split;
 import io.epochlog.connector.text.TimeOptions;
 import java.nio.file.Path;
@@ -27,6 +28,9 @@ import org.apache.kafka.clients.admin.OffsetSpec;
  * @param startEpochs the leader epoch of each start offset; empty until the job is submitted
  * @param endOffsets by partition, exclusive; empty if the source has no end
  * @param declaredPartitionCount the option {@code partitions}, or 0
+ * @param barrierOffsets by partition, the end of the records that may have been written under
+ *     another partition count; empty once the job has passed them
+ * @param checksHistory whether a submission reads more than a sample of the existing records
  * @param deleteRetentionMillis used if the brokers do not reveal {@code delete.retention.ms}
  */
 record KafkaOptions(
@@ -47,6 +51,8 @@ record KafkaOptions(
     int declaredPartitionCount,
     boolean trustsTimestamps,
     Stage stage,
+    List<Long> barrierOffsets,
+    boolean checksHistory,
     long deleteRetentionMillis,
     TopicBaseline baseline) {
   static final String PARTITIONS = "partitions";
@@ -120,6 +126,8 @@ record KafkaOptions(
         new Stage(
             parseResolvedNumbers(options, Stage.END_OFFSETS),
             (int) options.getLong(Stage.PREVIOUS_PARTITION_COUNT, 0, 0, Integer.MAX_VALUE)),
+        parseResolvedNumbers(options, SourceFactory.ORDER_BARRIER_KEY),
+        options.getBoolean("check_history", true),
         options
             .getDuration("delete_retention", Duration.ofMillis(CleanupConfig.UNKNOWN_RETENTION))
             .toMillis(),

@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka;
 
+import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.MemoryAccount;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,12 +51,25 @@ final class KafkaSource implements Source {
 
   @Override
   public void checkInput() throws IOException {
+    checkRequirements(/* readsRecords= */ true);
+  }
+
+  /** A later end may include records that the submission did not check. */
+  @Override
+  public void checkUpdatedInput(ConnectorOptions previous) throws IOException {
+    checkRequirements(!KafkaOptions.parse(previous).endOffsets().equals(options.endOffsets()));
+  }
+
+  private void checkRequirements(boolean readsRecords) throws IOException {
     try {
       if (guard.requirements().contains(InputRequirement.COMPLETE_HISTORY)) {
         checkHistory();
       }
       if (guard.requirements().contains(InputRequirement.KEY_ORDER)) {
-        checkKeyOrder();
+        guard.checkPartitionCount(TopicAdmin.runQuery(options, TopicAdmin::fetchPartitionCount));
+        if (readsRecords) {
+          checkKeyOrder();
+        }
       }
     } catch (TopicChangeException e) {
       throw new InvalidOptionException("topic", String.valueOf(e.getMessage()));
@@ -68,7 +83,7 @@ final class KafkaSource implements Source {
 
   @Override
   public boolean canAddSplits() {
-    return !options.isBounded();
+    return !options.isBounded() && !guard.endsAtBarrier();
   }
 
   @Override
@@ -79,7 +94,7 @@ final class KafkaSource implements Source {
       int partition = Integer.parseInt(split.id());
       partitions.add(
           new PartitionReader(
-              options, split, partition, fetchers.get(partition % fetchers.size()), converter));
+              guard, split, partition, fetchers.get(partition % fetchers.size()), converter));
     }
     return new KafkaSourceReader(partitions);
   }
@@ -94,9 +109,8 @@ final class KafkaSource implements Source {
     }
   }
 
-  /** A topic that grew before the submission shows it only by keys that are in two partitions. */
+  /** Only its records show that a topic grew before the submission. */
   private void checkKeyOrder() throws IOException {
-    guard.checkPartitionCount(TopicAdmin.runQuery(options, TopicAdmin::fetchPartitionCount));
     List<Long> submittedEnds = options.baseline().endOffsets();
     if (options.declaredPartitionCount() > 0 || submittedEnds.size() < 2) {
       return;
@@ -110,15 +124,26 @@ final class KafkaSource implements Source {
       starts.add(Math.max(firstOffset, options.getStartPosition(partition).offset()));
       ends.add(Math.min(submittedEnds.get(partition), options.getEndOffset(partition)));
     }
-    Optional<String> location = new StagePlanner(options, schema).sampleMovedKey(starts, ends);
+    HistoryCheck history =
+        new HistoryCheck(options, schema, starts, ends, HistoryCheck.MIN_RECORD_COUNT);
+    Optional<String> location = history.findMovedKey();
     if (location.isPresent()) {
       throw new TopicChangeException(
-          ("%s has a key that is also in another partition, and a sink needs key order;"
+          ("%s, and a sink needs key order;"
                   + " if the topic has gained partitions, set partitions: %d in the source, after which job update delivers the keys in order%s")
               .formatted(
                   location.orElseThrow(),
                   submittedEnds.size(),
                   options.describeVersionAlternative()));
+    }
+    OptionalInt formerCount = history.findFormerPartitionCount();
+    if (formerCount.isPresent()
+        && options.checksHistory()
+        && guard.requirements().contains(InputRequirement.FIXED_SPLIT_PER_KEY)) {
+      throw new TopicChangeException(
+          ("records are partitioned by key for %d partitions, and the topic has %d, so keys move, which a sharded or coordinated sink cannot follow;"
+                  + " use a sink of one shard, or start after the growth, or set check_history: false if the producers never use the other partitions")
+              .formatted(formerCount.orElseThrow(), submittedEnds.size()));
     }
   }
 }

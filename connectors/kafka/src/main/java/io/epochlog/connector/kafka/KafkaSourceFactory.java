@@ -54,11 +54,13 @@ public final class KafkaSourceFactory implements SourceFactory {
                 resolved.withOption(KafkaOptions.END_OFFSETS, KafkaOptions.formatNumbers(offsets));
           }
           resolved = TopicBaseline.measureTopic(resolved, admin);
-          if (parsed.declaredPartitionCount() > 0
-              && !TopicBaseline.parse(resolved).endOffsets().equals(startOffsets)) {
+          List<Long> ends = TopicBaseline.parse(resolved).endOffsets();
+          if (!ends.equals(startOffsets) && parsed.declaredPartitionCount() > 0) {
             resolved =
                 resolved.withOption(
                     KafkaOptions.Stage.END_OFFSETS, KafkaOptions.formatNumbers(startOffsets));
+          } else if (!ends.equals(startOffsets) && partitionCount > 1) {
+            resolved = resolved.withOption(ORDER_BARRIER_KEY, KafkaOptions.formatNumbers(ends));
           }
           return resolveCorrectionsDirectory(resolved);
         });

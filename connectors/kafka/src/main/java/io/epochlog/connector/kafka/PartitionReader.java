@@ -44,17 +44,13 @@ final class PartitionReader {
   private long rejectedOffset;
 
   PartitionReader(
-      KafkaOptions options,
-      Split split,
-      int partition,
-      Fetcher fetcher,
-      RecordConverter converter) {
-    this.options = options;
+      TopicGuard guard, Split split, int partition, Fetcher fetcher, RecordConverter converter) {
+    options = guard.options();
     this.split = split;
     this.partition = partition;
     this.fetcher = fetcher;
     this.converter = converter;
-    endOffset = options.getEndOffset(partition);
+    endOffset = guard.getEndOffset(partition);
     encodedPosition = split.offset();
     position = options.getPosition(split);
     limitOffset = Math.min(endOffset, options.stage().getEndOffset(partition));

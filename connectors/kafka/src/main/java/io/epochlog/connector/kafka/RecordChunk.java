@@ -17,15 +17,20 @@ final class RecordChunk {
     OMITTED
   }
 
-  /** One record, whose content is {@code data[start, end)}. */
+  /** One record, whose content is {@code data[start, end)}. A value follows its key. */
   record Entry(
       long offset,
       int leaderEpoch,
       long missingCount,
       long timestampMillis,
       Content content,
+      int keyStart,
       int start,
-      int end) {}
+      int end) {
+    int getKeyEnd() {
+      return content == Content.VALUE ? start : end;
+    }
+  }
 
   private final PartitionPosition start;
   private final List<Entry> entries;

@@ -3,9 +3,6 @@ package io.epochlog.connector.kafka;
 import com.google.common.collect.Comparators;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.connector.text.InputException;
-import io.epochlog.core.id.VnodeRange;
-import io.epochlog.core.row.KeyHasher;
-import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,7 +10,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +25,6 @@ final class StagePlanner {
   /** Bounds the heap at about 300 MB. More keys take more stages. */
   private static final int MAX_KEY_COUNT = 2_000_000;
 
-  private static final VnodeRange VNODES = new VnodeRange(0, 1);
   private static final MergeRank NO_END = new MergeRank(Long.MAX_VALUE, Integer.MAX_VALUE, 0);
 
   /**
@@ -51,9 +46,7 @@ final class StagePlanner {
   }
 
   private final KafkaOptions options;
-  private final RecordConverter converter;
-  private final KeyHasher hasher;
-  private final RowBatch row;
+  private final RecordKeys keys;
   private final Map<Integer, Long> timestampsByPartition = new HashMap<>();
 
   /** Each key's first record, and once the stage's end is known, its last record in the stage. */
@@ -64,15 +57,7 @@ final class StagePlanner {
 
   StagePlanner(KafkaOptions options, Schema schema) {
     this.options = options;
-    converter = new RecordConverter(schema, options);
-    hasher = new KeyHasher(schema);
-    row = new RowBatch(schema);
-  }
-
-  /** Returns the position of a record whose key is in two partitions, among the first records. */
-  Optional<String> sampleMovedKey(List<Long> starts, List<Long> ends) {
-    TopicScan.sampleRecords(options, starts, ends, this::lowerStageEnd);
-    return stageEnd.equals(NO_END) ? Optional.empty() : Optional.of(describeRank(stageEnd));
+    keys = new RecordKeys(options, schema);
   }
 
   /**
@@ -102,11 +87,8 @@ final class StagePlanner {
           return true;
         });
     if (!options.trustsTimestamps()) {
-      List<PartitionPosition> rest =
-          stageEnds.stream()
-              .map(offset -> new PartitionPosition(offset, PartitionPosition.NO_EPOCH))
-              .toList();
-      TopicScan.scanRecords(options, rest, ends, this::checkLaterRecord);
+      TopicScan.scanRecords(
+          options, TopicScan.createPositions(stageEnds), ends, this::checkLaterRecord);
     }
     if (ambiguity != null) {
       throw new InvalidOptionException(
@@ -178,17 +160,13 @@ final class StagePlanner {
 
   /** Returns nothing for a skipped record. A rejected one has no known key, and ends a plan. */
   private OptionalLong hashKey(int partition, RecordChunk chunk, int index) {
-    row.clear();
     try {
-      converter.appendCorrectedRow(partition, chunk, index, row, VNODES);
+      return keys.hashKey(partition, chunk, index);
     } catch (InputException e) {
-      if (options.declaredPartitionCount() > 0) {
-        String location = options.describePosition(partition, chunk.getEntry(index).offset());
-        throw new InvalidOptionException(
-            KafkaOptions.PARTITIONS, location + ": " + e.getMessage() + ", also on this machine");
-      }
+      String location = options.describePosition(partition, chunk.getEntry(index).offset());
+      throw new InvalidOptionException(
+          KafkaOptions.PARTITIONS, location + ": " + e.getMessage() + ", also on this machine");
     }
-    return row.isEmpty() ? OptionalLong.empty() : OptionalLong.of(hasher.computeHash(row, 0));
   }
 
   private String describeRank(MergeRank rank) {

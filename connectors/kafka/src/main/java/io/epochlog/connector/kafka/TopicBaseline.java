@@ -1,6 +1,7 @@
 package io.epochlog.connector.kafka;
 
 import io.epochlog.client.connector.ConnectorOptions;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -27,7 +28,7 @@ record TopicBaseline(
   static final String ACCEPT_LOSS = "accept_loss";
   static final String RECREATION_LOSS_COUNT = "baseline.recreation_loss_count";
 
-  /** The partition is compacted, and was too large to be counted. */
+  /** The partition is compacted, and was not counted to its end. */
   static final long UNKNOWN_COUNT = -1;
 
   private static final String TIME = "baseline.time_ms";
@@ -56,7 +57,8 @@ record TopicBaseline(
   }
 
   /** Adds the baseline of a submission to {@code resolved}, which has the start offsets. */
-  static ConnectorOptions measureTopic(ConnectorOptions resolved, TopicAdmin admin) {
+  static ConnectorOptions measureTopic(ConnectorOptions resolved, TopicAdmin admin)
+      throws IOException {
     KafkaOptions options = KafkaOptions.parse(resolved);
     CleanupConfig cleanup = admin.fetchCleanupConfig();
     ConnectorOptions measured = startHorizon(resolved, cleanup);
@@ -65,6 +67,9 @@ record TopicBaseline(
         TopicScan.sampleRecords(options, options.startOffsets(), ends, (_, _, _) -> true);
     boolean compacted =
         cleanup.compacted() || reached.stream().anyMatch(position -> position.missingCount() > 0);
+    if (compacted && options.checksHistory()) {
+      reached = TopicScan.scanInParallel(options, reached, ends, () -> (_, _, _) -> true);
+    }
     List<Long> counts = new ArrayList<>();
     for (PartitionPosition position : reached) {
       boolean counted = position.offset() >= ends.get(counts.size());

@@ -27,6 +27,22 @@ record TopicGuard(KafkaOptions options, Set<InputRequirement> requirements) {
     return requirements.contains(InputRequirement.KEY_ORDER) && !endsBeforeGrowth();
   }
 
+  /** Returns whether the splits end at an order barrier, after which the job continues. */
+  boolean endsAtBarrier() {
+    return requirements.contains(InputRequirement.KEY_ORDER)
+        && !requirements.contains(InputRequirement.FIXED_SPLIT_PER_KEY)
+        && !options.barrierOffsets().isEmpty();
+  }
+
+  /** Returns the offset at which the split of {@code partition} is finished. */
+  long getEndOffset(int partition) {
+    return Math.min(
+        options.getEndOffset(partition),
+        endsAtBarrier()
+            ? KafkaOptions.getOrZero(options.barrierOffsets(), partition)
+            : Long.MAX_VALUE);
+  }
+
   private boolean endsBeforeGrowth() {
     int endCount = options.endOffsets().size();
     if (options.end() == KafkaOptions.End.LATEST) {

@@ -1,19 +1,32 @@
 package io.epochlog.connector.kafka;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.SplitError;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Reads ranges of the topic for a command, on the caller's thread. Lists are by partition. */
+/** Reads ranges of the topic for a command. Lists are by partition. */
 final class TopicScan {
+  private static final Logger NOTICES = LoggerFactory.getLogger(SourceFactory.NOTICE_LOGGER);
+  private static final Duration NOTICE_INTERVAL = Duration.ofSeconds(10);
+  private static final int MAX_THREAD_COUNT = 8;
   private static final long SAMPLE_BYTES = 32 << 20;
   private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
@@ -33,6 +46,7 @@ final class TopicScan {
   private final RecordVisitor visitor;
   private final long[] remainingBytes;
 
+  /** Creates a scan that advances the elements of {@code starts}. */
   private TopicScan(
       KafkaOptions options,
       List<PartitionPosition> starts,
@@ -42,7 +56,7 @@ final class TopicScan {
     this.ends = ends;
     this.visitor = visitor;
     fetcher = new Fetcher(new TopicGuard(options, Set.of()));
-    positions = new ArrayList<>(starts);
+    positions = starts;
     remainingBytes = new long[starts.size()];
     Arrays.fill(remainingBytes, maxBytes / starts.size());
   }
@@ -51,12 +65,47 @@ final class TopicScan {
   static void scanRecords(
       KafkaOptions options, List<PartitionPosition> starts, List<Long> ends, RecordVisitor visitor)
       throws IOException {
-    Optional<String> failure =
-        new TopicScan(options, starts, ends, visitor, Long.MAX_VALUE)
-            .readPartitions(Long.MAX_VALUE);
-    if (failure.isPresent()) {
-      throw new IOException(failure.orElseThrow());
+    throwFailure(
+        new TopicScan(options, new ArrayList<>(starts), ends, visitor, Long.MAX_VALUE)
+            .readPartitions(0, 1, Long.MAX_VALUE));
+  }
+
+  /**
+   * Like {@link #scanRecords}, with one of {@code visitors} for each thread. Returns the positions
+   * reached.
+   */
+  static List<PartitionPosition> scanInParallel(
+      KafkaOptions options,
+      List<PartitionPosition> starts,
+      List<Long> ends,
+      Supplier<RecordVisitor> visitors)
+      throws IOException {
+    List<PartitionPosition> positions = Collections.synchronizedList(new ArrayList<>(starts));
+    int threadCount =
+        Math.min(
+            starts.size(), Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
+    List<CompletableFuture<Optional<String>>> failures = new ArrayList<>();
+    try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+      for (int index = 0; index < threadCount; index++) {
+        int firstPartition = index;
+        TopicScan scan = new TopicScan(options, positions, ends, visitors.get(), Long.MAX_VALUE);
+        failures.add(
+            CompletableFuture.supplyAsync(
+                () -> scan.readPartitions(firstPartition, threadCount, Long.MAX_VALUE), executor));
+      }
+      executor.shutdown();
+      while (!Uninterruptibles.awaitTerminationUninterruptibly(executor, NOTICE_INTERVAL)) {
+        NOTICES.info(
+            "Checking the existing records of topic {}: up to {} of {} are left. A later start shortens this, and check_history: false skips it.",
+            options.topic(),
+            countOffsets(positions, ends),
+            countOffsets(starts, ends));
+      }
     }
+    for (CompletableFuture<Optional<String>> failure : failures) {
+      throwFailure(failure.join());
+    }
+    return positions;
   }
 
   /**
@@ -65,21 +114,37 @@ final class TopicScan {
    */
   static List<PartitionPosition> sampleRecords(
       KafkaOptions options, List<Long> starts, List<Long> ends, RecordVisitor visitor) {
-    List<PartitionPosition> positions =
-        starts.stream()
-            .map(offset -> new PartitionPosition(offset, PartitionPosition.NO_EPOCH))
-            .toList();
-    TopicScan scan = new TopicScan(options, positions, ends, visitor, SAMPLE_BYTES);
-    var _ = scan.readPartitions(SAMPLE_TIMEOUT.toNanos());
+    TopicScan scan =
+        new TopicScan(
+            options, new ArrayList<>(createPositions(starts)), ends, visitor, SAMPLE_BYTES);
+    var _ = scan.readPartitions(0, 1, SAMPLE_TIMEOUT.toNanos());
     return scan.positions;
   }
 
+  static List<PartitionPosition> createPositions(List<Long> offsets) {
+    return offsets.stream()
+        .map(offset -> new PartitionPosition(offset, PartitionPosition.NO_EPOCH))
+        .toList();
+  }
+
+  private static long countOffsets(List<PartitionPosition> starts, List<Long> ends) {
+    return IntStream.range(0, ends.size())
+        .mapToLong(partition -> Math.max(0, ends.get(partition) - starts.get(partition).offset()))
+        .sum();
+  }
+
+  private static void throwFailure(Optional<String> failure) throws IOException {
+    if (failure.isPresent()) {
+      throw new IOException(failure.orElseThrow());
+    }
+  }
+
   /** Returns the failure that ended the scan, if any. */
-  private Optional<String> readPartitions(long timeoutNanos) {
+  private Optional<String> readPartitions(int firstPartition, int stride, long timeoutNanos) {
     Semaphore announcements = new Semaphore(0);
     List<ChunkQueue> queues = new ArrayList<>();
     try {
-      for (int partition = 0; partition < positions.size(); partition++) {
+      for (int partition = firstPartition; partition < positions.size(); partition += stride) {
         if (positions.get(partition).offset() < ends.get(partition)) {
           queues.add(
               fetcher.openQueue(partition, positions.get(partition), announcements::release));
@@ -102,6 +167,8 @@ final class TopicScan {
         }
       }
       return Optional.empty();
+    } catch (UncheckedIOException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
     } finally {
       queues.forEach(fetcher::closeQueue);
     }

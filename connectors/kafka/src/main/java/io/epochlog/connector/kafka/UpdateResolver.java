@@ -3,6 +3,7 @@ package io.epochlog.connector.kafka;
 import com.google.common.collect.Lists;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.SourceUpdate;
 import io.epochlog.client.connector.Split;
@@ -19,6 +20,7 @@ final class UpdateResolver {
           KafkaOptions.TOPIC_ID,
           KafkaOptions.START_OFFSETS,
           KafkaOptions.START_EPOCHS,
+          SourceFactory.ORDER_BARRIER_KEY,
           TopicBaseline.ACCEPT_LOSS);
 
   private final SourceState current;
@@ -104,6 +106,13 @@ final class UpdateResolver {
     TopicDescription topic = admin.describeTopic();
     int partitionCount = topic.partitions().size();
     ConnectorOptions accepted = TopicBaseline.acceptLoss(updated, admin, partitionCount);
+    if (!stored.barrierOffsets().isEmpty()) {
+      // The former offsets may lie beyond the end of a log that has lost records.
+      accepted =
+          accepted.withOption(
+              SourceFactory.ORDER_BARRIER_KEY,
+              KafkaOptions.formatNumbers(TopicBaseline.parse(accepted).acceptedOffsets()));
+    }
     if (topic.topicId().toString().equals(stored.topicId())) {
       return accepted;
     }
@@ -180,36 +189,41 @@ final class UpdateResolver {
                                 KafkaOptions.getOrZero(stage.endOffsets(), partition),
                                 options.getEndOffset(partition)));
     ConnectorOptions staged =
-        updated.withOption(
-            KafkaOptions.Stage.PREVIOUS_PARTITION_COUNT,
-            Integer.toString(
-                stage.isOpen() ? stage.previousPartitionCount() : stored.getPartitionCount()));
+        updated
+            .withOption(SourceFactory.ORDER_BARRIER_KEY)
+            .withOption(
+                KafkaOptions.Stage.PREVIOUS_PARTITION_COUNT,
+                Integer.toString(
+                    stage.isOpen() ? stage.previousPartitionCount() : stored.getPartitionCount()));
     List<Long> stageEnds =
         isReading ? stage.endOffsets() : Lists.transform(positions, PartitionPosition::offset);
-    if (!isReading && current.drained()) {
-      stageEnds = planStage(KafkaOptions.parse(staged), positions);
-    }
     List<String> splitIds = KafkaSource.listSplitIds(partitionCount);
-    return stageEnds.isEmpty()
-        ? new SourceUpdate(updated, splitIds, "", /* orderBarrier= */ true)
-        : new SourceUpdate(
-            staged.withOption(
-                KafkaOptions.Stage.END_OFFSETS, KafkaOptions.formatNumbers(stageEnds)),
+    if (!isReading && current.drained()) {
+      List<Long> ends = fetchEnds(options, partitionCount);
+      stageEnds =
+          new StagePlanner(KafkaOptions.parse(staged), current.schema()).planStage(positions, ends);
+      if (stageEnds.isEmpty()) {
+        // A key of the last stage may get its next record in another partition.
+        return new SourceUpdate(
+            updated.withOption(SourceFactory.ORDER_BARRIER_KEY, KafkaOptions.formatNumbers(ends)),
             splitIds,
-            "the sinks must commit each key's rows from its old partition first; the job and its sinks must be running",
+            "",
             /* orderBarrier= */ true);
+      }
+    }
+    return new SourceUpdate(
+        staged.withOption(KafkaOptions.Stage.END_OFFSETS, KafkaOptions.formatNumbers(stageEnds)),
+        splitIds,
+        "the sinks must commit each key's rows from its old partition first; the job and its sinks must be running",
+        /* orderBarrier= */ true);
   }
 
-  private List<Long> planStage(KafkaOptions options, List<PartitionPosition> positions)
-      throws IOException {
+  private static List<Long> fetchEnds(KafkaOptions options, int partitionCount) throws IOException {
     List<Long> watermarks =
-        TopicAdmin.runQuery(options, admin -> admin.fetchHighWatermarks(positions.size()));
-    List<Long> ends =
-        IntStream.range(0, positions.size())
-            .mapToObj(
-                partition -> Math.min(watermarks.get(partition), options.getEndOffset(partition)))
-            .toList();
-    return new StagePlanner(options, current.schema()).planStage(positions, ends);
+        TopicAdmin.runQuery(options, admin -> admin.fetchHighWatermarks(partitionCount));
+    return IntStream.range(0, partitionCount)
+        .mapToObj(partition -> Math.min(watermarks.get(partition), options.getEndOffset(partition)))
+        .toList();
   }
 
   /** Also checks that the servers have the job's topic. */

@@ -75,7 +75,7 @@ class RecordConverterTest {
       text.append("{\"id\": 1, \"name\": \"").repeat('x', length).append("\"}");
       entries.add(
           new RecordChunk.Entry(
-              entries.size(), 0, 0, 0, RecordChunk.Content.VALUE, start, text.length()));
+              entries.size(), 0, 0, 0, RecordChunk.Content.VALUE, start, start, text.length()));
     }
     RecordChunk chunk =
         new RecordChunk(

@@ -3,6 +3,7 @@ package io.epochlog.connector.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.testing.BlackHoleProxy;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import io.epochlog.testing.SourceDriver;
@@ -48,6 +49,35 @@ class ReplicatedTopicTest {
         assertThat(driver.pollRows(1200).getLongs(0))
             .containsExactlyInAnyOrderElementsOf(LongStream.range(0, 1200).boxed().toList());
         assertThat(driver.getReader().getErrors()).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void stopsAtAGrowthThatThePartitionsLeaderHasNotLearnedOf(@TempDir Path directory)
+      throws Exception {
+    Map<String, String> settings = Map.of("broker.session.timeout.ms", "120000");
+    try (KafkaCluster cluster =
+            KafkaCluster.startNew(
+                directory, KafkaCluster.Options.createForTests(List.of(), settings));
+        KafkaTopic topic = new KafkaTopic(cluster, 1);
+        BlackHoleProxy metadataLink = cluster.addProxiedBroker()) {
+      topic.movePartition(0, 1);
+      try (SourceJob job =
+          new SourceJob(new SourceSetup(topic).resolveOptions(), InputRequirement.KEY_ORDER)) {
+        topic.sendValues(0, List.of(SourceJob.formatRow(1, 1)));
+        SourceDriver driver = job.resumeJob().pollRows(1);
+
+        metadataLink.abandonConnections();
+        topic.addPartitionOnBroker(2, 0);
+        topic.sendValues(0, List.of(SourceJob.formatRow(2, 2)));
+
+        driver.pollUntil(
+            "a stop or a row",
+            2,
+            () -> driver.getRows().getRowCount() == 2 || !driver.getReader().getErrors().isEmpty());
+        assertThat(driver.getLongs(1)).containsExactly(1L);
+        assertThat(driver.pollUntilError().message()).contains("from 1 to 2 partitions");
       }
     }
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.Source;
+import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.SourceUpdate;
 import io.epochlog.client.connector.Split;
@@ -79,6 +80,9 @@ final class SourceJob implements AutoCloseable {
   public void close() {
     if (driver != null) {
       offsets.putAll(driver.getReader().getOffsets());
+      if (driver.getReader().getUnfinishedSplitCount() == 0) {
+        stored = stored.withOption(SourceFactory.ORDER_BARRIER_KEY);
+      }
       driver.close();
       driver = null;
     }

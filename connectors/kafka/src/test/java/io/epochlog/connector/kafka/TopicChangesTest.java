@@ -371,6 +371,77 @@ class TopicChangesTest {
   }
 
   @Test
+  void findsAMovedKeyAtAnyDepthAndAcceptsACustomPartitioner() throws Exception {
+    topic.addPartitions(2);
+    sendLargeRows(0, 1000);
+    sendLargeRows(1, 2000);
+    sendRows(0, 1, 1);
+    submitJob(KEY_ORDER);
+
+    sendRows(1, 1, 2);
+    assertThatThrownBy(() -> submitJob(KEY_ORDER))
+        .hasMessageContainingAll("partition 1, offset 400", "partition 0, offset 400");
+  }
+
+  @Test
+  void appendStopsAtRecordsThatAreCleanedAfterItsSubmissionAtAnyDepth() throws Exception {
+    topic.enableCompaction(LONG_RETENTION);
+    sendLargeRows(0, 1000);
+    sendRows(0, 1, 1, 2);
+    SourceJob job = submitJob(EVERY_RECORD);
+    topic.startSegment("2", formatRow(2, 0));
+    topic.waitForRemoval(400);
+
+    SourceDriver driver = job.resumeJob();
+    driver.pollUntil(
+        "a stop",
+        402,
+        () -> !driver.getReader().getErrors().isEmpty() || driver.getRows().getRowCount() > 400);
+    assertThat(driver.getReader().getErrors().toString())
+        .contains("offset 400", "compaction has removed");
+  }
+
+  @Test
+  void refusesAShardedSinkOnlyIfRecordsFollowAFormerPartitionCount() throws Exception {
+    topic.addPartitions(2);
+    sendPartitionedRows(startMillis);
+    submitJob(KEY_ORDER, InputRequirement.FIXED_SPLIT_PER_KEY);
+
+    topic.addPartitions(3);
+    assertThatThrownBy(() -> submitJob(KEY_ORDER, InputRequirement.FIXED_SPLIT_PER_KEY))
+        .hasMessageContaining("for 2 partitions, and the topic has 3");
+    SourceJob unsharded = submitJob(KEY_ORDER);
+    sendPartitionedRows(startMillis + 1);
+    assertThat(unsharded.resumeJob().pollToEnd().getLongs(1))
+        .hasSize(300)
+        .containsOnly(startMillis);
+    assertThat(unsharded.resumeJob().pollRows(300).getLongs(1)).containsOnly(startMillis + 1);
+  }
+
+  @Test
+  void historyCheckEndsEarlyOnlyUnderAStandardPartitioner() throws Exception {
+    for (boolean hasUnkeyedRecord : List.of(false, true)) {
+      topic.recreateTopic(2);
+      topic.sendRecords(
+          hasUnkeyedRecord ? List.of(createTimedRow(0, 2000, -3_600_000)) : List.of());
+      sendPartitionedRows(startMillis - 3_600_000);
+      sendPartitionedRows(startMillis);
+      sendRows(0, 1000, 1);
+      sendRows(1, 1000, 2);
+
+      KafkaOptions options = KafkaOptions.parse(setup.resolveOptions());
+      HistoryCheck check =
+          new HistoryCheck(
+              options,
+              SourceJob.SCHEMA,
+              options.startOffsets(),
+              options.baseline().endOffsets(),
+              0);
+      assertThat(check.findMovedKey().isPresent()).isEqualTo(hasUnkeyedRecord);
+    }
+  }
+
+  @Test
   void laterEndResumesExactlyAtThePreviousEnd() throws Exception {
     sendRows(0, 1, 1, 2, 3, 4);
     setup.setOption("end_offsets", "2");
@@ -442,6 +513,31 @@ class TopicChangesTest {
         LongStream.of(versions)
             .mapToObj(
                 version -> topic.createRecord(partition, Long.toString(id), formatRow(id, version)))
+            .toList());
+  }
+
+  /** Writes 300 keys with the default partitioner. Their version is their timestamp. */
+  private void sendPartitionedRows(long timestampMillis) throws Exception {
+    topic.sendRecords(
+        LongStream.range(0, 300)
+            .mapToObj(
+                id ->
+                    new ProducerRecord<>(
+                        topic.getName(),
+                        null,
+                        timestampMillis,
+                        Long.toString(id),
+                        formatRow(id, timestampMillis)))
+            .toList());
+  }
+
+  /** Writes 400 records of 100 KB. */
+  private void sendLargeRows(int partition, long firstId) throws Exception {
+    String padding = " ".repeat(100_000);
+    topic.sendRecords(
+        LongStream.range(firstId, firstId + 400)
+            .mapToObj(
+                id -> topic.createRecord(partition, Long.toString(id), formatRow(id, 1) + padding))
             .toList());
   }
 
