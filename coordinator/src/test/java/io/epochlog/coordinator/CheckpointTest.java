@@ -3,6 +3,7 @@ package io.epochlog.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochlog.rpc.LaneMessages;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.PhaseKind;
@@ -93,8 +94,8 @@ class CheckpointTest {
             .clearEpochs()
             .addAllEpochs(Collections.nCopies(assignment.getTruncation().getEpochsCount(), 1L));
     coordinator.call(
-        Request.newBuilder()
-            .setReportLane(ReportLaneRequest.newBuilder().setLane(lane).setTruncation(points)));
+        LaneMessages.createReportRequest(
+            ReportLaneRequest.newBuilder().setLane(lane).setTruncation(points)));
     coordinator.runFor(Duration.ofMillis(600));
     Request.Builder stalePoll =
         Request.newBuilder().setPollLog(PollLogRequest.newBuilder().setLane(lane));

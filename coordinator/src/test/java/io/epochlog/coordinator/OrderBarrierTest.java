@@ -2,6 +2,7 @@ package io.epochlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.rpc.LaneMessages;
 import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.ReaderAssignment;
@@ -96,7 +97,7 @@ class OrderBarrierTest {
     for (int vnode = lane.vnodes().getStart(); vnode < lane.vnodes().getEnd(); vnode++) {
       report.getClaimBuilder().addNextSequences(0);
     }
-    coordinator.call(Request.newBuilder().setReportLane(report));
+    coordinator.call(LaneMessages.createReportRequest(report));
   }
 
   private void reportCommit(Lane lane, long epoch) {
@@ -110,7 +111,7 @@ class OrderBarrierTest {
           .addNextSequences(rowCount)
           .addStoredBytes(rowCount * ROW_BYTES);
     }
-    coordinator.call(Request.newBuilder().setReportLane(report));
+    coordinator.call(LaneMessages.createReportRequest(report));
     coordinator.runFor(Duration.ofMillis(600));
   }
 

@@ -33,7 +33,7 @@ class ReadBudgetTest {
     assertThat(grantedBytesByLane)
         .hasSize(4)
         .allSatisfy((_, bytes) -> assertThat(bytes).isGreaterThan(1_000_000L));
-    assertThat(grantedBytesByLane.get(0)).isGreaterThan(2 * grantedBytesByLane.get(3));
+    assertThat(grantedBytesByLane.get(0)).isGreaterThan(2 * grantedBytesByLane.get(6));
   }
 
   @Test
@@ -159,11 +159,11 @@ class ReadBudgetTest {
                     AcquireReadBudgetRequest.newBuilder()
                         .setLane(lane)
                         .setBytes(READ_BYTES)
-                        .setEpoch(lane.getLaneIndex())))
+                        .setEpoch(lane.getFirstVnode())))
         .thenAcceptAsync(
             response -> {
               grantedBytesByLane.merge(
-                  lane.getLaneIndex(),
+                  lane.getFirstVnode(),
                   response.getAcquireReadBudget().getGrantedBytes(),
                   Long::sum);
               requestBudget(coordinator, lane);

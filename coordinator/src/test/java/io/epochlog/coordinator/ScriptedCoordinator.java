@@ -8,6 +8,7 @@ import io.epochlog.coordinator.term.PollTimeouts;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.fake.FakeCluster;
+import io.epochlog.rpc.LaneMessages;
 import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.AllocateBlobsRequest;
@@ -338,9 +339,8 @@ final class ScriptedCoordinator {
           .forEach(
               lane ->
                   sendRequest(
-                      Request.newBuilder()
-                          .setReportLane(
-                              ReportLaneRequest.newBuilder().setLane(getLaneId(nodeId, lane)))));
+                      LaneMessages.createReportRequest(
+                          ReportLaneRequest.newBuilder().setLane(getLaneId(nodeId, lane)))));
     }
     liveBlobNodes.forEach(
         (nodeId, heartbeat) ->
@@ -352,12 +352,6 @@ final class ScriptedCoordinator {
   }
 
   static LaneId getLaneId(String nodeId, ReaderAssignment lane) {
-    return LaneId.newBuilder()
-        .setLogId(LOG_ID)
-        .setSinkId(SINK_ID)
-        .setGeneration(lane.getStartPhase().getGeneration())
-        .setLaneIndex(lane.getLaneIndex())
-        .setWorker(getWorker(nodeId))
-        .build();
+    return LaneMessages.createLaneId(lane, getWorker(nodeId));
   }
 }

@@ -2,7 +2,6 @@ package io.epochlog.simulation;
 
 import io.epochlog.blob.BlobServerOptions;
 import io.epochlog.client.memory.MemoryBudget;
-import io.epochlog.client.reader.ReaderOptions;
 import io.epochlog.client.writer.BufferOptions;
 import io.epochlog.client.writer.UploadOptions;
 import io.epochlog.coordinator.term.CoordinatorOptions;
@@ -10,6 +9,7 @@ import io.epochlog.coordinator.term.PollTimeouts;
 import io.epochlog.simulation.model.Draws;
 import io.epochlog.worker.SourceOptions;
 import io.epochlog.worker.WorkerOptions;
+import io.epochlog.worker.reader.stream.ReaderOptions;
 import java.time.Duration;
 
 /** The options of each role. Sizes are tiny, so that a few rows reach every limit. */
@@ -105,6 +105,7 @@ record NodeSettings(CoordinatorOptions coordinator, BlobServerOptions blob, Work
         new MemoryBudget.ReadPart(
             connectionBytes, blockBytes, blockBytes, blockBytes / 2, blockBytes / 2),
         draws.drawMagnitude(1, 10_000),
+        draws.drawMagnitude(1, 64),
         draws.drawMagnitude(100, 100_000),
         draws.drawMillis(10, 1000),
         draws.drawMillis(1000, 5000),

@@ -64,7 +64,10 @@ final class RewindOperator implements Observer {
 
   @Override
   public void observeResponse(FakeNode server, Request request, Response response) {
-    ClaimVerdict verdict = response.getReportLane().getClaimVerdict();
+    response.getReportLanes().getLanesList().forEach(lane -> recordVerdict(lane.getClaimVerdict()));
+  }
+
+  private void recordVerdict(ClaimVerdict verdict) {
     if (verdict.getRetryReason().contains("a standby has replaced it")) {
       world.recordCoverage(Coverage.FORMER_PRIMARY_REFUSED);
     }

@@ -85,10 +85,11 @@ class RescaleIT {
     CardEventJob job = new CardEventJob(cluster, CardEventJob.ROWS_PER_SECOND / 10, sink);
     LocalNode worker = cluster.getCluster().getNode("worker-1");
     long generation = cluster.getJob().getSinks(0).getGeneration();
+    int laneCount = cluster.getJob().getSinks(0).getLaneCount();
 
     // Every lane waits to update its progress. The frozen worker's sessions then get their locks.
     try (SinkDatabase.Outage _ = sink.database().startOutage("epochlog_progress")) {
-      int laneCount = cluster.getJob().getSinks(0).getLaneCount();
+
       await()
           .atMost(Duration.ofMinutes(1))
           .until(
@@ -118,8 +119,9 @@ class RescaleIT {
             + (System.currentTimeMillis() - frozenMillis)
             + " ms after the freeze");
     assertThat(
-            queryCount("SELECT count(*) FROM epochlog_progress WHERE generation <= " + generation))
-        .isZero();
+            queryCount("SELECT count(*) FROM epochlog_progress WHERE generation > " + generation))
+        .as("the lanes of one of three workers")
+        .isBetween(laneCount / 3L, laneCount / 3L + 1);
 
     worker.resumeProcess();
     cluster.waitForJob(

@@ -13,6 +13,7 @@ import io.epochlog.coordinator.term.CoordinatorOptions;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.rpc.CoordinatorClient;
 import io.epochlog.rpc.Endpoint;
+import io.epochlog.rpc.LaneMessages;
 import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.config.CoordinatorAddress;
 import io.epochlog.rpc.config.LocalPorts;
@@ -163,7 +164,9 @@ class StaleReportsIT {
     sendWrongThenRightReports(
         createReports(assignments.getReaders(0).getStartPhase(), getReaderActors()),
         job -> job.getSinks(0).getWaitingForCount());
-    assertThat(getJob().getSinks(0).getWaitingForList()).isEmpty();
+    // A rescale keeps the open range, for which the new actors have yet to stage rows.
+    assertThat(getJob().getSinks(0).getWaitingForList())
+        .hasSize(kind == PhaseKind.RESCALE ? actorCount : 0);
     sendWrongThenRightReports(
         createReports(writer.getStartPhase(), writer.getActorsList()),
         JobStatus::getWaitingForCount);
@@ -235,14 +238,7 @@ class StaleReportsIT {
   }
 
   private static LaneId getLaneId(ReaderAssignment lane) {
-    PhaseId phase = lane.getStartPhase();
-    return LaneId.newBuilder()
-        .setLogId(phase.getLogId())
-        .setSinkId(phase.getSinkId())
-        .setGeneration(phase.getGeneration())
-        .setLaneIndex(lane.getLaneIndex())
-        .setWorker(WORKER)
-        .build();
+    return LaneMessages.createLaneId(lane, WORKER);
   }
 
   /** Sends as many reports as there are actors, of which the last four are wrong. */
@@ -316,8 +312,8 @@ class StaleReportsIT {
     }
     for (ReaderAssignment lane : assignments.getReadersList()) {
       call(
-          Request.newBuilder()
-              .setReportLane(ReportLaneRequest.newBuilder().setLane(getLaneId(lane))));
+          LaneMessages.createReportRequest(
+              ReportLaneRequest.newBuilder().setLane(getLaneId(lane))));
     }
   }
 

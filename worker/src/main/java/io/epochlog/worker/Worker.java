@@ -3,7 +3,6 @@ package io.epochlog.worker;
 import io.epochlog.client.assignment.AssignmentPoller;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.memory.ConnectionMemory;
-import io.epochlog.client.reader.ReaderContext;
 import io.epochlog.client.writer.WriterContext;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.CoordinatorClient;
@@ -18,6 +17,7 @@ import io.epochlog.rpc.proto.VariableNames;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.worker.probe.ProbeRunner;
+import io.epochlog.worker.reader.ReaderHost;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -70,13 +70,12 @@ public final class Worker {
     writers = new WriterHost(runtime, writerContext, connectors, options);
     readers =
         new ReaderHost(
-            new ReaderContext(
-                runtime,
-                endpoint -> clientFactory.apply(endpoint, CoordinatorClient.Options.BACKGROUND),
-                identity,
-                options.readers(),
-                this::handleFailure),
-            connectors);
+            runtime,
+            endpoint -> clientFactory.apply(endpoint, CoordinatorClient.Options.BACKGROUND),
+            identity,
+            options.readers(),
+            connectors,
+            this::handleFailure);
     PollAssignmentsRequest registration =
         PollAssignmentsRequest.newBuilder()
             .setWorker(identity)

@@ -1,9 +1,9 @@
 package io.epochlog.worker;
 
 import io.epochlog.client.memory.MemoryBudget;
-import io.epochlog.client.reader.ReaderOptions;
 import io.epochlog.client.writer.BufferOptions;
 import io.epochlog.client.writer.UploadOptions;
+import io.epochlog.worker.reader.stream.ReaderOptions;
 
 /** Every size, limit and timeout of a worker. */
 public record WorkerOptions(

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.ConnectorRegistry;
-import io.epochlog.client.reader.ReaderOptions;
 import io.epochlog.client.writer.BufferOptions;
 import io.epochlog.client.writer.UploadOptions;
 import io.epochlog.core.id.NodeId;
@@ -20,6 +19,7 @@ import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.SplitState;
 import io.epochlog.rpc.proto.VnodeCounts;
 import io.epochlog.rpc.proto.WriterAssignment;
+import io.epochlog.worker.reader.stream.ReaderOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

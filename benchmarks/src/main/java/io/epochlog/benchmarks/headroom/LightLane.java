@@ -1,9 +1,9 @@
 package io.epochlog.benchmarks.headroom;
 
 import io.epochlog.core.runtime.ScheduledTask;
+import io.epochlog.rpc.LaneMessages;
 import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.LaneState;
-import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.ReportLaneRequest;
@@ -29,15 +29,7 @@ final class LightLane {
     this.client = client;
     this.assignment = assignment;
     epoch = Collections.min(assignment.getTruncation().getEpochsList());
-    PhaseId phase = assignment.getStartPhase();
-    id =
-        LaneId.newBuilder()
-            .setLogId(phase.getLogId())
-            .setSinkId(phase.getSinkId())
-            .setGeneration(phase.getGeneration())
-            .setLaneIndex(assignment.getLaneIndex())
-            .setWorker(worker)
-            .build();
+    id = LaneMessages.createLaneId(assignment, worker);
   }
 
   void start(boolean sinkAvailable) {
@@ -77,10 +69,10 @@ final class LightLane {
   /** Like a real lane's, any report postpones the periodic one. */
   private void sendReport(ReportLaneRequest.Builder report) {
     client.sendRequest(
-        () -> Request.newBuilder().setReportLane(report.setLane(id).setState(state)),
+        () -> LaneMessages.createReportRequest(report.setLane(id).setState(state)),
         reply -> {
           long intervalMillis =
-              Math.max(REPORT_INTERVAL_MILLIS, reply.getReportLane().getMinReportIntervalMs());
+              Math.max(REPORT_INTERVAL_MILLIS, reply.getReportLanes().getMinReportIntervalMs());
           reportTimer.cancel();
           reportTimer =
               client

@@ -53,7 +53,7 @@ final class LightWorker {
                                 + " "
                                 + lane.getStartPhase().getGeneration()
                                 + " "
-                                + lane.getLaneIndex())) {
+                                + lane.getTruncation().getVnodes().getStart())) {
                           new LightLane(client, identity, lane).start(sinkAvailable);
                         }
                       }

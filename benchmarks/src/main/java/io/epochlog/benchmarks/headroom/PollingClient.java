@@ -72,7 +72,7 @@ final class PollingClient {
   private CoordinatorClient chooseClient(Request request) {
     return switch (request.getBodyCase()) {
       case POLL_ASSIGNMENTS, BLOB_HEARTBEAT -> heartbeatClient;
-      case POLL_LOG, REPORT_LANE -> laneClient;
+      case POLL_LOG, REPORT_LANES -> laneClient;
       default -> writerClient;
     };
   }

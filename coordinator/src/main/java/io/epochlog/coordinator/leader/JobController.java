@@ -42,6 +42,7 @@ final class JobController implements DiskController.Job {
   private final LogState log;
   private final WorkerRegistry workers;
   private final CommandQueue backgroundCommands;
+  private final ReadBudgetScheduler readBudget;
   private final WriterController writers;
   private final ExternalController externalWriters;
   private final LogLocator locator;
@@ -63,6 +64,7 @@ final class JobController implements DiskController.Job {
     this.log = log;
     this.workers = workers;
     this.backgroundCommands = backgroundCommands;
+    this.readBudget = readBudget;
     LogLocator logLocator = new LogLocator(term, log, blobs.getNodes());
     locator = logLocator;
     CheckpointListener listener =
@@ -180,7 +182,7 @@ final class JobController implements DiskController.Job {
         sink.getId().toString(),
         _ ->
             new SinkEntry(
-                new ReaderController(term, log, sink, workers, backgroundCommands),
+                new ReaderController(term, log, sink, workers, backgroundCommands, readBudget),
                 new RateMeter()));
   }
 

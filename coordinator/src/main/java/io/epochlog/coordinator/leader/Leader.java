@@ -37,6 +37,8 @@ import io.epochlog.rpc.proto.PollLogResponse;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.PollWriterResponse;
 import io.epochlog.rpc.proto.RemoveNodeRequest;
+import io.epochlog.rpc.proto.ReportLanesRequest;
+import io.epochlog.rpc.proto.ReportLanesResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.ReportPhaseResponse;
 import io.epochlog.rpc.proto.Request;
@@ -113,10 +115,8 @@ public final class Leader {
       case ACQUIRE_READ_BUDGET ->
           acquireReadBudget(request.getAcquireReadBudget())
               .thenApply(response::setAcquireReadBudget);
-      case REPORT_LANE ->
-          getReaders(request.getReportLane().getLane())
-              .reportLane(request.getReportLane())
-              .thenApply(response::setReportLane);
+      case REPORT_LANES ->
+          reportLanes(request.getReportLanes()).thenApply(response::setReportLanes);
       case POLL_COMMIT_TASK ->
           getReaders(request.getPollCommitTask().getLane())
               .pollCommitTask(request.getPollCommitTask())
@@ -251,6 +251,11 @@ public final class Leader {
         : runCommand(
             Command.newBuilder()
                 .setAddSplits(request.toBuilder().clearSplitIds().addAllSplitIds(newIds)));
+  }
+
+  private CompletableFuture<ReportLanesResponse> reportLanes(ReportLanesRequest request) {
+    require(request.getLanesCount() > 0, ErrorCode.INVALID_ARGUMENT, "the report has no lane");
+    return getReaders(request.getLanes(0).getLane()).reportLanes(request);
   }
 
   private CompletableFuture<PollLogResponse> pollLog(PollLogRequest poll) {

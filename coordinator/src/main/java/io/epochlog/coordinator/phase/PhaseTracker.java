@@ -67,6 +67,11 @@ public final class PhaseTracker {
     return reportedActors.nextClearBit(0) == plan.getActorCount();
   }
 
+  /** Returns whether a report of {@code actor} has been counted. */
+  public boolean hasReported(ActorId actor) {
+    return reportedActors.get(actor.value());
+  }
+
   /** Returns the planned actors that have not reported, with their workers. */
   public SortedMap<ActorId, WorkerIdentity> getMissingActors() {
     SortedMap<ActorId, WorkerIdentity> missing = new TreeMap<>();

@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.plan;
 
+import com.google.common.primitives.Ints;
 import io.epochlog.rpc.proto.SinkSpec;
 import java.time.Duration;
 
@@ -19,6 +20,7 @@ public final class LaneLimit {
   private final String sinkId;
   private long laneBytes = MIN_LANE_BYTES;
   private int maxLanesPerShard = Integer.MAX_VALUE;
+  private int maxLanesPerWorker = Integer.MAX_VALUE;
   private boolean planFits = true;
   private long lastFitNanos;
 
@@ -34,32 +36,33 @@ public final class LaneLimit {
   }
 
   /** Recomputes the limit for a sink whose plan has {@code plannedCount} lanes. */
-  public void updateLimit(
-      Planner planner, int parallelism, SinkSpec sink, int plannedCount, long nowNanos) {
-    int fullCount = planner.countReaderLanes(parallelism, sink);
+  public void updateLimit(LanePlanner planner, SinkSpec sink, int plannedCount, long nowNanos) {
+    int fullCount = planner.countLanes(sink);
     long totalBytes = planner.getLaneMemoryBytes();
-    long shareBytes = shares.renewDemand(sinkId, fullCount * laneBytes, totalBytes, nowNanos);
-    long fittingCount = totalBytes == 0 ? fullCount : shareBytes / laneBytes;
+    long shareBytes =
+        shares.renewDemand(
+            sinkId, Math.max(fullCount, plannedCount) * laneBytes, totalBytes, nowNanos);
+    long fittingCount = totalBytes == 0 ? Integer.MAX_VALUE : shareBytes / laneBytes;
     // Lanes get equal loads, so every worker should get equally many.
     int workerCount = planner.getWorkerCount();
     long evenCount = fittingCount - (fittingCount > workerCount ? fittingCount % workerCount : 0);
-    maxLanesPerShard =
-        fittingCount >= fullCount
-            ? Integer.MAX_VALUE
-            : (int) Math.max(1, evenCount / sink.getShardCount());
-    int limitedCount = planner.countReaderLanes(parallelism, applyLimit(sink));
+    long laneCount = fittingCount >= fullCount ? fittingCount : evenCount;
+    maxLanesPerShard = Math.max(1, Ints.saturatedCast(laneCount / sink.getShardCount()));
     // Workers have a third more memory than they offer, so a small change restarts no lane.
-    boolean tooWide = plannedCount > limitedCount && 3L * plannedCount > 4 * fittingCount;
-    boolean tooNarrow =
-        plannedCount < limitedCount
-            && (limitedCount == fullCount || 2 * plannedCount <= limitedCount);
+    maxLanesPerWorker = Math.max(1, Ints.saturatedCast(4 * fittingCount / 3 / workerCount));
+    boolean tooWide =
+        plannedCount > planner.countLanes(applyLimit(sink)) && 3L * plannedCount > 4 * fittingCount;
     lastFitNanos = planFits ? nowNanos : lastFitNanos;
-    planFits = !tooWide && !tooNarrow;
+    planFits = !tooWide;
   }
 
-  /** Returns whether the plan has been far from the limit for long enough to replace it. */
+  /** Returns whether the plan has been far above the limit for long enough to replace it. */
   public boolean needsReplan(long nowNanos) {
     return !planFits && nowNanos - lastFitNanos >= REPLAN_DELAY_NANOS;
+  }
+
+  public int getMaxLanesPerWorker() {
+    return maxLanesPerWorker;
   }
 
   /** Returns {@code sink} with the connection limit that a plan is to use. */

@@ -86,7 +86,7 @@ final class RangeBalancer {
     return total / partCount + (index < total % partCount ? 1 : 0);
   }
 
-  private static int findNearestEnd(double[] weightBefore, int minEnd, int maxEnd, double target) {
+  static int findNearestEnd(double[] weightBefore, int minEnd, int maxEnd, double target) {
     int end = minEnd;
     while (end < maxEnd && (weightBefore[end] + weightBefore[end + 1]) / 2 < target) {
       end++;

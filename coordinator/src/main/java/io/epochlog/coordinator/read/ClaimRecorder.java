@@ -30,16 +30,16 @@ final class ClaimRecorder {
     this.commands = commands;
   }
 
-  /** Returns the verdict on a claim of the current generation, and fails if that ends meanwhile. */
-  CompletableFuture<ClaimVerdict> reviewClaim(VnodeRange vnodes, ClaimReport claim) {
-    Generation generation = sink.getReaders().getGeneration();
+  /** Returns the verdict on a claim, and fails if {@code vnodes} get another owner meanwhile. */
+  CompletableFuture<ClaimVerdict> reviewClaim(
+      Generation generation, VnodeRange vnodes, ClaimReport claim) {
     // A deposed leader has old truncation points, and would accept progress that has gone back.
     return term.readLinearizably(() -> createReview(generation, vnodes, claim))
         .thenCompose(review -> recordClaim(generation, vnodes, claim, review));
   }
 
   private ClaimReview createReview(Generation generation, VnodeRange vnodes, ClaimReport claim) {
-    if (!generation.equals(sink.getReaders().getGeneration())) {
+    if (!sink.getReaders().isOwner(generation.value(), vnodes)) {
       throw Term.createStaleCallerError(generation.value(), sink.getReaders().getGeneration());
     }
     return new ClaimReview(log, sink, vnodes, claim);

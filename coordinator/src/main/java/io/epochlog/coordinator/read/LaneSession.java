@@ -2,20 +2,36 @@ package io.epochlog.coordinator.read;
 
 import static io.epochlog.coordinator.state.Refusals.require;
 
+import io.epochlog.coordinator.health.ConnectorUse;
 import io.epochlog.coordinator.phase.PhasePlan;
+import io.epochlog.coordinator.phase.PhaseTracker;
+import io.epochlog.coordinator.phase.RejectionReason;
+import io.epochlog.coordinator.phase.ReportResult;
+import io.epochlog.coordinator.plan.PlannedLane;
 import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.Truncate;
+import io.epochlog.coordinator.state.SinkState;
 import io.epochlog.coordinator.term.CommandQueue;
+import io.epochlog.coordinator.term.Term;
+import io.epochlog.core.id.ActorId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.Actor;
 import io.epochlog.rpc.proto.ErrorCode;
-import io.epochlog.rpc.proto.LaneId;
+import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.LaneProgress;
 import io.epochlog.rpc.proto.LaneState;
+import io.epochlog.rpc.proto.PhaseId;
+import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.ReportLaneRequest;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.RpcError;
+import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one lane last said, and its truncation on the way into the replicated state. */
@@ -23,7 +39,23 @@ final class LaneSession {
   /** A few stale polls may be delayed ones. A lane with a stale position sends no others. */
   private static final int MAX_STALE_POLL_COUNT = 5;
 
-  private final ActorGroup group;
+  /** A little more than the longest transaction that a lane chooses. */
+  private static final long MAX_DISCARDED_WORK_MILLIS = 5000;
+
+  private final Term term;
+  private final SinkState sink;
+  private final PlannedLane lane;
+
+  /** The lane's actors in the generation in which this leader first saw it. */
+  private final List<Actor> actors;
+
+  private final PhaseId startPhase;
+
+  /** Absent for a lane that an earlier leader started, whose report went to that leader. */
+  private final @Nullable PhaseTracker startTracker;
+
+  private final long startActiveNanos;
+  private LaneProgress progress = LaneProgress.getDefaultInstance();
   private LaneState state = LaneState.LANE_STARTING;
   private String error = "";
   private String truncationError = "";
@@ -33,17 +65,68 @@ final class LaneSession {
   private int stalePollCount;
   private OptionalLong lastSentAtNanos = OptionalLong.empty();
 
-  LaneSession(ActorGroup group, long activeNanos) {
-    this.group = group;
-    lastReportActiveNanos = activeNanos;
+  LaneSession(
+      Term term,
+      SinkState sink,
+      ActorGroup group,
+      PhaseId startPhase,
+      @Nullable PhaseTracker startTracker) {
+    this.term = term;
+    this.sink = sink;
+    this.startPhase = startPhase;
+    this.startTracker = startTracker;
+    lane =
+        new PlannedLane(
+            PhasePlan.getGroupRange(group),
+            group.getShardIndex(),
+            group.getWorker(),
+            startPhase.getGeneration());
+    actors = group.getActorsList();
+    startActiveNanos = term.getActiveNanos();
+    lastReportActiveNanos = startActiveNanos;
   }
 
-  ActorGroup getGroup() {
-    return group;
+  PlannedLane getLane() {
+    return lane;
   }
 
   VnodeRange getRange() {
-    return PhasePlan.getGroupRange(group);
+    return lane.vnodes();
+  }
+
+  LaneProgress getProgress() {
+    return progress;
+  }
+
+  /** Returns the lane's assignment, from the current truncation points. */
+  ReaderAssignment createAssignment(JobSpec job) {
+    return ReaderAssignment.newBuilder()
+        .setStartPhase(startPhase)
+        .setJob(job)
+        .setSink(sink.getSpec())
+        .setShardIndex(lane.shardIndex())
+        .addAllActors(actors)
+        .setTruncation(sink.getTruncationPoints(getRange()))
+        .addAllStartingSequences(sink.getStartingSequences(getRange()))
+        .setClaimedVnodes(sink.getClaims().encodeClaimedVnodes(getRange()))
+        .setStore(sink.getClaims().getStore(getRange()))
+        .build();
+  }
+
+  /** Counts a start report for the lane's vnodes. */
+  ReportResult recordStart(ReportPhaseRequest report) {
+    if (report.getPhase().getGeneration() != lane.generation()) {
+      return new ReportResult.Rejected(RejectionReason.WRONG_GENERATION);
+    }
+    return startTracker == null ? new ReportResult.Duplicate() : startTracker.recordReport(report);
+  }
+
+  /** Names the lane's actors that have not reported their start. */
+  Stream<String> describeMissingActors() {
+    return actors.stream()
+        .map(Actor::getActorId)
+        .filter(id -> startTracker != null && !startTracker.hasReported(new ActorId(id)))
+        .map(id -> "reader " + id + " on " + lane.worker().getNodeId());
   }
 
   LaneState getState() {
@@ -58,38 +141,64 @@ final class LaneSession {
     stalePollCount = stale ? stalePollCount + 1 : 0;
   }
 
-  boolean hasStalePosition() {
-    return stalePollCount > MAX_STALE_POLL_COUNT;
+  /**
+   * Returns whether the lane must be replaced, because it is silent or reads from a stale position.
+   */
+  boolean hasFailed() {
+    return stalePollCount > MAX_STALE_POLL_COUNT
+        || term.hasElapsed(lastReportActiveNanos, term.getOptions().sessionTimeout());
   }
 
-  long getLastReportActiveNanos() {
-    return lastReportActiveNanos;
+  boolean isOlderThan(Duration age) {
+    return term.hasElapsed(startActiveNanos, age);
   }
 
-  void recordReport(ReportLaneRequest report, long activeNanos, CommandQueue commands) {
+  boolean hasCaughtUp() {
+    return getState() == LaneState.LANE_RUNNING && progress.getCaughtUp();
+  }
+
+  boolean isCatchingUp() {
+    return !progress.getCaughtUp() && progress.getRowsPerSecond() > 0;
+  }
+
+  boolean isWaitingForSink() {
+    return getState() == LaneState.LANE_RETRYING || getState() == LaneState.LANE_PAUSED;
+  }
+
+  boolean isCheapToRestart() {
+    return lastSentAtNanos.isPresent() && progress.getUncommittedMs() < MAX_DISCARDED_WORK_MILLIS;
+  }
+
+  void recordReport(ReportLaneRequest report, CommandQueue commands) {
     // A delayed claim would contradict the truncation points that its lane has reported since.
     require(
         lastSentAtNanos.isEmpty() || report.getSentAtNanos() - lastSentAtNanos.getAsLong() >= 0,
         ErrorCode.FAILED_PRECONDITION,
-        "lane %d has sent a later report",
-        report.getLane().getLaneIndex());
+        "the lane of vnodes %s has sent a later report",
+        getRange());
     lastSentAtNanos = OptionalLong.of(report.getSentAtNanos());
     state = report.getState();
-    error = report.getError();
-    lastReportActiveNanos = activeNanos;
-    if (report.hasTruncation()) {
-      LaneId lane = report.getLane();
+    error = report.getError().isEmpty() ? "" : lane.worker().getNodeId() + ": " + report.getError();
+    if (state == LaneState.LANE_RUNNING || report.getConnectionFailed()) {
+      ConnectorUse use =
+          new ConnectorUse(
+              startPhase.getSinkId(), lane.shardIndex(), lane.worker().getNodeId(), getRange());
+      term.getHealth().getConnectors().recordState(use, report.getError());
+    }
+    progress = report.getProgress();
+    lastReportActiveNanos = term.getActiveNanos();
+    if (report.getTruncation().getEpochsList().stream().mapToLong(Long::longValue).sum()
+        > sink.sumTruncatedEpochs(getRange())) {
       require(
           report.getTruncation().getVnodes().equals(VnodeRanges.toMessage(getRange())),
           ErrorCode.INVALID_ARGUMENT,
-          "lane %d may truncate only vnodes %s",
-          lane.getLaneIndex(),
+          "the lane may truncate only vnodes %s",
           getRange());
       waitingTruncation =
           Truncate.newBuilder()
-              .setLogId(lane.getLogId())
-              .setSinkId(lane.getSinkId())
-              .setGeneration(lane.getGeneration())
+              .setLogId(startPhase.getLogId())
+              .setSinkId(startPhase.getSinkId())
+              .setGeneration(lane.generation())
               .setPoints(report.getTruncation())
               .setRetainRows(true)
               .build();

@@ -2,7 +2,10 @@ package io.epochlog.coordinator.read;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.epochlog.coordinator.blobs.BlobNodeRegistry;
+import io.epochlog.coordinator.plan.PlannedLane;
 import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.state.LogBlobs;
 import io.epochlog.coordinator.state.LogState;
@@ -12,11 +15,13 @@ import io.epochlog.coordinator.term.LongPolls;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.BlobLocation;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.PollLogResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Tells lanes where the committed rows of one log are. It never mentions an open epoch. */
@@ -89,21 +94,30 @@ public final class LogLocator {
     // The lane is checked again at the answer, since a schema change may have fenced it meanwhile.
     return polls.answerPoll(
         OrderBarriers.getLastReadableEpoch(log, state) > poll.getAfterEpoch(),
-        () ->
-            locateBlobs(
-                sink.getLaneRange(poll.getLane()),
-                new Epoch(poll.getAfterEpoch()),
-                Math.max(poll.getAfterEpoch(), OrderBarriers.getLastReadableEpoch(log, state))));
+        () -> {
+          List<PlannedLane> lanes = sink.listPollingLanes(poll);
+          PollLogResponse.Builder response =
+              locateBlobs(
+                  Lists.transform(lanes, PlannedLane::vnodes),
+                  new Epoch(poll.getAfterEpoch()),
+                  Math.max(poll.getAfterEpoch(), OrderBarriers.getLastReadableEpoch(log, state)));
+          lanes.forEach(
+              lane ->
+                  response.putGenerationsByFirstVnode(lane.vnodes().start(), lane.generation()));
+          return response.build();
+        });
   }
 
   /**
    * Returns the first blobs with committed rows of {@code vnodes} in epochs above {@code after}.
    */
   public PollLogResponse locateBlobs(VnodeRange vnodes, Epoch after) {
-    return locateBlobs(vnodes, after, Long.MAX_VALUE);
+    return locateBlobs(List.of(vnodes), after, Long.MAX_VALUE).build();
   }
 
-  private PollLogResponse locateBlobs(VnodeRange vnodes, Epoch after, long lastReadableEpoch) {
+  /** {@code ranges} are in ascending order. */
+  private PollLogResponse.Builder locateBlobs(
+      List<VnodeRange> ranges, Epoch after, long lastReadableEpoch) {
     LogBlobs blobs = term.getState().getBlobs().getLogBlobs(log);
     long head = log.getCommittedEpoch().value();
     long last = Math.min(head, lastReadableEpoch);
@@ -119,7 +133,11 @@ public final class LogLocator {
             .setFirstTailEpoch(firstTailEpoch)
             .setFirstCurrentEpoch(firstCurrentEpoch)
             .setMaxHistoricalReadBytes(ReadBudgetScheduler.getMaxReadBytes(log));
+    VnodeRange vnodes = new VnodeRange(ranges.getFirst().start(), ranges.getLast().end());
     for (BlobRecord blob : blobs.findBlobs(vnodes, after, new Epoch(through))) {
+      if (!Iterables.any(ranges, VnodeRanges.fromMessage(blob.getVnodes())::overlaps)) {
+        continue;
+      }
       BlobLocation.Builder location =
           response
               .addBlobsBuilder()
@@ -133,6 +151,6 @@ public final class LogLocator {
         location.setLastIndex(blob.getLastIndex());
       }
     }
-    return response.build();
+    return response;
   }
 }

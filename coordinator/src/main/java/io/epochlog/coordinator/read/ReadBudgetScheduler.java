@@ -78,6 +78,12 @@ public final class ReadBudgetScheduler {
     return Math.round(rate.getBytesPerSecond());
   }
 
+  /** Returns whether the ceiling of {@code log} has recently kept a lane waiting. */
+  boolean isAtCeiling(LogState log) {
+    TokenBucket ceiling = ceilingBuckets.get(log.getId());
+    return ceiling != null && ceiling.wasEmptyWithin(term.getLoop().getNanoTime(), IDLE_TIMEOUT);
+  }
+
   /** Feeds the latency of a checkpoint back into the rate, and ends its pause. */
   public void recordCheckpoint(LogState log, Duration latency) {
     rate.recordCheckpoint(log.getId(), latency);

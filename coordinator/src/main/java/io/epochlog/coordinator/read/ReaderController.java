@@ -2,27 +2,32 @@ package io.epochlog.coordinator.read;
 
 import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import io.epochlog.coordinator.phase.PhasePlan;
 import io.epochlog.coordinator.phase.PhaseTracker;
 import io.epochlog.coordinator.phase.RejectionReason;
 import io.epochlog.coordinator.phase.ReportResult;
-import io.epochlog.coordinator.plan.LaneLimit;
-import io.epochlog.coordinator.plan.Planner;
+import io.epochlog.coordinator.plan.AvailableWorker;
+import io.epochlog.coordinator.plan.PlannedLane;
+import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Command;
-import io.epochlog.coordinator.proto.Plan;
 import io.epochlog.coordinator.proto.StartGeneration;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.PlanState;
 import io.epochlog.coordinator.state.Retention;
 import io.epochlog.coordinator.state.SinkState;
 import io.epochlog.coordinator.term.CommandQueue;
-import io.epochlog.coordinator.term.PhaseReports;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
 import io.epochlog.core.id.Epoch;
+import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.CommitTask;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.LaneId;
@@ -34,42 +39,45 @@ import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.ReportLaneRequest;
 import io.epochlog.rpc.proto.ReportLaneResponse;
+import io.epochlog.rpc.proto.ReportLanesRequest;
+import io.epochlog.rpc.proto.ReportLanesResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.SinkStatus;
 import io.epochlog.rpc.proto.WorkerIdentity;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drives the readers of one sink. A reader generation outlives a change of leader, because readers
- * act only on committed state, so a failover does not make them reconnect.
+ * Drives the lanes of one sink. Each owns a vnode range from the generation in which it started,
+ * and outlives later generations that move other ranges. It also outlives a change of leader,
+ * because lanes act only on committed state.
  */
 public final class ReaderController {
   /** The states of lanes, in the order in which they decide the state of the sink. */
   private static final List<LaneState> STATES_BY_SEVERITY =
       List.of(LaneState.LANE_STOPPED, LaneState.LANE_RETRYING, LaneState.LANE_STARTING);
 
+  private static final ReportLaneResponse FENCED =
+      ReportLaneResponse.newBuilder().setFenced(true).build();
+
   private final Term term;
   private final LogState log;
   private final SinkState sink;
   private final WorkerRegistry workers;
-  private final LaneLimit laneLimit;
-  private final CommandQueue commands;
   private final CommandQueue backgroundCommands;
   private final ClaimRecorder claims;
   private final RetentionController retention;
-  private final ListMultimap<WorkerIdentity, Integer> laneIndexesByWorker =
-      ArrayListMultimap.create();
+  private final LaneScheduler scheduler;
+  private NavigableMap<Integer, LaneSession> lanesByFirstVnode = new TreeMap<>();
   private List<LaneSession> lanes = List.of();
-  private PhaseId startPhase = PhaseId.getDefaultInstance();
-
-  /** Absent for a generation that an earlier leader started, whose reports went to that leader. */
-  private @Nullable PhaseTracker startTracker;
+  private ListMultimap<WorkerIdentity, LaneSession> lanesByWorker = ArrayListMultimap.create();
+  private long generation;
 
   /** Present while a coordinated sink has lanes. */
   private @Nullable SinkCommitController commits;
@@ -79,29 +87,26 @@ public final class ReaderController {
   private boolean delivered;
   private boolean needsReaders = true;
 
-  /** Adopts the sink's current generation. */
+  /** Adopts the sink's current lanes. */
   public ReaderController(
       Term term,
       LogState log,
       SinkState sink,
       WorkerRegistry workers,
-      CommandQueue backgroundCommands) {
+      CommandQueue backgroundCommands,
+      ReadBudgetScheduler readBudget) {
     this.term = term;
     this.log = log;
     this.sink = sink;
     this.workers = workers;
-    laneLimit = new LaneLimit(workers.getLaneMemoryShares(), sink.getId().toString());
     this.backgroundCommands = backgroundCommands;
-    commands = new CommandQueue(term);
-    claims = new ClaimRecorder(term, log, sink, commands);
+    claims = new ClaimRecorder(term, log, sink, new CommandQueue(term));
     retention = new RetentionController(term, log, sink, backgroundCommands);
-    adoptGeneration();
-    startTracker = null;
+    scheduler = new LaneScheduler(term, log, sink, workers.getLaneMemoryShares(), readBudget);
+    adoptPlan(/* tracksStart= */ false);
   }
 
-  /**
-   * Starts a new generation if the current one has failed or no longer fits. Called on each tick.
-   */
+  /** Starts a generation if lanes have to change. Called on each tick. */
   public void advanceState() {
     advanceCommits();
     retention.advanceState();
@@ -113,36 +118,20 @@ public final class ReaderController {
       needsReaders = !needsReaders;
       term.invalidateAssignments();
     }
-    Plan plan = sink.getReaders().getPlan();
-    if (!needsReaders
-        || commandInFlight
-        || workers.getAvailableWorkers().isEmpty()
-        || workers.isWaitingForWorkers(plan)) {
-      return;
+    List<AvailableWorker> available = workers.getAvailableWorkers(sink.getId().toString());
+    if (needsReaders
+        && !commandInFlight
+        && !available.isEmpty()
+        && !workers.isWaitingForWorkers(sink.getReaders().getPlan())) {
+      // A sink that has all rows only confirms them, which takes one lane for each shard.
+      scheduler
+          .proposeChange(
+              lanes,
+              available,
+              delivered ? 1 : sink.getParallelism(),
+              commits == null ? 0 : commits.getCommitShare())
+          .ifPresent(this::startGeneration);
     }
-    Planner planner =
-        new Planner(
-            workers.getAvailableWorkers(), log.getSpec().getVnodeCount(), sink.getId().toString());
-    laneLimit.updateLimit(
-        planner, getPlannedParallelism(), sink.getSpec(), lanes.size(), term.getActiveNanos());
-    if (lanes.isEmpty()
-        || workers.findFailedWorker(plan).isPresent()
-        || hasSilentLane()
-        || lanes.stream().anyMatch(LaneSession::hasStalePosition)) {
-      startGeneration(planner, PhaseKind.RECOVERY);
-    } else if (plan.getParallelism() != getPlannedParallelism()
-        || laneLimit.needsReplan(term.getActiveNanos())
-        || workers.needsRebalance(
-            plan,
-            planner.countReaderWorkers(
-                getPlannedParallelism(), laneLimit.applyLimit(sink.getSpec())))) {
-      startGeneration(planner, PhaseKind.RESCALE);
-    }
-  }
-
-  /** A sink that has all rows only confirms them, which takes one lane for each shard. */
-  private int getPlannedParallelism() {
-    return delivered ? 1 : sink.getParallelism();
   }
 
   /**
@@ -170,16 +159,6 @@ public final class ReaderController {
     }
   }
 
-  private boolean isHealthy(LaneSession lane) {
-    return !sink.isPaused()
-        && (lane.getState() == LaneState.LANE_RUNNING || isBetweenConfirmations(lane));
-  }
-
-  /** The lane of a sink that has all rows holds a connection only while a confirmation is due. */
-  private boolean isBetweenConfirmations(LaneSession lane) {
-    return delivered && retention.isConfirmed(lane.getRange());
-  }
-
   /** Starts a coordinated sink's next range if it is due. Also called after each checkpoint. */
   public void advanceCommits() {
     followGeneration();
@@ -194,8 +173,7 @@ public final class ReaderController {
       commits.close(
           term.isStopped()
               ? Term.createNotLeaderError()
-              : createError(
-                  ErrorCode.FENCED, "generation %d has ended", startPhase.getGeneration()));
+              : createError(ErrorCode.FENCED, "generation %d has ended", generation));
     }
   }
 
@@ -205,74 +183,51 @@ public final class ReaderController {
     if (commits == null) {
       throw createError(ErrorCode.INVALID_ARGUMENT, "%s is not coordinated", describeSink());
     }
-    return commits.pollTask(poll);
+    return commits.pollTask(poll, () -> getLaneRange(poll.getLane()));
   }
 
-  /** Returns the lanes that {@code worker} should run, from the current truncation points. */
+  /** Returns the lanes that {@code worker} should run. */
   public List<ReaderAssignment> getAssignments(WorkerIdentity worker) {
     followGeneration();
-    if (!needsReaders) {
-      return List.of();
-    }
-    List<ReaderAssignment> assignments = new ArrayList<>();
-    for (int i : laneIndexesByWorker.get(worker)) {
-      LaneSession lane = lanes.get(i);
-      assignments.add(
-          ReaderAssignment.newBuilder()
-              .setStartPhase(startPhase)
-              .setJob(log.getSpec())
-              .setSink(sink.getSpec())
-              .setLaneIndex(i)
-              .setShardIndex(lane.getGroup().getShardIndex())
-              .addAllActors(lane.getGroup().getActorsList())
-              .setTruncation(sink.getTruncationPoints(lane.getRange()))
-              .addAllStartingSequences(sink.getStartingSequences(lane.getRange()))
-              .setClaimedVnodes(sink.getClaims().encodeClaimedVnodes(lane.getRange()))
-              .setStore(sink.getClaims().getStore(lane.getRange()))
-              .build());
-    }
-    return assignments;
+    return needsReaders
+        ? lanesByWorker.get(worker).stream()
+            .map(lane -> lane.createAssignment(log.getSpec()))
+            .toList()
+        : List.of();
   }
 
   /** Counts a report of this sink's readers. */
   public ReportResult recordReport(ReportPhaseRequest report) {
     followGeneration();
-    if (report.getPhase().getKind() == PhaseKind.SINK_COMMIT) {
-      return commits == null
-          ? new ReportResult.Rejected(RejectionReason.NO_OPEN_PHASE)
-          : commits.recordReport(report);
+    if (report.getPhase().getKind() == PhaseKind.SINK_COMMIT && commits != null) {
+      return commits.recordReport(report);
     }
-    if (startTracker == null && report.getPhase().getGeneration() == startPhase.getGeneration()) {
-      return new ReportResult.Duplicate();
-    }
-    return PhaseReports.recordReport(startTracker, report);
+    Map.Entry<Integer, LaneSession> owner =
+        report.getActorsCount() == 0
+            ? null
+            : lanesByFirstVnode.floorEntry(report.getActors(0).getVnodes().getStart());
+    return owner == null
+        ? new ReportResult.Rejected(RejectionReason.NO_OPEN_PHASE)
+        : owner.getValue().recordStart(report);
   }
 
-  /** Records a lane's state, claim and truncation points, and answers with the sink's settings. */
-  public CompletableFuture<ReportLaneResponse> reportLane(ReportLaneRequest report) {
-    LaneSession lane = getLane(report.getLane());
-    laneLimit.recordLaneBytes(report.getMinMemoryBytes());
-    lane.recordReport(report, term.getActiveNanos(), backgroundCommands);
-    retention.recordConfirmation(lane.getRange(), report.getConfirmedTimeMs());
-    if (!report.hasClaim()) {
-      return CompletableFuture.completedFuture(createLaneResponse(lane).build());
-    }
-    return claims
-        .reviewClaim(lane.getRange(), report.getClaim())
+  /**
+   * Records the lanes' states, claims and truncation points, and answers with the sink's settings.
+   */
+  public CompletableFuture<ReportLanesResponse> reportLanes(ReportLanesRequest request) {
+    List<CompletableFuture<ReportLaneResponse>> responses =
+        request.getLanesList().stream().map(this::reportLane).toList();
+    return CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
         .thenApply(
-            verdict ->
-                createLaneResponse(getLane(report.getLane())).setClaimVerdict(verdict).build());
-  }
-
-  private ReportLaneResponse.Builder createLaneResponse(LaneSession lane) {
-    return ReportLaneResponse.newBuilder()
-        .setClaimRecorded(sink.getClaims().isAccepted(lane.getRange()))
-        .setRetentionTimeMs(sink.getRetention().getTimeMillis())
-        .setTruncatedEpoch(sink.getTruncatedEpoch(lane.getRange()).value())
-        .setPaused(sink.isPaused() || isBetweenConfirmations(lane))
-        .setMinReportIntervalMs(
-            term.getOptions().pollTimeouts().getLaneReportInterval(lanes.size()).toMillis())
-        .setRowsPerSecond(sink.getSpec().getRowsPerSecond() * computeRateShare(lane.getRange()));
+            _ ->
+                ReportLanesResponse.newBuilder()
+                    .addAllLanes(Lists.transform(responses, CompletableFuture::join))
+                    .setMinReportIntervalMs(
+                        term.getOptions()
+                            .pollTimeouts()
+                            .getLaneReportInterval(lanes.size())
+                            .toMillis())
+                    .build());
   }
 
   /** Returns the vnodes of a running lane, and refuses any other caller. */
@@ -297,16 +252,30 @@ public final class ReaderController {
         truncated);
   }
 
+  /**
+   * Returns the caller of {@code poll} and, if that is shared, the other lanes that could have sent
+   * it.
+   */
+  List<PlannedLane> listPollingLanes(PollLogRequest poll) {
+    PlannedLane caller = getLane(poll.getLane()).getLane();
+    return lanesByWorker.get(caller.worker()).stream()
+        .map(LaneSession::getLane)
+        .filter(
+            lane ->
+                lane.equals(caller)
+                    || (poll.getShared()
+                        && poll.getAfterEpoch() >= sink.getTruncatedEpoch(lane.vnodes()).value()))
+        .toList();
+  }
+
   /** Adds the state of the lanes to {@code status}. */
   public void describeLanes(SinkStatus.Builder status) {
     if (log.isDelivered(sink)) {
       status.setState("finished");
       return;
     }
-    status
-        .setLaneCount(lanes.size())
-        .addAllWaitingFor(PhaseReports.describeMissingActors(startTracker, "reader"));
-    status.setState(lanes.isEmpty() ? "starting" : "running");
+    status.setLaneCount(lanes.size()).setState(lanes.isEmpty() ? "starting" : "running");
+    lanes.stream().flatMap(LaneSession::describeMissingActors).forEach(status::addWaitingFor);
     STATES_BY_SEVERITY.stream()
         .flatMap(state -> lanes.stream().filter(lane -> lane.getState() == state))
         .findFirst()
@@ -323,59 +292,92 @@ public final class ReaderController {
     }
   }
 
+  private CompletableFuture<ReportLaneResponse> reportLane(ReportLaneRequest report) {
+    return completedFuture(report)
+        .thenCompose(this::recordLaneReport)
+        .exceptionallyCompose(
+            failure ->
+                RpcException.convertFailure(failure).getCode() == ErrorCode.FENCED
+                    ? completedFuture(FENCED)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<ReportLaneResponse> recordLaneReport(ReportLaneRequest report) {
+    LaneSession lane = getLane(report.getLane());
+    scheduler.recordLaneBytes(report.getMinMemoryBytes());
+    lane.recordReport(report, backgroundCommands);
+    retention.recordConfirmation(lane.getRange(), report.getConfirmedTimeMs());
+    if (!report.hasClaim()) {
+      return completedFuture(createLaneResponse(lane).build());
+    }
+    return claims
+        .reviewClaim(
+            new Generation(lane.getLane().generation()), lane.getRange(), report.getClaim())
+        .thenApply(
+            verdict ->
+                createLaneResponse(getLane(report.getLane())).setClaimVerdict(verdict).build());
+  }
+
+  private ReportLaneResponse.Builder createLaneResponse(LaneSession lane) {
+    return ReportLaneResponse.newBuilder()
+        .setClaimRecorded(sink.getClaims().isAccepted(lane.getRange()))
+        .setRetentionTimeMs(sink.getRetention().getTimeMillis())
+        .setTruncatedEpochSum(sink.sumTruncatedEpochs(lane.getRange()))
+        .setPaused(sink.isPaused() || isBetweenConfirmations(lane))
+        .setRowsPerSecond(computeRateLimit(lane.getRange()));
+  }
+
+  private boolean isHealthy(LaneSession lane) {
+    return !sink.isPaused()
+        && (lane.getState() == LaneState.LANE_RUNNING || isBetweenConfirmations(lane));
+  }
+
+  /** The lane of a sink that has all rows holds a connection only while a confirmation is due. */
+  private boolean isBetweenConfirmations(LaneSession lane) {
+    return delivered && retention.isConfirmed(lane.getRange());
+  }
+
   private LaneSession getLane(LaneId id) {
     followGeneration();
-    boolean current =
-        id.getGeneration() == startPhase.getGeneration()
-            && id.getLaneIndex() >= 0
-            && id.getLaneIndex() < lanes.size();
-    if (!current || !lanes.get(id.getLaneIndex()).getGroup().getWorker().equals(id.getWorker())) {
+    LaneSession lane = lanesByFirstVnode.get(id.getFirstVnode());
+    if (lane == null
+        || lane.getLane().generation() != id.getGeneration()
+        || !lane.getLane().worker().equals(id.getWorker())) {
       throw Term.createStaleCallerError(id.getGeneration(), sink.getReaders().getGeneration());
     }
-    return lanes.get(id.getLaneIndex());
+    return lane;
   }
 
   /**
    * Shares the sink's rate by waiting rows, so that all lanes catch up together. A second of the
    * rate is shared by lane, so that the shares are steady at the head.
    */
-  private double computeRateShare(VnodeRange range) {
-    double smoothingRows = Math.max(1, sink.getSpec().getRowsPerSecond());
-    double backlogRows =
+  private double computeRateLimit(VnodeRange range) {
+    double rowsPerSecond = (double) sink.getSpec().getRowsPerSecond();
+    if (rowsPerSecond == 0) {
+      return 0;
+    }
+    long backlogRows =
         IntStream.range(range.start(), range.end())
             .mapToLong(
                 vnode -> log.getSaved().getSequence(vnode) - sink.getTruncated().getSequence(vnode))
             .sum();
-    return (backlogRows + smoothingRows / lanes.size())
-        / (log.getBacklogRows(sink) + smoothingRows);
+    return rowsPerSecond
+        * (backlogRows + rowsPerSecond / lanes.size())
+        / (log.getBacklogRows(sink) + rowsPerSecond);
   }
 
-  private boolean hasSilentLane() {
-    return lanes.stream()
-        .anyMatch(
-            lane ->
-                term.hasElapsed(
-                    lane.getLastReportActiveNanos(), term.getOptions().sessionTimeout()));
-  }
-
-  private void startGeneration(Planner planner, PhaseKind kind) {
-    long[] loads = new long[log.getSpec().getVnodeCount()];
-    // The backlog is the work to be done, and the total stands for the rows still to come.
-    Arrays.setAll(
-        loads,
-        vnode ->
-            2 * log.getSaved().getStoredBytes(vnode) - sink.getTruncated().getStoredBytes(vnode));
+  /** The command follows the waiting truncations, which it would fence for the ranges that move. */
+  private void startGeneration(LaneScheduler.Change change) {
     StartGeneration.Builder command =
         StartGeneration.newBuilder()
             .setLogId(log.getId().toString())
             .setSinkId(sink.getId().toString())
-            .setGeneration(sink.getReaders().getGeneration().value() + 1)
-            .setPlan(
-                planner.planReaders(
-                    getPlannedParallelism(), laneLimit.applyLimit(sink.getSpec()), loads));
-    nextStartKind = kind;
+            .setGeneration(generation + 1)
+            .setPlan(change.plan());
+    nextStartKind = change.kind();
     commandInFlight = true;
-    commands
+    backgroundCommands
         .submitCommand(Command.newBuilder().setStartGeneration(command))
         .whenComplete(
             (_, _) -> {
@@ -386,46 +388,69 @@ public final class ReaderController {
 
   /** The replicated generation is the truth, whichever command changed it. */
   private void followGeneration() {
-    if (startPhase.getGeneration() != sink.getReaders().getGeneration().value()) {
-      adoptGeneration();
+    if (generation != sink.getReaders().getGeneration().value()) {
+      adoptPlan(/* tracksStart= */ true);
       term.invalidateAssignments();
       term.recordEvent(
-          describeSink()
-              + ": generation "
-              + startPhase.getGeneration()
-              + " has "
-              + sink.getReaders().getPlan().getParallelism()
-              + " readers in "
-              + lanes.size()
-              + " lanes");
+          "%s: generation %d has %d readers in %d lanes, of which %d are new"
+              .formatted(
+                  describeSink(),
+                  generation,
+                  sink.getReaders().getPlan().getParallelism(),
+                  lanes.size(),
+                  lanes.stream()
+                      .filter(lane -> lane.getLane().generation() == generation)
+                      .count()));
     }
   }
 
-  private void adoptGeneration() {
-    stop();
-    retention.clearConfirmations();
+  private void adoptPlan(boolean tracksStart) {
     PlanState readers = sink.getReaders();
-    startPhase =
+    // A rewind or a change of the sink or the schema leaves a generation without lanes, and nothing
+    // outlives that.
+    boolean isMove =
+        readers.getGeneration().value() == generation + 1 && readers.getPlan().getGroupsCount() > 0;
+    generation = readers.getGeneration().value();
+    PhaseId.Builder phase =
         PhaseId.newBuilder()
             .setLogId(log.getId().toString())
             .setSinkId(sink.getId().toString())
             .setKind(nextStartKind)
-            .setGeneration(readers.getGeneration().value())
-            .build();
-    lanes =
-        readers.getPlan().getGroupsList().stream()
-            .map(group -> new LaneSession(group, term.getActiveNanos()))
-            .toList();
-    laneIndexesByWorker.clear();
-    for (int i = 0; i < lanes.size(); i++) {
-      laneIndexesByWorker.put(lanes.get(i).getGroup().getWorker(), i);
+            .setGeneration(generation);
+    PhaseTracker tracker =
+        tracksStart && readers.getPlan().getGroupsCount() > 0
+            ? readers.createTracker(phase.build())
+            : null;
+    NavigableMap<Integer, LaneSession> ended = lanesByFirstVnode;
+    lanesByFirstVnode = new TreeMap<>();
+    for (ActorGroup group : readers.getPlan().getGroupsList()) {
+      int firstVnode = PhasePlan.getGroupRange(group).start();
+      LaneSession continued =
+          isMove && group.getGeneration() != 0 ? ended.remove(firstVnode) : null;
+      lanesByFirstVnode.put(
+          firstVnode,
+          continued != null
+              ? continued
+              : new LaneSession(
+                  term,
+                  sink,
+                  group,
+                  phase.clone().setGeneration(readers.getGroupGeneration(group)).build(),
+                  tracker));
     }
-    startTracker = lanes.isEmpty() ? null : readers.createTracker(startPhase);
+    lanes = List.copyOf(lanesByFirstVnode.values());
+    lanesByWorker = Multimaps.index(lanes, lane -> lane.getLane().worker());
+    if (isMove && commits != null) {
+      commits.adoptPlan(phase.build(), ended.values());
+      return;
+    }
+    stop();
+    retention.clearConfirmations();
     commits =
         lanes.isEmpty() || !sink.getSpec().getCoordinated()
             ? null
             : new SinkCommitController(
-                term, log, sink, startPhase, backgroundCommands, claims, retention);
+                term, log, sink, phase.build(), backgroundCommands, claims, retention);
   }
 
   private String describeSink() {

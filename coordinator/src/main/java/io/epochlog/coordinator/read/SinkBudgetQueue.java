@@ -61,22 +61,28 @@ final class SinkBudgetQueue {
     waiters.add(waiter);
   }
 
-  /** Grants and returns the admitted request of the lane that is furthest behind. */
+  /**
+   * Grants and returns an admitted request: first one that an open transaction waits for, and then
+   * that of the lane that is furthest behind. Lanes at the same epoch are served one after the
+   * other, so that the first commits while the others wait.
+   */
   AcquireReadBudgetRequest grantNext(Predicate<AcquireReadBudgetRequest> admission) {
     Comparator<Waiter> leastRecentlyServed =
         Comparator.comparingLong(
-            waiter -> lastGrantByLane.getOrDefault(waiter.request().getLane().getLaneIndex(), 0L));
+            waiter -> lastGrantByLane.getOrDefault(waiter.request().getLane().getFirstVnode(), 0L));
     Comparator<Waiter> furthestBehind =
         Comparator.comparingLong(waiter -> waiter.request().getEpoch());
     grantCount++;
     Waiter next =
         Collections.min(
             waiters.stream().filter(waiter -> admission.test(waiter.request())).toList(),
-            grantCount % GRANTS_PER_FAIR_GRANT == 0
-                ? leastRecentlyServed
-                : furthestBehind.thenComparing(leastRecentlyServed));
+            Comparator.<Waiter, Boolean>comparing(waiter -> !waiter.request().getEpochOpen())
+                .thenComparing(
+                    grantCount % GRANTS_PER_FAIR_GRANT == 0
+                        ? leastRecentlyServed
+                        : furthestBehind.thenComparing(leastRecentlyServed.reversed())));
     waiters.remove(next);
-    lastGrantByLane.put(next.request().getLane().getLaneIndex(), grantCount);
+    lastGrantByLane.put(next.request().getLane().getFirstVnode(), grantCount);
     servedBytes += next.request().getBytes();
     next.granted().complete(next.request().getBytes());
     return next.request();

@@ -1,7 +1,10 @@
 package io.epochlog.coordinator.read;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
+import io.epochlog.coordinator.phase.PhasePlan;
 import io.epochlog.coordinator.phase.RejectionReason;
 import io.epochlog.coordinator.phase.ReportResult;
 import io.epochlog.coordinator.proto.Command;
@@ -12,6 +15,9 @@ import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.LongPolls;
 import io.epochlog.coordinator.term.PhaseReports;
 import io.epochlog.coordinator.term.Term;
+import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.runtime.BatchSizer;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ClaimReport;
 import io.epochlog.rpc.proto.CommitStagedTask;
@@ -27,20 +33,27 @@ import io.epochlog.rpc.proto.SinkStatus;
 import io.epochlog.rpc.proto.TableProgressMessage;
 import io.epochlog.rpc.proto.TruncationPoints;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
- * Drives the commits of a coordinated sink for one reader generation and one term.
+ * Drives the commits of a coordinated sink, for one term and across moves of its lanes.
  *
- * <p>The cycle is idle, staging, committing, truncating. Nothing but the truncation is replicated:
- * a new controller, and one whose commit was refused, reads the table's progress and continues from
- * there. If the table is ahead of the truncation point, the lanes only count its rows. An idle
- * controller reads the progress after each step of the retention clock, which confirms the table's
- * rows.
+ * <p>The table's cycle is idle, committing, replicating. The lanes stage the next range while one
+ * commits. Nothing but the truncation is replicated: a new controller, and one whose commit was
+ * refused, reads the table's progress and continues from there. If the table is ahead of the
+ * truncation point, the lanes only count its rows. The progress is also read between commits after
+ * each step of the retention clock, which confirms the table's rows.
  */
 final class SinkCommitController {
-  private static final int COMMITTER_LANE_INDEX = 0;
   private static final Duration STOPPED_RETRY_DELAY = Duration.ofSeconds(2);
 
   /**
@@ -48,17 +61,21 @@ final class SinkCommitController {
    */
   private static final Duration MAX_READ_INTERVAL = Duration.ofSeconds(30);
 
+  /** A lane that ends sooner after the start of its task says nothing about the size of tasks. */
+  private static final long MIN_LOST_WORK_MILLIS = 500;
+
+  /** What happens to the table. The lane of vnode 0 runs these tasks. */
   private sealed interface Step {}
 
-  /** The committer reads the table's progress, at {@code retentionTimeMillis} or later. */
+  /** The task returns the table's progress at {@code retentionTimeMillis} or later. */
   private record Reading(CommitTask task, long retentionTimeMillis) implements Step {}
 
-  /** The table is at {@code progress}, and so is the truncation point. */
+  /** The table is at {@code progress}. */
   private record Idle(TableProgressMessage progress) implements Step {}
 
-  private record Staging(TableProgressMessage progress, StagePhase phase) implements Step {}
-
-  private record Committing(CommitTask task, StagePhase phase) implements Step {}
+  /** The task commits the first range, which ends at {@code end}. */
+  private record Committing(CommitTask task, CommitRangePolicy.Position end, long startActiveNanos)
+      implements Step {}
 
   /** A truncation or a rewind is being replicated. */
   private record Replicating() implements Step {}
@@ -69,16 +86,23 @@ final class SinkCommitController {
   private final Term term;
   private final LogState log;
   private final SinkState sink;
-  private final PhaseId startPhase;
   private final CommandQueue commands;
   private final ClaimRecorder claims;
   private final RetentionController retention;
-  private final CommitRangePolicy ranges;
+  private final CommitRangePolicy policy;
   private final LongPolls polls;
 
+  /** At most two consecutive ranges after the truncation point. Only the last may be incomplete. */
+  private final Deque<StagePhase> ranges = new ArrayDeque<>();
+
+  /** The first vnodes of the running lanes that have finished a stage task. */
+  private final BitSet productiveLanes = new BitSet();
+
+  private PhaseId startPhase;
   private Step step;
   private String error = "";
   private long lastReadActiveNanos;
+  private int maxTaskVnodeCount = VnodeRange.MAX_VNODE_COUNT;
   private boolean closed;
 
   /** A range may follow a read at once, so that reads slower than the clock's steps starve none. */
@@ -92,90 +116,143 @@ final class SinkCommitController {
       CommandQueue commands,
       ClaimRecorder claims,
       RetentionController retention) {
-    this.claims = claims;
-    this.retention = retention;
     this.term = term;
     this.log = log;
     this.sink = sink;
     this.startPhase = startPhase;
     this.commands = commands;
-    ranges = new CommitRangePolicy(term, log, sink, sink.getReaders().getPlan().getGroupsCount());
+    this.claims = claims;
+    this.retention = retention;
+    policy = new CommitRangePolicy(term, log, sink);
     polls = new LongPolls(term.getLoop(), term.getOptions().readerPollTimeout());
     step = createReading();
   }
 
-  /** Starts a range that is due, and answers polls that have timed out. Called on each tick. */
+  /**
+   * Starts the range and the commit that are due, and answers polls that have timed out. Called on
+   * each tick.
+   */
   void advanceState() {
-    if (step instanceof Idle(TableProgressMessage progress) && !sink.isPaused()) {
-      if (isProgressFresh
-          || (retention.isConfirmed(log.getAllVnodes())
-              && !term.hasElapsed(lastReadActiveNanos, MAX_READ_INTERVAL))) {
-        isProgressFresh = false;
-        ranges.startRange().ifPresent(lastEpoch -> startPhase(progress, lastEpoch, false));
-      } else {
-        enterStep(createReading());
-      }
-    } else if (step instanceof Stopped(long startActiveNanos)
-        && term.hasElapsed(startActiveNanos, STOPPED_RETRY_DELAY)) {
-      enterStep(createReading());
+    switch (step) {
+      case Stopped(long startActiveNanos)
+          when term.hasElapsed(startActiveNanos, STOPPED_RETRY_DELAY) ->
+          enterStep(createReading());
+      case Idle(TableProgressMessage progress)
+          when !ranges.isEmpty() && ranges.getFirst().isComplete() ->
+          finishRange(progress, ranges.getFirst());
+      case Idle _ when ranges.isEmpty() && !sink.isPaused() -> startFirstRange();
+      case Committing(_, CommitRangePolicy.Position end, _)
+          when ranges.size() == 1 && !sink.isPaused() ->
+          policy
+              .startRange(end)
+              .ifPresent(lastEpoch -> addRange(ranges.getFirst().getEnd(), lastEpoch, false));
+      default -> {}
     }
     polls.releaseExpired();
   }
 
-  /** Fails the waiting polls, because the generation or the term has ended. */
+  /**
+   * Continues with the lanes of the next generation. If one of {@code endedLanes} did not live to
+   * finish a task, later tasks are narrower, so that every lane makes progress.
+   */
+  void adoptPlan(PhaseId nextStartPhase, Collection<LaneSession> endedLanes) {
+    startPhase = nextStartPhase;
+    int previousCount = maxTaskVnodeCount;
+    for (LaneSession lane : endedLanes) {
+      VnodeRange vnodes = lane.getRange();
+      if (!productiveLanes.get(vnodes.start())
+          && lane.getProgress().getUncommittedMs() >= MIN_LOST_WORK_MILLIS) {
+        maxTaskVnodeCount =
+            Math.max(
+                1,
+                Math.min(
+                        previousCount,
+                        log.getSpec().getVnodeCount()
+                            / sink.getReaders().getPlan().getGroupsCount())
+                    / BatchSizer.FAILURE_DIVISOR);
+      }
+      productiveLanes.clear(vnodes.start());
+    }
+    ranges.forEach(StagePhase::adoptPlan);
+    polls.releaseAll();
+  }
+
+  /** See {@link CommitRangePolicy#getCommitShare}. */
+  double getCommitShare() {
+    return policy.getCommitShare();
+  }
+
+  /** Fails the waiting polls, because the lanes or the term have ended. */
   void close(RpcException cause) {
     closed = true;
     polls.failAll(cause);
   }
 
-  /** Takes the committer's result, and answers with the lane's task. */
-  CompletableFuture<CommitTask> pollTask(PollCommitTaskRequest poll) {
-    int laneIndex = poll.getLane().getLaneIndex();
+  /**
+   * Takes the result of a task on the table, and answers with the lane's next task.
+   *
+   * @param laneRange returns the caller's vnodes, and throws once it is fenced
+   */
+  CompletableFuture<CommitTask> pollTask(
+      PollCommitTaskRequest poll, Supplier<VnodeRange> laneRange) {
     if (step instanceof Reading(CommitTask task, long timeMillis)
         && task.getTaskId() == poll.getFinishedTaskId()) {
       reviewProgress(poll.getProgress(), timeMillis);
-    } else if (step instanceof Committing(CommitTask task, StagePhase phase)
+    } else if (step instanceof Committing(CommitTask task, _, long startActiveNanos)
         && task.getTaskId() == poll.getFinishedTaskId()) {
       if (poll.getProgress().equals(task.getCommit().getNext())) {
-        ranges.recordCommit();
-        truncateLog(phase, poll.getProgress());
+        policy.recordCommit(term.getActiveNanos() - startActiveNanos);
+        truncateLog(ranges.getFirst(), poll.getProgress());
       } else {
+        ranges.clear();
         reviewProgress(poll.getProgress(), /* retentionTimeMillis= */ 0);
       }
     }
     return polls
-        .answerPoll(findTask(laneIndex).getTaskId() != 0, () -> findTask(laneIndex))
+        .answerPoll(
+            findTask(laneRange.get()).isPresent(),
+            () -> findTask(laneRange.get()).orElse(CommitTask.getDefaultInstance()))
         .thenCompose(this::confirmTask);
   }
 
   ReportResult recordReport(ReportPhaseRequest report) {
-    if (!(step instanceof Staging(TableProgressMessage progress, StagePhase phase))) {
+    StagePhase range = ranges.peekLast();
+    if (range == null || range.isComplete()) {
       return new ReportResult.Rejected(RejectionReason.NO_OPEN_PHASE);
     }
-    ReportResult result = phase.recordReport(report);
-    if (phase.getTracker().isComplete()) {
-      finishPhase(progress, phase);
+    ReportResult result = range.recordReport(report);
+    if (result instanceof ReportResult.Accepted
+        && report.getStaged().getEnd().getEpochsCount() > 0) {
+      productiveLanes.set(report.getActors(0).getVnodes().getStart());
     }
+    if (range.isComplete() && !range.isCountOnly()) {
+      policy.recordStaging(CommitRangePolicy.Position.sumPoints(range.getEnd()));
+      maxTaskVnodeCount = Math.min(2 * maxTaskVnodeCount, VnodeRange.MAX_VNODE_COUNT);
+    }
+    advanceState();
     return result;
   }
 
   /** Adds the missing readers and a contradiction between table and log to {@code status}. */
   void describeCommit(SinkStatus.Builder status) {
-    if (step instanceof Staging(_, StagePhase phase) && status.getWaitingForCount() == 0) {
-      status.addAllWaitingFor(PhaseReports.describeMissingActors(phase.getTracker(), "reader"));
+    if (!ranges.isEmpty() && status.getWaitingForCount() == 0) {
+      status.addAllWaitingFor(
+          PhaseReports.describeMissingActors(ranges.getFirst().getTracker(), "reader"));
     }
     if (!error.isEmpty()) {
       status.setState("stopped").setLastError(error);
     }
   }
 
-  private CommitTask findTask(int laneIndex) {
+  private Optional<CommitTask> findTask(VnodeRange vnodes) {
     return switch (step) {
-      case Staging(_, StagePhase phase) ->
-          phase.createTask(sink.getReaders().getPlan().getGroups(laneIndex));
-      case Reading(CommitTask task, _) when laneIndex == COMMITTER_LANE_INDEX -> task;
-      case Committing(CommitTask task, _) when laneIndex == COMMITTER_LANE_INDEX -> task;
-      default -> CommitTask.getDefaultInstance();
+      case Reading(CommitTask task, _) when vnodes.start() == 0 -> Optional.of(task);
+      case Committing(CommitTask task, _, _) when vnodes.start() == 0 -> Optional.of(task);
+      default ->
+          sink.getReaders().getPlan().getGroupsList().stream()
+              .filter(group -> !ranges.isEmpty() && PhasePlan.getGroupRange(group).equals(vnodes))
+              .findFirst()
+              .flatMap(group -> ranges.getLast().createTask(group, maxTaskVnodeCount));
     };
   }
 
@@ -184,28 +261,43 @@ final class SinkCommitController {
     return task.hasStage() ? term.readLinearizably(() -> task) : completedFuture(task);
   }
 
+  private void startFirstRange() {
+    if (!isProgressFresh && isReadDue()) {
+      enterStep(createReading());
+      return;
+    }
+    isProgressFresh = false;
+    CommitRangePolicy.Position start =
+        new CommitRangePolicy.Position(
+            sink.getTruncatedEpoch(log.getAllVnodes()),
+            sink.getTruncated().getTotalRows(),
+            sink.getTruncated().getTotalBytes());
+    policy
+        .startRange(start)
+        .ifPresent(lastEpoch -> addRange(getTruncationPoints(), lastEpoch, false));
+  }
+
+  private boolean isReadDue() {
+    return !retention.isConfirmed(log.getAllVnodes())
+        || term.hasElapsed(lastReadActiveNanos, MAX_READ_INTERVAL);
+  }
+
   private void reviewProgress(TableProgressMessage progress, long retentionTimeMillis) {
-    enterStep(new Replicating());
-    claims
-        .reviewClaim(
-            log.getAllVnodes(),
-            ClaimReport.newBuilder().setTableRowCount(progress.getRowCount()).build())
-        .whenComplete(
-            (verdict, failure) -> {
-              if (closed) {
-                return;
-              }
-              if (failure == null && verdict.hasSkipTo()) {
-                commitGap(progress, verdict.getSkipTo());
-              } else if (failure == null && verdict.hasAccepted()) {
-                retention.recordConfirmation(log.getAllVnodes(), retentionTimeMillis);
-                isProgressFresh = true;
-                lastReadActiveNanos = term.getActiveNanos();
-                resumeAtProgress(progress);
-              } else {
-                stopCommits(failure == null ? verdict.getStopReason() : "");
-              }
-            });
+    ClaimReport claim = ClaimReport.newBuilder().setTableRowCount(progress.getRowCount()).build();
+    awaitReplication(
+        claims.reviewClaim(new Generation(startPhase.getGeneration()), log.getAllVnodes(), claim),
+        verdict -> {
+          if (verdict.hasSkipTo()) {
+            commitGap(progress, verdict.getSkipTo());
+          } else if (verdict.hasAccepted()) {
+            retention.recordConfirmation(log.getAllVnodes(), retentionTimeMillis);
+            isProgressFresh = true;
+            lastReadActiveNanos = term.getActiveNanos();
+            resumeAtProgress(progress);
+          } else {
+            stopCommits(verdict.getStopReason());
+          }
+        });
   }
 
   /**
@@ -214,84 +306,112 @@ final class SinkCommitController {
    * other.
    */
   private void commitGap(TableProgressMessage progress, TruncationPoints end) {
-    CommitStagedTask.Builder commit =
-        CommitStagedTask.newBuilder()
-            .setExpected(progress)
-            .setNext(sink.computeTableProgress(Collections.min(end.getEpochsList()), end));
+    TableProgressMessage next =
+        sink.computeTableProgress(Collections.min(end.getEpochsList()), end);
     enterStep(
-        new Reading(
-            CommitTask.newBuilder().setTaskId(drawTaskId()).setCommit(commit).build(),
-            /* retentionTimeMillis= */ 0));
+        new Reading(createCommitTask(progress, next, List.of()), /* retentionTimeMillis= */ 0));
   }
 
   /** Requires {@code progress} not to be behind the truncation point. */
   private void resumeAtProgress(TableProgressMessage progress) {
-    if (progress.getRowCount() == sink.getCommittedRowCount()) {
-      error = "";
-      enterStep(new Idle(progress));
-      advanceState();
-    } else if (progress.getEpoch() > log.getCommittedEpoch().value()) {
+    boolean isAtTruncation = progress.getRowCount() == sink.getCommittedRowCount();
+    StagePhase first = ranges.peekFirst();
+    if (first == null
+        || first.isCountOnly()
+        || !first.getStart().equals(getTruncationPoints())
+        || !(isAtTruncation || (first.isComplete() && first.computeProgress().equals(progress)))) {
+      ranges.clear();
+    }
+    if (!isAtTruncation && progress.getEpoch() > log.getCommittedEpoch().value()) {
       stopCommits(
           ("the sink is ahead of the log: the table holds epoch %d, but the last committed epoch is"
                   + " %s; restore the table")
               .formatted(progress.getEpoch(), log.getCommittedEpoch()));
-    } else {
-      startPhase(progress, progress.getEpoch(), true);
+      return;
     }
+    if (isAtTruncation) {
+      error = "";
+    } else if (ranges.isEmpty()) {
+      addRange(getTruncationPoints(), progress.getEpoch(), true);
+    }
+    enterStep(new Idle(progress));
+    advanceState();
   }
 
-  private void startPhase(TableProgressMessage progress, long lastEpoch, boolean countOnly) {
+  private void addRange(TruncationPoints start, long lastEpoch, boolean countOnly) {
+    checkState(
+        ranges.size() < 2 && ranges.stream().allMatch(StagePhase::isComplete),
+        "a range up to epoch %s would follow %s others",
+        lastEpoch,
+        ranges.size());
     PhaseId phase =
         startPhase.toBuilder().setKind(PhaseKind.SINK_COMMIT).setEpoch(lastEpoch).build();
-    enterStep(new Staging(progress, new StagePhase(drawTaskId(), sink, phase, countOnly)));
+    ranges.add(new StagePhase(drawTaskId(), sink, phase, start, countOnly));
+    polls.releaseAll();
   }
 
-  private void finishPhase(TableProgressMessage progress, StagePhase phase) {
-    TableProgressMessage next = phase.computeProgress();
+  private void finishRange(TableProgressMessage progress, StagePhase range) {
+    TableProgressMessage next = range.computeProgress();
     if (next.getRowCount() == progress.getRowCount()) {
       // The range is empty, or the table holds it already.
-      truncateLog(phase, progress);
-    } else if (phase.isCountOnly()) {
+      truncateLog(range, progress);
+    } else if (range.isCountOnly()) {
       stopCommits(
           ("the sink's progress does not match the log: the table holds %d rows up to epoch %d, and"
                   + " the log has %d; restore the table")
               .formatted(progress.getRowCount(), progress.getEpoch(), next.getRowCount()));
     } else {
-      CommitStagedTask.Builder commit =
-          CommitStagedTask.newBuilder()
-              .setExpected(progress)
-              .setNext(next)
-              .addAllDescriptions(phase.listDescriptions());
       enterStep(
           new Committing(
-              CommitTask.newBuilder().setTaskId(drawTaskId()).setCommit(commit).build(), phase));
+              createCommitTask(progress, next, range.listDescriptions()),
+              CommitRangePolicy.Position.sumPoints(range.getEnd()),
+              term.getActiveNanos()));
+      advanceState();
     }
   }
 
-  private void truncateLog(StagePhase phase, TableProgressMessage progress) {
-    enterStep(new Replicating());
+  private void truncateLog(StagePhase range, TableProgressMessage progress) {
     Truncate.Builder truncate =
         Truncate.newBuilder()
             .setLogId(startPhase.getLogId())
             .setSinkId(startPhase.getSinkId())
             .setGeneration(startPhase.getGeneration())
-            .setPoints(phase.getEnd())
+            .setPoints(range.getEnd())
             .setRetainRows(true);
-    commands
-        .submitCommand(Command.newBuilder().setTruncate(truncate))
-        .whenComplete(
-            (_, failure) -> {
-              if (closed) {
-                return;
-              }
-              if (failure == null) {
-                resumeAtProgress(progress);
-                return;
-              }
-              RpcError refusal = RpcException.convertFailure(failure).getError();
-              stopCommits(
-                  refusal.getCode() == ErrorCode.INVALID_ARGUMENT ? refusal.getMessage() : "");
-            });
+    awaitReplication(
+        commands.submitCommand(Command.newBuilder().setTruncate(truncate)),
+        _ -> {
+          ranges.removeFirst();
+          if (isReadDue()) {
+            enterStep(createReading());
+          } else {
+            resumeAtProgress(progress);
+          }
+        });
+  }
+
+  /**
+   * A change of generation may fence the command, so the controller then reads the progress again.
+   */
+  private <T> void awaitReplication(CompletableFuture<T> result, Consumer<T> onSuccess) {
+    enterStep(new Replicating());
+    result.whenComplete(
+        (value, failure) -> {
+          if (closed) {
+            return;
+          }
+          RpcError refusal =
+              failure == null ? null : RpcException.convertFailure(failure).getError();
+          if (refusal == null
+              && startPhase.getGeneration() == sink.getReaders().getGeneration().value()) {
+            onSuccess.accept(value);
+          } else if (refusal == null || refusal.getCode() == ErrorCode.FENCED) {
+            enterStep(createReading());
+          } else {
+            stopCommits(
+                refusal.getCode() == ErrorCode.INVALID_ARGUMENT ? refusal.getMessage() : "");
+          }
+        });
   }
 
   private void stopCommits(String message) {
@@ -301,7 +421,22 @@ final class SinkCommitController {
               .formatted(sink.getSpec().getName(), log.getSpec().getName(), message));
     }
     error = message;
+    ranges.clear();
     enterStep(new Stopped(term.getActiveNanos()));
+  }
+
+  private TruncationPoints getTruncationPoints() {
+    return sink.getTruncationPoints(log.getAllVnodes());
+  }
+
+  private CommitTask createCommitTask(
+      TableProgressMessage expected, TableProgressMessage next, List<ByteString> descriptions) {
+    CommitStagedTask.Builder commit =
+        CommitStagedTask.newBuilder()
+            .setExpected(expected)
+            .setNext(next)
+            .addAllDescriptions(descriptions);
+    return CommitTask.newBuilder().setTaskId(drawTaskId()).setCommit(commit).build();
   }
 
   private Step createReading() {
@@ -315,7 +450,7 @@ final class SinkCommitController {
 
   private void enterStep(Step next) {
     step = next;
-    if (next instanceof Reading || next instanceof Staging || next instanceof Committing) {
+    if (next instanceof Reading || next instanceof Committing) {
       polls.releaseAll();
     }
   }

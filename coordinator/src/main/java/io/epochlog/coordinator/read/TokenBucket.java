@@ -7,14 +7,17 @@ final class TokenBucket {
   private final double burstSeconds;
   private double balanceBytes;
   private long refilledAtNanos;
+  private long emptyAtNanos;
 
   /** Creates an empty bucket that keeps unused budget for {@code burstDuration}. */
   TokenBucket(long nowNanos, Duration burstDuration) {
     burstSeconds = (double) burstDuration.toNanos() / 1e9;
     refilledAtNanos = nowNanos;
+    emptyAtNanos = nowNanos;
   }
 
   void refillTokens(long nowNanos, double bytesPerSecond) {
+    emptyAtNanos = hasBudget() ? emptyAtNanos : refilledAtNanos;
     balanceBytes =
         Math.min(
             balanceBytes + bytesPerSecond * (nowNanos - refilledAtNanos) / 1e9,
@@ -24,6 +27,10 @@ final class TokenBucket {
 
   boolean hasBudget() {
     return balanceBytes > 0;
+  }
+
+  boolean wasEmptyWithin(long nowNanos, Duration duration) {
+    return nowNanos - emptyAtNanos < duration.toNanos();
   }
 
   void takeBytes(long bytes) {

@@ -5,18 +5,26 @@ import static io.epochlog.coordinator.state.Refusals.require;
 
 import io.epochlog.coordinator.phase.PhasePlan;
 import io.epochlog.coordinator.phase.PhaseTracker;
+import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Plan;
 import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.PhaseId;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The current generation of a log's writers or of a sink's readers. */
+/**
+ * The current generation of a log's writers or of a sink's readers. A lane whose vnodes and worker
+ * stay the same keeps its own, earlier generation.
+ */
 public final class PlanState {
   private final int vnodeCount;
   private long generation;
   private Plan plan = Plan.getDefaultInstance();
   private @Nullable PhasePlan phasePlan;
+  private final Map<VnodeRange, ActorGroup> groupsByRange = new HashMap<>();
 
   PlanState(int vnodeCount, long generation, Plan plan) {
     this.vnodeCount = vnodeCount;
@@ -41,6 +49,23 @@ public final class PlanState {
     return new PhaseTracker(phase, phasePlan);
   }
 
+  /** Returns the generation in which {@code group}, of the current plan, got its vnodes. */
+  public long getGroupGeneration(ActorGroup group) {
+    return group.getGeneration() == 0 ? generation : group.getGeneration();
+  }
+
+  /** Returns whether no generation after {@code claimed} has got any of {@code vnodes}. */
+  public boolean isOwner(long claimed, VnodeRange vnodes) {
+    ActorGroup group = groupsByRange.get(vnodes);
+    return claimed == generation || (group != null && getGroupGeneration(group) == claimed);
+  }
+
+  void requireOwner(long claimed, VnodeRange vnodes) {
+    if (!isOwner(claimed, vnodes)) {
+      requireCurrent(claimed);
+    }
+  }
+
   void requireCurrent(long claimed) {
     require(
         claimed == generation,
@@ -57,12 +82,27 @@ public final class PlanState {
         "generation %d does not follow generation %d",
         next,
         generation);
+    for (ActorGroup group : nextPlan.getGroupsList()) {
+      require(
+          group.getGeneration() == 0 || isContinued(group),
+          ErrorCode.INVALID_ARGUMENT,
+          "the plan continues a lane of generation %d that is not running",
+          group.getGeneration());
+    }
     setPlan(next, nextPlan);
   }
 
   /** Fences the current actors without naming their successors. */
   void endGeneration() {
     setPlan(generation + 1, Plan.getDefaultInstance());
+  }
+
+  private boolean isContinued(ActorGroup next) {
+    ActorGroup current =
+        next.getActorsCount() == 0 ? null : groupsByRange.get(PhasePlan.getGroupRange(next));
+    return current != null
+        && getGroupGeneration(current) == next.getGeneration()
+        && current.getWorker().equals(next.getWorker());
   }
 
   private void setPlan(long next, Plan nextPlan) {
@@ -73,5 +113,7 @@ public final class PlanState {
     }
     generation = next;
     plan = nextPlan;
+    groupsByRange.clear();
+    plan.getGroupsList().forEach(group -> groupsByRange.put(PhasePlan.getGroupRange(group), group));
   }
 }

@@ -19,6 +19,7 @@ import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A sink's settings, reader generation, truncation points, retention and claims. */
 public final class SinkState {
@@ -126,6 +127,11 @@ public final class SinkState {
     return committed.getLowestEpoch(range);
   }
 
+  /** Returns the sum of the truncation epochs of {@code range}, which rises with any of them. */
+  public long sumTruncatedEpochs(VnodeRange range) {
+    return IntStream.range(range.start(), range.end()).mapToLong(committed::getEpoch).sum();
+  }
+
   /** Returns the last epoch that the sink can no longer rewind to in any vnode of {@code range}. */
   public Epoch getReleasedEpoch(VnodeRange range) {
     return retention.getReleased().getLowestEpoch(range);
@@ -171,9 +177,9 @@ public final class SinkState {
 
   /** A claim of an ended generation may have gone to a target that the sink no longer names. */
   void recordClaim(RecordClaim command, LogState log) {
-    readers.requireCurrent(command.getGeneration());
-    new ClaimReview(log, this, VnodeRanges.fromMessage(command.getVnodes()), command.getClaim())
-        .applyClaim();
+    VnodeRange vnodes = VnodeRanges.fromMessage(command.getVnodes());
+    readers.requireOwner(command.getGeneration(), vnodes);
+    new ClaimReview(log, this, vnodes, command.getClaim()).applyClaim();
   }
 
   /**
@@ -189,7 +195,7 @@ public final class SinkState {
 
   /** Advances the points that are ahead of the stored ones, after checking all against the log. */
   void applyTruncation(Truncate command, LogState log) {
-    readers.requireCurrent(command.getGeneration());
+
     TruncationPoints points = command.getPoints();
     int start = points.getVnodes().getStart();
     int size = points.getVnodes().getEnd() - start;
@@ -203,6 +209,7 @@ public final class SinkState {
         "the truncation lists do not match %d vnodes from vnode %d",
         size,
         start);
+    readers.requireOwner(command.getGeneration(), new VnodeRange(start, start + size));
     for (int i = 0; i < size; i++) {
       if (points.getEpochs(i) > committed.getEpoch(start + i)) {
         checkPoint(

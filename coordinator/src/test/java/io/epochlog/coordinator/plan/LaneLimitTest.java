@@ -73,13 +73,17 @@ class LaneLimitTest {
 
   /** Returns the lane count of each sink after 10 s of ticks. */
   private List<Integer> planLanes(int workerCount) {
-    Planner planner = new Planner(Collections.nCopies(workerCount, WORKER), 64, "log");
+
     for (int tick = 0; tick < 100; tick++) {
       nowNanos += Duration.ofMillis(100).toNanos();
       for (PlannedSink sink : sinks) {
-        sink.limit.updateLimit(planner, sink.parallelism, SPEC, sink.laneCount, nowNanos);
-        if (sink.laneCount == 0 || sink.limit.needsReplan(nowNanos)) {
-          sink.laneCount = planner.countReaderLanes(sink.parallelism, sink.limit.applyLimit(SPEC));
+        LanePlanner planner =
+            new LanePlanner(Collections.nCopies(workerCount, WORKER), 64, "sink", sink.parallelism);
+        sink.limit.updateLimit(planner, SPEC, sink.laneCount, nowNanos);
+        int limitedCount = planner.countLanes(sink.limit.applyLimit(SPEC));
+        if (planner.isClearlyWider(sink.laneCount, limitedCount)
+            || sink.limit.needsReplan(nowNanos)) {
+          sink.laneCount = limitedCount;
         }
       }
     }

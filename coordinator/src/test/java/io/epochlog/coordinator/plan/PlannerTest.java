@@ -80,7 +80,7 @@ class PlannerTest {
   void keepsLanesWithinTheirShardAndItsConnectionLimit() {
     SinkSpec sink = SinkSpec.newBuilder().setShardCount(3).setMaxConnections(5).build();
 
-    Plan plan = createPlanner(60).planReaders(400, sink, new long[VNODE_COUNT]).build();
+    Plan plan = planReaders(createWorkers(60), 400, sink, new long[VNODE_COUNT]);
 
     assertThat(new PhasePlan(plan, VNODE_COUNT).getActorCount()).isEqualTo(400);
     assertThat(plan.getGroupsList())
@@ -106,10 +106,11 @@ class PlannerTest {
               .setShardCount(random.nextInt(1, vnodeCount + 1))
               .setMaxConnections(random.nextInt(1, 9))
               .build();
-      Planner planner = new Planner(createWorkers(random.nextInt(1, 12)), vnodeCount, "log-" + i);
+      List<AvailableWorker> workers = createWorkers(random.nextInt(1, 12));
+      Planner planner = new Planner(workers, vnodeCount, "log-" + i);
 
       Plan writers = planner.planWriters(parallelism, splitRangeCount, loads).build();
-      Plan readers = planner.planReaders(parallelism, sink, loads).build();
+      Plan readers = planReaders(workers, parallelism, sink, loads);
 
       assertThat(new PhasePlan(writers, vnodeCount).getActorCount()).isEqualTo(parallelism);
       assertThat(new PhasePlan(readers, vnodeCount).getActorCount())
@@ -119,10 +120,20 @@ class PlannerTest {
           .doesNotHaveDuplicates()
           .hasSize(planner.countWriterWorkers(parallelism, splitRangeCount));
       assertThat(readers.getGroupsList().stream().map(ActorGroup::getWorker).distinct())
-          .hasSize(planner.countReaderWorkers(parallelism, sink));
+          .hasSize(Math.min(workers.size(), readers.getGroupsCount()));
       assertThat(Iterables.concat(writers.getGroupsList(), readers.getGroupsList()))
           .noneMatch(group -> PhasePlan.getGroupRange(group).isEmpty());
     }
+  }
+
+  private static Plan planReaders(
+      List<AvailableWorker> workers, int parallelism, SinkSpec sink, long[] loads) {
+    LanePlanner planner = new LanePlanner(workers, loads.length, "sink", parallelism);
+    return planner
+        .createPlan(
+            sink,
+            planner.planLanes(sink, new VnodeLoads(loads.length, vnode -> 1.0 + loads[vnode])))
+        .build();
   }
 
   private static Planner createPlanner(int workerCount) {

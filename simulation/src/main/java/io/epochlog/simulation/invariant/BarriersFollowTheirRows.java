@@ -14,7 +14,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Epochs only increase, and a transaction ends an epoch only after all the rows of that epoch. */
+/**
+ * Epochs only increase, and a transaction ends a vnode's epoch only after all its rows. It may
+ * divide its last epoch at a vnode.
+ */
 public final class BarriersFollowTheirRows extends Invariant {
   private final RowsCommitOnceInOrder output;
   private final Map<String, Long> lastEpochsByLogId = new HashMap<>();
@@ -57,12 +60,16 @@ public final class BarriersFollowTheirRows extends Invariant {
         lastEpoch,
         barrierEpoch);
     Set<Integer> updatedVnodes = rows.stream().map(SourceRow::vnode).collect(Collectors.toSet());
+    int lastVnode =
+        sink.isCoordinated()
+            ? claim.vnodes().end()
+            : updatedVnodes.stream().max(Integer::compare).orElse(-1);
     for (int vnode = claim.vnodes().start(); vnode < claim.vnodes().end(); vnode++) {
       // A store that compares only the updated vnodes commits although it has lost rows of others.
       require(
           updatedVnodes.contains(vnode)
               ? output.hasCommitted(sink, vnode, barrierEpoch)
-              : output.hasEverCommitted(sink, vnode, barrierEpoch),
+              : output.hasEverCommitted(sink, vnode, barrierEpoch - (vnode > lastVnode ? 1 : 0)),
           "%s committed epoch %d without all its rows of vnode %d",
           sink.getName(),
           barrierEpoch,

@@ -33,14 +33,15 @@ public final class NoInternalErrors extends Invariant {
     if (response.hasError()) {
       checkError(request.getBodyCase().name(), response.getError());
     }
-    ReportLaneRequest report = request.getReportLane();
-    require(
-        report.getState() != LaneState.LANE_STOPPED
-            || report.getError().contains(SimulatedSource.INJECTED_FAULT)
-            || report.getError().startsWith("waiting for a replica")
-            || (report.getError().contains("sink rewind") && mayNeedOperator(report.getLane())),
-        "a lane stopped: %s",
-        report.getError());
+    for (ReportLaneRequest report : request.getReportLanes().getLanesList()) {
+      require(
+          report.getState() != LaneState.LANE_STOPPED
+              || report.getError().contains(SimulatedSource.INJECTED_FAULT)
+              || report.getError().startsWith("waiting for a replica")
+              || (report.getError().contains("sink rewind") && mayNeedOperator(report.getLane())),
+          "a lane stopped: %s",
+          report.getError());
+    }
     String writerError = request.getPollWriter().getError();
     require(
         !writerError.contains("Exception")

@@ -22,10 +22,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A checkpoint is proposed, and a generation's first barrier is issued, only when exactly the
- * planned actors have reported. A report of an earlier generation is rejected.
+ * planned actors have reported. A report is rejected once a later generation has any of its vnodes.
  */
 public final class PhasesNeedPlannedActors extends Invariant {
   private record GenerationKey(String logId, String sinkId, long generation) {
@@ -36,7 +38,7 @@ public final class PhasesNeedPlannedActors extends Invariant {
 
   private record PlacedActor(WorkerIdentity worker, Actor actor) {}
 
-  private record ServerView(FakeNode server, String logId, String sinkId) {}
+  private record ServerView(FakeNode server, String logId, String sinkId, int vnode) {}
 
   private final Map<GenerationKey, Multiset<PlacedActor>> plans = new HashMap<>();
   private final Map<GenerationKey, Set<PlacedActor>> unstartedActors = new HashMap<>();
@@ -96,10 +98,12 @@ public final class PhasesNeedPlannedActors extends Invariant {
     PollAssignmentsResponse assignments = response.getPollAssignments();
     assignments
         .getWritersList()
-        .forEach(writer -> recordAnnouncement(server, writer.getStartPhase()));
+        .forEach(
+            writer -> recordAnnouncement(server, writer.getStartPhase(), writer.getActorsList()));
     assignments
         .getReadersList()
-        .forEach(reader -> recordAnnouncement(server, reader.getStartPhase()));
+        .forEach(
+            reader -> recordAnnouncement(server, reader.getStartPhase(), reader.getActorsList()));
     if (response.hasReportPhase() && response.getReportPhase().getRejectionReason().isEmpty()) {
       checkAcceptedReport(server, request.getReportPhase());
     }
@@ -111,16 +115,30 @@ public final class PhasesNeedPlannedActors extends Invariant {
     }
   }
 
-  private void recordAnnouncement(FakeNode server, PhaseId phase) {
-    announcedGenerations.put(
-        new ServerView(server, phase.getLogId(), phase.getSinkId()), phase.getGeneration());
+  private void recordAnnouncement(FakeNode server, PhaseId phase, List<Actor> actors) {
+    streamViews(server, phase, actors)
+        .forEach(view -> announcedGenerations.put(view, phase.getGeneration()));
+  }
+
+  /** A generation of writers has all vnodes, for which the first stands. */
+  private static Stream<ServerView> streamViews(
+      FakeNode server, PhaseId phase, List<Actor> actors) {
+    IntStream vnodes =
+        phase.getSinkId().isEmpty()
+            ? IntStream.of(0)
+            : IntStream.range(
+                actors.getFirst().getVnodes().getStart(), actors.getLast().getVnodes().getEnd());
+    return vnodes.mapToObj(
+        vnode -> new ServerView(server, phase.getLogId(), phase.getSinkId(), vnode));
   }
 
   private void checkAcceptedReport(FakeNode server, ReportPhaseRequest report) {
     PhaseId phase = report.getPhase();
     long announced =
-        announcedGenerations.getOrDefault(
-            new ServerView(server, phase.getLogId(), phase.getSinkId()), 0L);
+        streamViews(server, phase, report.getActorsList())
+            .mapToLong(view -> announcedGenerations.getOrDefault(view, 0L))
+            .max()
+            .orElse(0);
     require(
         phase.getGeneration() >= announced,
         "%s accepted a report of generation %d after it announced generation %d",

@@ -1,10 +1,12 @@
 package io.epochlog.simulation.invariant;
 
 import io.epochlog.coordinator.phase.PhasePlan;
+import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.Plan;
 import io.epochlog.coordinator.proto.StartGeneration;
 import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.fake.FakeNode;
 import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.Request;
@@ -16,7 +18,7 @@ import java.util.Objects;
 
 /** A lane never asks for an epoch that was truncated when its generation started. */
 public final class ReadersResumeAtTruncation extends Invariant {
-  private record LaneKey(String sinkId, long generation, int laneIndex) {}
+  private record LaneKey(String sinkId, long generation, int firstVnode) {}
 
   private final Map<LaneKey, Long> startEpochs = new HashMap<>();
 
@@ -42,10 +44,11 @@ public final class ReadersResumeAtTruncation extends Invariant {
     SinkState sink = Objects.requireNonNull(world.getJob(logId).getLog().findSink(sinkId));
     Plan plan = sink.getReaders().getPlan();
     boolean hasLostCommits = world.getJob(logId).getSink(sinkId).getReplicas().hasLostCommits();
-    for (int index = 0; index < plan.getGroupsCount(); index++) {
+    for (ActorGroup group : plan.getGroupsList()) {
+      VnodeRange vnodes = PhasePlan.getGroupRange(group);
       startEpochs.merge(
-          new LaneKey(sinkId, sink.getReaders().getGeneration().value(), index),
-          sink.getTruncatedEpoch(PhasePlan.getGroupRange(plan.getGroups(index))).value(),
+          new LaneKey(sinkId, sink.getReaders().getGroupGeneration(group), vnodes.start()),
+          sink.getTruncatedEpoch(vnodes).value(),
           (first, current) -> hasLostCommits ? Long.valueOf(Math.min(first, current)) : first);
     }
   }
@@ -56,11 +59,11 @@ public final class ReadersResumeAtTruncation extends Invariant {
       LaneId lane = request.getPollLog().getLane();
       long startEpoch =
           startEpochs.getOrDefault(
-              new LaneKey(lane.getSinkId(), lane.getGeneration(), lane.getLaneIndex()), 0L);
+              new LaneKey(lane.getSinkId(), lane.getGeneration(), lane.getFirstVnode()), 0L);
       require(
           request.getPollLog().getAfterEpoch() >= startEpoch,
-          "lane %d of generation %d polled after epoch %d; its truncation point is epoch %d",
-          lane.getLaneIndex(),
+          "the lane of vnode %d in generation %d polled after epoch %d; its truncation point is epoch %d",
+          lane.getFirstVnode(),
           lane.getGeneration(),
           request.getPollLog().getAfterEpoch(),
           startEpoch);

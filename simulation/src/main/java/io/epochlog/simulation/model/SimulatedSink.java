@@ -124,20 +124,6 @@ public final class SimulatedSink {
     return highestRowEndsByVnode.getOrDefault(vnode, 0L);
   }
 
-  /**
-   * Counts the rows up to {@code epoch} as held. A gap covers only rows that were once committed.
-   */
-  void skipRows(Epoch epoch) {
-    world.recordCoverage(Coverage.SINK_GAP_SKIPPED);
-    if (!replicas.mayHaveGap()) {
-      world.recordViolation(name + " skipped rows that the log had to retain");
-    }
-    for (int vnode = 0; vnode < job.getVnodeCount(); vnode++) {
-      long rowEnd = job.getSavedRows().countRowsThrough(vnode, epoch.value());
-      setRowEnd(replicas.getPrimary(), vnode, Math.min(rowEnd, getHighestRowEnd(vnode)));
-    }
-  }
-
   public StoreReplicas getReplicas() {
     return replicas;
   }

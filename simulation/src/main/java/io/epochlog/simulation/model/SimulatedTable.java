@@ -8,7 +8,9 @@ import io.epochlog.client.connector.TableProgress;
 import io.epochlog.core.id.VnodeRange;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The store of a coordinated sink: staged files, and one progress under a compare-and-set. */
 final class SimulatedTable {
@@ -16,6 +18,7 @@ final class SimulatedTable {
   private final SimulatedSink sink;
   private final List<List<SourceRow>> files = new ArrayList<>();
 
+  private final Map<Long, Map<Integer, Long>> rowEndsByRowCount = new HashMap<>();
   private boolean marked;
 
   SimulatedTable(World world, SimulatedSink sink) {
@@ -59,13 +62,25 @@ final class SimulatedTable {
     sink.getReplicas().prepareChange(server);
     server.tableProgress = next;
     if (descriptions.isEmpty()) {
-      sink.skipRows(next.epoch());
+      skipRows(server, next);
       return true;
     }
     VnodeRange allVnodes = new VnodeRange(0, sink.getJob().getVnodeCount());
     SinkClaim claim = new SinkClaim(committer.sinkId(), committer.generation(), 0, allVnodes);
     sink.addRows(server, claim, rows, next.epoch());
+    rowEndsByRowCount.put(next.rowCount(), new HashMap<>(server.rowEndsByVnode));
     return true;
+  }
+
+  /** An accepted gap ends exactly where an earlier commit did. */
+  private void skipRows(SimulatedStore server, TableProgress end) {
+    world.recordCoverage(Coverage.SINK_GAP_SKIPPED);
+    Map<Integer, Long> rowEnds = rowEndsByRowCount.get(end.rowCount());
+    if (rowEnds == null || !sink.getReplicas().mayHaveGap()) {
+      world.recordViolation("%s skipped the rows up to %s".formatted(sink.getName(), end));
+    } else {
+      rowEnds.forEach((vnode, sequence) -> sink.setRowEnd(server, vnode, sequence));
+    }
   }
 
   /** Interleaves the files by epoch, and keeps the order within each. */

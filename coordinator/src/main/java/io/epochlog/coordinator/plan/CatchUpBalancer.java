@@ -1,0 +1,452 @@
+package io.epochlog.coordinator.plan;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.math.Quantiles;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.WorkerIdentity;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.DoublePredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Moves vnodes from the lanes that will finish their backlog last to the workers that will finish
+ * first. Confined to the coordinator thread. See journal/lane-balancing.md.
+ *
+ * <p>A lane needs its remaining rows divided by its speed. A worker needs the sum of that over its
+ * lanes, divided by its processors. A step splits or moves the last lane, and merges two adjacent
+ * lanes if the shard has no spare connection. It is taken only if it gains clearly more than the
+ * restarts cost.
+ */
+public final class CatchUpBalancer {
+  /** The time that a new lane needs to connect and to fetch its first blocks. */
+  private static final double RESTART_SECONDS = 0.4;
+
+  private static final double MIN_GAIN_SECONDS = 0.7;
+
+  /** Speeds are measured over a few seconds, so a smaller predicted gain may be noise. */
+  private static final double MIN_RELATIVE_GAIN = 0.08;
+
+  /**
+   * The delay of its other vnodes for which a hot vnode's lane is restarted, even if it finishes no
+   * sooner.
+   */
+  private static final double MIN_ISOLATION_SECONDS = 4;
+
+  private static final int MAX_STEP_COUNT = 256;
+
+  /**
+   * What a running lane has reported.
+   *
+   * @param remainingRows 0 if it has caught up. Unlike the backlog, it leaves out uncommitted work.
+   * @param rowsPerSecond 0 if that is not known
+   */
+  public record MeasuredLane(
+      PlannedLane lane, double remainingRows, double rowsPerSecond, boolean movable) {}
+
+  /** A lane of the model. {@code speed} is its rows per second with a processor to itself. */
+  private record Task(
+      PlannedLane lane, int workerIndex, double seconds, double speed, boolean movable) {}
+
+  /** The lanes after a step, and when the last of those that it affects will finish. */
+  private record Step(List<Task> tasks, double finishSeconds) {}
+
+  /** The last measured speed of a lane on each worker, which outlasts that worker's backlog. */
+  private final Map<WorkerIdentity, Double> speedsByWorker = new HashMap<>();
+
+  /** Forgets the speeds of a catch-up that has ended. */
+  public void clearSpeeds() {
+    speedsByWorker.clear();
+  }
+
+  /**
+   * Returns the next lanes, which equal the present ones if no step pays.
+   *
+   * @param lanes all lanes of the sink in vnode order, each on one of {@code workers}
+   * @param backlogRows the rows that a new lane has to deliver
+   */
+  public List<PlannedLane> balanceLanes(
+      List<MeasuredLane> lanes,
+      List<AvailableWorker> workers,
+      VnodeLoads backlogRows,
+      int[] maxLanesByShard,
+      int maxLanesPerWorker) {
+    Model model = new Model(workers, backlogRows, maxLanesByShard, maxLanesPerWorker);
+    model.measureLanes(lanes);
+    Set<VnodeRange> refused = new HashSet<>();
+    for (int count = 0; count < MAX_STEP_COUNT; count++) {
+      Optional<Task> last =
+          model.tasks.stream()
+              .filter(task -> task.movable() && !refused.contains(task.lane().vnodes()))
+              .max(
+                  Comparator.<Task>comparingDouble(model::getFinishSeconds)
+                      .thenComparingDouble(Task::seconds));
+      if (last.isEmpty()
+          || model.getFinishSeconds(last.get()) < MIN_GAIN_SECONDS + RESTART_SECONDS) {
+        break;
+      }
+      if (!model.shortenTask(last.get())) {
+        refused.add(last.get().lane().vnodes());
+      }
+    }
+    return model.tasks.stream().map(Task::lane).toList();
+  }
+
+  private static boolean isWorthwhile(double seconds, double newSeconds) {
+    return seconds - newSeconds >= Math.max(MIN_GAIN_SECONDS, MIN_RELATIVE_GAIN * seconds);
+  }
+
+  private final class Model {
+    private final List<AvailableWorker> workers;
+    private final VnodeLoads backlogRows;
+    private final int[] maxLanesByShard;
+    private final int maxLanesPerWorker;
+
+    /** 0 for a worker with a lane that is not measured yet, which takes part in no step. */
+    private final double[] speeds;
+
+    private final double[] busySeconds;
+    private final int[] laneCounts;
+    private List<Task> tasks = List.of();
+
+    Model(
+        List<AvailableWorker> workers,
+        VnodeLoads backlogRows,
+        int[] maxLanesByShard,
+        int maxLanesPerWorker) {
+      this.workers = workers;
+      this.backlogRows = backlogRows;
+      this.maxLanesByShard = maxLanesByShard;
+      this.maxLanesPerWorker = maxLanesPerWorker;
+      speeds = new double[workers.size()];
+      busySeconds = new double[workers.size()];
+      laneCounts = new int[workers.size()];
+    }
+
+    void measureLanes(List<MeasuredLane> lanes) {
+      ListMultimap<WorkerIdentity, MeasuredLane> lanesByWorker =
+          Multimaps.index(lanes, lane -> lane.lane().worker());
+      List<Task> measured = new ArrayList<>();
+      for (int index = 0; index < speeds.length; index++) {
+        measureWorker(index, lanesByWorker.get(workers.get(index).identity()));
+      }
+      double medianSpeed =
+          speedsByWorker.isEmpty() ? 0 : Quantiles.median().compute(speedsByWorker.values());
+      for (int index = 0; index < speeds.length; index++) {
+        AvailableWorker worker = workers.get(index);
+        List<MeasuredLane> own = lanesByWorker.get(worker.identity());
+        boolean isMeasured =
+            own.stream().allMatch(lane -> lane.remainingRows() == 0 || lane.rowsPerSecond() > 0);
+        boolean sharesProcessors = own.size() > countProcessors(index);
+        speeds[index] =
+            isMeasured
+                ? speedsByWorker.getOrDefault(worker.identity(), medianSpeed * worker.weight())
+                : 0;
+        for (MeasuredLane lane : own) {
+          double speed =
+              sharesProcessors || lane.remainingRows() == 0 ? speeds[index] : lane.rowsPerSecond();
+          measured.add(
+              new Task(
+                  lane.lane(),
+                  index,
+                  speed > 0 ? lane.remainingRows() / speed : 0,
+                  speed,
+                  lane.movable() && speeds[index] > 0));
+        }
+      }
+      measured.sort(Comparator.comparingInt(task -> task.lane().vnodes().start()));
+      setTasks(measured);
+    }
+
+    /**
+     * A lane with a processor to itself may be slow because of its rows, so there the fastest
+     * counts.
+     */
+    private void measureWorker(int index, List<MeasuredLane> own) {
+      DoubleSummaryStatistics lagging =
+          own.stream()
+              .filter(lane -> lane.remainingRows() > 0)
+              .mapToDouble(MeasuredLane::rowsPerSecond)
+              .summaryStatistics();
+      if (lagging.getCount() == 0 || lagging.getMin() == 0) {
+        return;
+      }
+      WorkerIdentity worker = workers.get(index).identity();
+      if (own.size() > countProcessors(index)) {
+        speedsByWorker.put(
+            worker,
+            own.stream().mapToDouble(MeasuredLane::rowsPerSecond).sum()
+                / Math.min(lagging.getCount(), countProcessors(index)));
+      } else if (lagging.getCount() == own.size()) {
+        speedsByWorker.put(worker, lagging.getMax());
+      } else {
+        speedsByWorker.merge(worker, lagging.getMax(), Math::max);
+      }
+    }
+
+    double getFinishSeconds(Task task) {
+      return getFinishSeconds(task.workerIndex(), task.seconds(), task.seconds());
+    }
+
+    /**
+     * Returns when a task of {@code seconds} finishes if it replaces {@code replacedSeconds} of a
+     * worker's work.
+     */
+    private double getFinishSeconds(int workerIndex, double seconds, double replacedSeconds) {
+      return Math.max(
+          seconds,
+          (busySeconds[workerIndex] + seconds - replacedSeconds) / countProcessors(workerIndex));
+    }
+
+    /** Takes the best step for {@code last}, and returns false if none pays. */
+    boolean shortenTask(Task last) {
+      double seconds = getFinishSeconds(last);
+      Optional<Step> step =
+          moveHotVnode(last)
+              .or(
+                  () ->
+                      findRecipient(last)
+                          .flatMap(
+                              recipient ->
+                                  Stream.of(true, false)
+                                      .flatMap(
+                                          givesStart ->
+                                              splitTask(last, recipient, givesStart, seconds)
+                                                  .stream())
+                                      .min(Comparator.comparingDouble(Step::finishSeconds))));
+      step.ifPresent(best -> setTasks(best.tasks()));
+      return step.isPresent();
+    }
+
+    /**
+     * One vnode cannot be divided, so it goes to the fastest worker. Later steps move that worker's
+     * other lanes.
+     */
+    private Optional<Step> moveHotVnode(Task last) {
+      double meanSeconds =
+          IntStream.range(0, speeds.length)
+              .filter(index -> speeds[index] > 0)
+              .mapToDouble(index -> getFinishSeconds(index, 0, 0))
+              .average()
+              .orElse(0);
+      if (last.lane().vnodes().getSize() > 1 || !isWorthwhile(last.seconds(), meanSeconds)) {
+        return Optional.empty();
+      }
+      Set<Integer> pinnedWorkers =
+          tasks.stream()
+              .filter(task -> !task.movable() || task.lane().vnodes().getSize() == 1)
+              .map(Task::workerIndex)
+              .collect(Collectors.toSet());
+      return streamRecipients()
+          .filter(index -> !pinnedWorkers.contains(index))
+          .map(index -> createTask(last, last.lane().vnodes(), index))
+          .min(Comparator.comparingDouble(Task::seconds))
+          .filter(moved -> isWorthwhile(last.seconds(), moved.seconds() / (1 - MIN_RELATIVE_GAIN)))
+          .map(
+              moved ->
+                  new Step(
+                      replaceTasks(tasks, tasks.indexOf(last), 1, List.of(moved)),
+                      moved.seconds()));
+    }
+
+    private Optional<Integer> findRecipient(Task last) {
+      double halfSeconds = last.seconds() * speeds[last.workerIndex()] / 2;
+      return streamRecipients()
+          .min(
+              Comparator.<Integer>comparingDouble(
+                      index -> getFinishSeconds(index, halfSeconds / speeds[index], 0))
+                  .thenComparingDouble(index -> busySeconds[index]));
+    }
+
+    private Stream<Integer> streamRecipients() {
+      return IntStream.range(0, speeds.length)
+          .filter(index -> speeds[index] > 0 && laneCounts[index] < maxLanesPerWorker)
+          .boxed();
+    }
+
+    /**
+     * Gives the start or the end of a lane, or all of it, to {@code recipient}, so that both finish
+     * together.
+     */
+    private Optional<Step> splitTask(Task last, int recipient, boolean givesStart, double seconds) {
+      VnodeRange vnodes = last.lane().vnodes();
+      Step best = new Step(List.of(), Double.MAX_VALUE);
+      for (int givenCount = 1; givenCount <= vnodes.getSize(); givenCount++) {
+        int cut = givesStart ? vnodes.start() + givenCount : vnodes.end() - givenCount;
+        Task lower =
+            createTask(
+                last,
+                new VnodeRange(vnodes.start(), cut),
+                givesStart ? recipient : last.workerIndex());
+        Task upper =
+            createTask(
+                last,
+                new VnodeRange(cut, vnodes.end()),
+                givesStart ? last.workerIndex() : recipient);
+        double finishSeconds = computeFinishSeconds(List.of(last), List.of(lower, upper));
+        if (finishSeconds > best.finishSeconds() + RESTART_SECONDS) {
+          break;
+        }
+        best =
+            finishSeconds < best.finishSeconds()
+                ? new Step(List.of(lower, upper), finishSeconds)
+                : best;
+      }
+      boolean isolates = isolatesHotVnode(last, best.tasks().get(givesStart ? 0 : 1), seconds);
+      DoublePredicate pays =
+          finishSeconds ->
+              isWorthwhile(seconds, finishSeconds)
+                  || (isolates && finishSeconds < seconds + MIN_ISOLATION_SECONDS);
+      return pays.test(best.finishSeconds())
+          ? fitConnectionLimit(last, best).filter(step -> pays.test(step.finishSeconds()))
+          : Optional.empty();
+    }
+
+    private boolean isolatesHotVnode(Task last, Task given, double seconds) {
+      VnodeRange givenVnodes = given.lane().vnodes();
+      int hot = backlogRows.findHeaviestVnode(last.lane().vnodes());
+      return (hot == givenVnodes.end() || hot + 1 == givenVnodes.start())
+          && 2 * backlogRows.getLoad(hot, hot + 1) > backlogRows.getLoad(last.lane().vnodes())
+          && backlogRows.getLoad(givenVnodes) >= 1
+          && 2 * getFinishSeconds(given.workerIndex(), given.seconds(), 0) + MIN_ISOLATION_SECONDS
+              < seconds;
+    }
+
+    /**
+     * Replaces {@code last} by its parts, and merges the cheapest two adjacent lanes if the shard
+     * then has too many.
+     */
+    private Optional<Step> fitConnectionLimit(Task last, Step split) {
+      int shard = last.lane().shardIndex();
+      List<Task> parts =
+          split.tasks().stream().filter(part -> !part.lane().vnodes().isEmpty()).toList();
+      List<Task> next = replaceTasks(tasks, tasks.indexOf(last), 1, parts);
+      if (next.stream().filter(task -> task.lane().shardIndex() == shard).count()
+              <= maxLanesByShard[shard]
+          || parts.size() == 1) {
+        return Optional.of(new Step(next, split.finishSeconds()));
+      }
+      Optional<Step> best = Optional.empty();
+      double bestSeconds = getFinishSeconds(last) - MIN_GAIN_SECONDS;
+      for (int index = 0; index + 1 < next.size(); index++) {
+        List<Task> pair = next.subList(index, index + 2);
+        if (pair.equals(parts)
+            || !pair.stream()
+                .allMatch(task -> task.movable() && task.lane().shardIndex() == shard)) {
+          continue;
+        }
+        VnodeRange union =
+            new VnodeRange(
+                pair.getFirst().lane().vnodes().start(), pair.getLast().lane().vnodes().end());
+        for (Task host : pair) {
+          Task merged = mergeTasks(pair, union, host.workerIndex());
+          double mergeSeconds = computeFinishSeconds(pair, List.of(merged));
+          if (mergeSeconds < bestSeconds && !joinsHotVnode(merged)) {
+            bestSeconds = mergeSeconds;
+            double finishSeconds =
+                computeFinishSeconds(
+                    List.of(last, pair.getFirst(), pair.getLast()),
+                    List.of(split.tasks().getFirst(), split.tasks().getLast(), merged));
+            best =
+                Optional.of(new Step(replaceTasks(next, index, 2, List.of(merged)), finishSeconds));
+          }
+        }
+      }
+      return best;
+    }
+
+    private boolean joinsHotVnode(Task merged) {
+      int hot = backlogRows.findHeaviestVnode(merged.lane().vnodes());
+      return merged.seconds() > MIN_ISOLATION_SECONDS
+          && 2 * backlogRows.getLoad(hot, hot + 1) > backlogRows.getLoad(merged.lane().vnodes());
+    }
+
+    /** Returns when the last of {@code added} finishes, if they replace {@code removed}. */
+    private double computeFinishSeconds(List<Task> removed, List<Task> added) {
+      double finishSeconds = 0;
+      for (Task task : added) {
+        double replacedSeconds =
+            sumSeconds(removed, task.workerIndex())
+                - sumSeconds(added, task.workerIndex())
+                + task.seconds();
+        finishSeconds =
+            Math.max(
+                finishSeconds,
+                getFinishSeconds(task.workerIndex(), task.seconds(), replacedSeconds));
+      }
+      return finishSeconds;
+    }
+
+    /** Vnodes that were slower than their worker are expected to stay so on another. */
+    private Task createTask(Task source, VnodeRange vnodes, int workerIndex) {
+      double speed = source.speed() * speeds[workerIndex] / speeds[source.workerIndex()];
+      double seconds = vnodes.isEmpty() ? 0 : RESTART_SECONDS + backlogRows.getLoad(vnodes) / speed;
+      return new Task(
+          source.lane().createSuccessor(vnodes, workers.get(workerIndex).identity()),
+          workerIndex,
+          seconds,
+          speed,
+          true);
+    }
+
+    private Task mergeTasks(List<Task> pair, VnodeRange union, int workerIndex) {
+      double seconds =
+          pair.stream()
+              .mapToDouble(
+                  task ->
+                      createTask(task, task.lane().vnodes(), workerIndex).seconds()
+                          - RESTART_SECONDS)
+              .sum();
+      PlannedLane lane =
+          pair.getFirst().lane().createSuccessor(union, workers.get(workerIndex).identity());
+      return new Task(
+          lane,
+          workerIndex,
+          RESTART_SECONDS + seconds,
+          seconds > 0 ? backlogRows.getLoad(union) / seconds : speeds[workerIndex],
+          true);
+    }
+
+    private void setTasks(List<Task> next) {
+      tasks = next;
+      Arrays.fill(busySeconds, 0);
+      Arrays.fill(laneCounts, 0);
+      for (Task task : tasks) {
+        busySeconds[task.workerIndex()] += task.seconds();
+        laneCounts[task.workerIndex()]++;
+      }
+    }
+
+    private int countProcessors(int workerIndex) {
+      return Math.clamp(
+          workers.get(workerIndex).processorCount(), 1, LanePlanner.MAX_LANES_PER_WORKER);
+    }
+  }
+
+  private static double sumSeconds(List<Task> tasks, int workerIndex) {
+    double seconds = 0;
+    for (Task task : tasks) {
+      seconds += task.workerIndex() == workerIndex ? task.seconds() : 0;
+    }
+    return seconds;
+  }
+
+  private static List<Task> replaceTasks(
+      List<Task> tasks, int index, int count, List<Task> replacement) {
+    List<Task> result = new ArrayList<>(tasks);
+    result.subList(index, index + count).clear();
+    result.addAll(index, replacement);
+    return result;
+  }
+}

@@ -1,0 +1,284 @@
+package io.epochlog.coordinator.read;
+
+import com.google.common.collect.Lists;
+import io.epochlog.coordinator.plan.AvailableWorker;
+import io.epochlog.coordinator.plan.CatchUpBalancer;
+import io.epochlog.coordinator.plan.LaneLimit;
+import io.epochlog.coordinator.plan.LaneMemoryShares;
+import io.epochlog.coordinator.plan.LanePlanner;
+import io.epochlog.coordinator.plan.PlannedLane;
+import io.epochlog.coordinator.plan.VnodeLoads;
+import io.epochlog.coordinator.proto.Plan;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.term.Term;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.LaneState;
+import io.epochlog.rpc.proto.PhaseKind;
+import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.WorkerIdentity;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Decides when the lanes of one sink change, and how. A lane that a change does not name keeps
+ * running.
+ *
+ * <ol>
+ *   <li>All lanes are planned when there are none, when the parallelism changes, or when they
+ *       exceed their memory.
+ *   <li>A lane whose worker is gone, or that has failed, moves at once.
+ *   <li>During a catch-up, {@link CatchUpBalancer} moves vnodes away from the last lanes.
+ *   <li>While no lane would lose much work, all are planned again if that is clearly better, and
+ *       single lanes move to workers that have joined.
+ * </ol>
+ */
+final class LaneScheduler {
+  private static final Duration REVIEW_INTERVAL = Duration.ofMillis(450);
+
+  /** Outlasts a burst of rows or of submissions, and the first reports that a new leader gets. */
+  private static final Duration REPLAN_DELAY = Duration.ofSeconds(3);
+
+  private static final Duration REPLAN_DELAY_AFTER_CHANGE = Duration.ofSeconds(30);
+
+  /** The part of the heaviest divisible lane's load below which a new plan is clearly better. */
+  private static final double MAX_LOAD_AFTER_REPLAN = 0.75;
+
+  /**
+   * The age at which a lane may be balanced. It doubles with each move of its vnodes, which may
+   * have been in vain.
+   */
+  private static final Duration MIN_LANE_AGE = Duration.ofMillis(1500);
+
+  private static final int MAX_AGE_DOUBLINGS = 8;
+
+  /** Plans are for the backlog and this many further epochs. */
+  private static final double PLANNED_EPOCH_COUNT = 60;
+
+  /** The part of the mean load that every vnode is assumed to have, since load moves. */
+  private static final double BASE_LOAD_FRACTION = 0.02;
+
+  /**
+   * Lanes with fewer planned bytes than this count as equal, since they would all finish at once.
+   */
+  private static final double MIN_UNEVEN_LOAD_BYTES = 64 << 10;
+
+  /** A plan for the next generation. */
+  record Change(Plan.Builder plan, PhaseKind kind) {}
+
+  private final Term term;
+  private final LogState log;
+  private final SinkState sink;
+  private final LaneLimit laneLimit;
+  private final ReadBudgetScheduler readBudget;
+  private final CatchUpBalancer balancer = new CatchUpBalancer();
+  private final byte[] moveCounts;
+  private List<AvailableWorker> workers = List.of();
+  private long workersChangedActiveNanos;
+  private boolean needsSpread;
+  private long lastReviewActiveNanos;
+  private long replanActiveNanos = REPLAN_DELAY.toNanos();
+
+  LaneScheduler(
+      Term term,
+      LogState log,
+      SinkState sink,
+      LaneMemoryShares memory,
+      ReadBudgetScheduler readBudget) {
+    this.term = term;
+    this.log = log;
+    this.sink = sink;
+    this.readBudget = readBudget;
+    laneLimit = new LaneLimit(memory, sink.getId().toString());
+    moveCounts = new byte[log.getSpec().getVnodeCount()];
+  }
+
+  /** See {@link LaneLimit#recordLaneBytes}. */
+  void recordLaneBytes(long minBytes) {
+    laneLimit.recordLaneBytes(minBytes);
+  }
+
+  /**
+   * Returns the change that is due, if one is. Called on each tick.
+   *
+   * @param available at least one worker
+   * @param commitShare the part of its time that the first lane of a coordinated sink spends on
+   *     commits
+   */
+  Optional<Change> proposeChange(
+      List<LaneSession> sessions,
+      List<AvailableWorker> available,
+      int parallelism,
+      double commitShare) {
+    boolean workersChanged = !available.equals(workers);
+    if (workersChanged) {
+      // A new leader leaves the lanes alone, unless a worker has none.
+      needsSpread |=
+          sessions.stream().map(session -> session.getLane().worker()).distinct().count()
+                  < available.size()
+              || term.hasElapsed(0, term.getOptions().workerTimeout());
+      workers = available;
+      workersChangedActiveNanos = term.getActiveNanos();
+    }
+    boolean needsPlan =
+        sessions.isEmpty() || sink.getReaders().getPlan().getParallelism() != parallelism;
+    if (!workersChanged
+        && !needsPlan
+        && sessions.stream().noneMatch(LaneSession::hasFailed)
+        && !term.hasElapsed(lastReviewActiveNanos, REVIEW_INTERVAL)) {
+      return Optional.empty();
+    }
+    lastReviewActiveNanos = term.getActiveNanos();
+    LanePlanner planner =
+        new LanePlanner(
+            workers, log.getSpec().getVnodeCount(), sink.getId().toString(), parallelism);
+    laneLimit.updateLimit(planner, sink.getSpec(), sessions.size(), term.getActiveNanos());
+    SinkSpec spec = laneLimit.applyLimit(sink.getSpec());
+    List<PlannedLane> lanes = Lists.transform(sessions, LaneSession::getLane);
+    Set<WorkerIdentity> identities =
+        workers.stream().map(AvailableWorker::identity).collect(Collectors.toSet());
+    Set<PlannedLane> lost =
+        selectLanes(
+            sessions,
+            session -> session.hasFailed() || !identities.contains(session.getLane().worker()));
+    List<PlannedLane> next;
+    if (needsPlan || laneLimit.needsReplan(term.getActiveNanos())) {
+      next = planner.planLanes(spec, estimateLoads(commitShare));
+      needsSpread = false;
+    } else if (!lost.isEmpty()) {
+      next = planner.reassignLanes(lanes, lost::contains, estimateLoads(commitShare));
+    } else {
+      next =
+          balanceCatchUp(sessions, planner.countMaxLanes(spec))
+              .orElseGet(() -> improvePlan(sessions, planner, spec, estimateLoads(commitShare)));
+    }
+    PhaseKind kind = sessions.isEmpty() || !lost.isEmpty() ? PhaseKind.RECOVERY : PhaseKind.RESCALE;
+    return next.equals(lanes)
+        ? Optional.empty()
+        : Optional.of(new Change(planner.createPlan(spec, next), kind));
+  }
+
+  /**
+   * Under a job's read ceiling, a lane's speed is only its turn in the queue, and a move would
+   * waste reads.
+   */
+  private Optional<List<PlannedLane>> balanceCatchUp(
+      List<LaneSession> sessions, int[] maxLanesByShard) {
+    if (sessions.stream().allMatch(LaneSession::hasCaughtUp)) {
+      Arrays.fill(moveCounts, (byte) 0);
+      balancer.clearSpeeds();
+    }
+    if (sessions.stream().noneMatch(LaneSession::isCatchingUp) || readBudget.isAtCeiling(log)) {
+      return Optional.empty();
+    }
+    VnodeLoads backlogRows =
+        new VnodeLoads(
+            moveCounts.length,
+            vnode ->
+                1.0 / (moveCounts.length + 1)
+                    + (log.getSaved().getSequence(vnode) - sink.getTruncated().getSequence(vnode)));
+    List<PlannedLane> next =
+        balancer.balanceLanes(
+            sessions.stream().map(this::measureLane).toList(),
+            workers,
+            backlogRows,
+            maxLanesByShard,
+            laneLimit.getMaxLanesPerWorker());
+    List<VnodeRange> moved =
+        next.stream().filter(lane -> lane.generation() == 0).map(PlannedLane::vnodes).toList();
+    for (VnodeRange vnodes : moved) {
+      Arrays.fill(
+          moveCounts,
+          vnodes.start(),
+          vnodes.end(),
+          (byte) Math.min(MAX_AGE_DOUBLINGS, moveCounts[vnodes.start()] + 1));
+      needsSpread = false;
+      delayReplan(REPLAN_DELAY_AFTER_CHANGE);
+    }
+    return moved.isEmpty() ? Optional.empty() : Optional.of(next);
+  }
+
+  private CatchUpBalancer.MeasuredLane measureLane(LaneSession session) {
+    VnodeRange vnodes = session.getRange();
+    long savedRows = log.getSaved().getSequences(vnodes).stream().mapToLong(Long::longValue).sum();
+    boolean isRunning = session.getState() == LaneState.LANE_RUNNING;
+    return new CatchUpBalancer.MeasuredLane(
+        session.getLane(),
+        session.hasCaughtUp()
+            ? 0
+            : (double) Math.max(1, savedRows - session.getProgress().getPassedRows()),
+        isRunning ? session.getProgress().getRowsPerSecond() : 0,
+        session.hasCaughtUp()
+            || (isRunning
+                && session.isOlderThan(
+                    MIN_LANE_AGE.multipliedBy(1L << moveCounts[vnodes.start()]))));
+  }
+
+  private List<PlannedLane> improvePlan(
+      List<LaneSession> sessions, LanePlanner planner, SinkSpec spec, VnodeLoads loads) {
+    List<PlannedLane> lanes = Lists.transform(sessions, LaneSession::getLane);
+    Set<PlannedLane> movable = selectLanes(sessions, LaneSession::isCheapToRestart);
+    List<PlannedLane> fresh = planner.planLanes(spec, loads);
+    // If only some lanes are held up, their backlog says nothing about where lanes are needed.
+    boolean isMoreEven =
+        findMaxLoad(fresh, loads) < MAX_LOAD_AFTER_REPLAN * findMaxLoad(lanes, loads)
+            && (sink.getSpec().getCoordinated()
+                || sessions.stream().allMatch(LaneSession::hasCaughtUp)
+                || sessions.stream().allMatch(LaneSession::isWaitingForSink));
+    if (!planner.isClearlyWider(lanes.size(), fresh.size()) && !isMoreEven) {
+      delayReplan(REPLAN_DELAY);
+    } else if (term.getActiveNanos() >= replanActiveNanos && movable.size() == lanes.size()) {
+      delayReplan(REPLAN_DELAY_AFTER_CHANGE);
+      needsSpread = false;
+      return fresh;
+    }
+    if (!needsSpread
+        || !term.hasElapsed(workersChangedActiveNanos, term.getOptions().rebalanceDelay())) {
+      return lanes;
+    }
+    needsSpread = movable.size() < lanes.size();
+    return planner.spreadLanes(lanes, movable::contains, loads);
+  }
+
+  private void delayReplan(Duration delay) {
+    replanActiveNanos = Math.max(replanActiveNanos, term.getActiveNanos() + delay.toNanos());
+  }
+
+  /**
+   * Commits count as load of the first vnode, so that its lane stages less and the others stage
+   * meanwhile.
+   */
+  private VnodeLoads estimateLoads(double commitShare) {
+    double futureShare =
+        Math.min(1, PLANNED_EPOCH_COUNT / Math.max(1, log.getCommittedEpoch().value()));
+    double totalBytes = futureShare * log.getSaved().getTotalBytes() + log.getBacklogBytes(sink);
+    double baseBytes = 1 + BASE_LOAD_FRACTION * totalBytes / moveCounts.length;
+    double commitBytes =
+        commitShare * totalBytes / Math.max(1, sink.getReaders().getPlan().getGroupsCount());
+    return new VnodeLoads(
+        moveCounts.length,
+        vnode ->
+            baseBytes
+                + (vnode == 0 ? commitBytes : 0)
+                + (1 + futureShare) * log.getSaved().getStoredBytes(vnode)
+                - sink.getTruncated().getStoredBytes(vnode));
+  }
+
+  private static double findMaxLoad(List<PlannedLane> lanes, VnodeLoads loads) {
+    return lanes.stream()
+        .map(PlannedLane::vnodes)
+        .filter(vnodes -> vnodes.getSize() > 1)
+        .mapToDouble(loads::getLoad)
+        .reduce(MIN_UNEVEN_LOAD_BYTES, Math::max);
+  }
+
+  private static Set<PlannedLane> selectLanes(
+      List<LaneSession> sessions, Predicate<LaneSession> filter) {
+    return sessions.stream().filter(filter).map(LaneSession::getLane).collect(Collectors.toSet());
+  }
+}

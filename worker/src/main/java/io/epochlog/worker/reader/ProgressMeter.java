@@ -1,0 +1,64 @@
+package io.epochlog.worker.reader;
+
+import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.rpc.proto.LaneProgress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Measures how fast a lane delivers rows, from which the coordinator balances a catch-up. Confined
+ * to the reader loop.
+ */
+final class ProgressMeter {
+  private static final long MIN_WINDOW_NANOS = Duration.ofMillis(1500).toNanos();
+  private static final long WINDOW_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** A lane that follows the head is behind it for a part of every epoch. */
+  private static final long MAX_LAG_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private record Sample(long timeNanos, long rowCount) {}
+
+  private final EventLoop loop;
+  private final List<Sample> samples = new ArrayList<>();
+  private long rowCount;
+  private boolean atHead;
+  private long headLeftNanos;
+
+  ProgressMeter(EventLoop loop) {
+    this.loop = loop;
+    headLeftNanos = loop.getNanoTime() - MAX_LAG_NANOS;
+  }
+
+  /** The measurement starts after the first rows, so that it leaves out the time to connect. */
+  void recordRows(long count) {
+    rowCount += count;
+    if (samples.isEmpty()) {
+      samples.add(new Sample(loop.getNanoTime(), rowCount));
+    }
+  }
+
+  /** Sets whether the lane has no rows that are due. */
+  void setAtHead(boolean isAtHead) {
+    headLeftNanos = atHead ? loop.getNanoTime() : headLeftNanos;
+    atHead = isAtHead;
+  }
+
+  /** Takes a sample, and returns the rate and whether the lane has caught up. */
+  LaneProgress.Builder measureProgress() {
+    long nowNanos = loop.getNanoTime();
+    LaneProgress.Builder progress =
+        LaneProgress.newBuilder().setCaughtUp(atHead || nowNanos - headLeftNanos < MAX_LAG_NANOS);
+    if (!samples.isEmpty()) {
+      samples.add(new Sample(nowNanos, rowCount));
+      while (nowNanos - samples.get(1).timeNanos() >= WINDOW_NANOS) {
+        samples.removeFirst();
+      }
+      long windowNanos = nowNanos - samples.getFirst().timeNanos();
+      if (windowNanos >= MIN_WINDOW_NANOS) {
+        progress.setRowsPerSecond((rowCount - samples.getFirst().rowCount()) * 1e9 / windowNanos);
+      }
+    }
+    return progress;
+  }
+}

@@ -1,0 +1,336 @@
+package io.epochlog.worker.reader;
+
+import io.epochlog.client.connector.CoordinatedConnection;
+import io.epochlog.client.connector.MemoryDemand;
+import io.epochlog.client.connector.ProgressUpdate;
+import io.epochlog.client.connector.SinkConnection;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.isolation.ConnectorFailures;
+import io.epochlog.client.isolation.IsolatedExecutor;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.runtime.ScheduledTask;
+import io.epochlog.worker.reader.stream.DecodeStep;
+import io.epochlog.worker.reader.stream.LaneFailure;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the calls of one sink connection, one task at a time and within a memory lease. A call that
+ * exceeds its timeout is aborted, and abandoned if it still does not return. Confined to the reader
+ * loop.
+ */
+final class SinkCaller {
+  private static final int CHECKS_PER_TIMEOUT = 4;
+
+  /** A blocking call to a coordinated sink. */
+  interface CoordinatedCall<T> {
+    T callSink(CoordinatedConnection connection) throws SinkException;
+  }
+
+  /**
+   * Work on the connection's thread that produces rows. It may read memory that the loop frees
+   * afterwards.
+   */
+  interface RowProducer {
+    void produceRows(DecodeStep.RowConsumer sink) throws SinkException;
+  }
+
+  private final Lane lane;
+  private final LaneSink sink;
+  private final SinkTimeouts timeouts;
+  private final IsolatedExecutor executor;
+  private final LaneLease lease;
+  private volatile @Nullable SinkConnection connection;
+  private volatile long callStartNanos;
+  private volatile long batchBytes;
+  private volatile boolean closeStarted;
+  private volatile boolean closeFinished;
+
+  /** Confined to the executor. */
+  private long appliedLimitBytes;
+
+  private @Nullable ScheduledTask watchdog;
+  private String callName = "";
+  private long timeoutNanos;
+  private long errorDelayNanos;
+  private long slowestCallNanos;
+  private @Nullable LaneFailure timeoutFailure;
+  private boolean aborted;
+  private long abortNanos;
+
+  SinkCaller(Lane lane, LaneSink sink) {
+    this.lane = lane;
+    this.sink = sink;
+    this.timeouts = sink.getTimeouts();
+    this.executor =
+        new IsolatedExecutor(
+            lane.getLoop(), lane.name(), sink::createExecutor, LaneFailure::copySinkFailure);
+    this.lease = new LaneLease(lane, sink);
+  }
+
+  /** Creates the sink if necessary, and completes once the connection has its memory. */
+  CompletableFuture<Void> reserveMemory() {
+    Optional<String> refusal = sink.findRefusal();
+    if (refusal.isPresent()) {
+      return CompletableFuture.failedFuture(
+          LaneFailure.createRetrying("this worker does not call the sink: " + refusal.get()));
+    }
+    return runTask("request to start", timeouts.getCallTimeoutNanos(), this::readMemoryDemand)
+        .thenCompose(
+            demand ->
+                aborted
+                    ? CompletableFuture.failedFuture(describeSlowCall())
+                    : lease.requestLease(demand));
+  }
+
+  CompletableFuture<StoreState> claimVnodes() {
+    return runTask("claim", timeouts.getClaimTimeoutNanos(), this::openConnection)
+        .whenComplete(
+            (progress, failure) -> {
+              if (failure == null) {
+                timeouts.recordClaimSuccess(getCallNanos());
+              } else if (timeoutFailure != null) {
+                timeouts.recordClaimTimeout();
+              }
+            });
+  }
+
+  /** Reads the store between transactions, with a new connection if the open one cannot. */
+  CompletableFuture<StoreState> readStore() {
+    return runTransactionTask(
+        "read of its progress",
+        () -> {
+          SinkConnection current = Objects.requireNonNull(connection);
+          Optional<StoreState> state = StoreState.readState(current);
+          if (state.isPresent()) {
+            return state.get();
+          }
+          closeOnce();
+          return openConnection();
+        });
+  }
+
+  /** Runs {@code producer}, and adds its rows to the open transaction. */
+  CompletableFuture<?> writeRows(RowProducer producer) {
+    lease.raiseLimit();
+    return runTransactionTask(
+        "write",
+        () -> {
+          if (lease.getLimitBytes() > appliedLimitBytes) {
+            applyMemoryLimit();
+          }
+          executor.setUsingSharedMemory(true);
+          try {
+            producer.produceRows(this::writeBatch);
+            return true;
+          } finally {
+            executor.setUsingSharedMemory(false);
+          }
+        });
+  }
+
+  CompletableFuture<?> commitRows(List<ProgressUpdate> updates) {
+    return runTransactionTask(
+            "commit",
+            () -> {
+              Objects.requireNonNull(connection).commitRows(updates);
+              return true;
+            })
+        .thenRun(this::recordCommit);
+  }
+
+  /**
+   * Such a call may take long in a healthy sink, so the status shows it only once it has timed out.
+   */
+  <T> CompletableFuture<T> callCoordinated(String name, CoordinatedCall<T> call) {
+    CompletableFuture<T> result =
+        runTransactionTask(
+            name,
+            () ->
+                Objects.requireNonNull(
+                    call.callSink((CoordinatedConnection) Objects.requireNonNull(connection))));
+    errorDelayNanos = timeoutNanos;
+    return result;
+  }
+
+  /** Rolls back an open transaction. No other task may be running. */
+  CompletableFuture<?> closeConnection() {
+    lease.cancelRequest();
+    CompletableFuture<?> closure =
+        executor.isAbandoned()
+            ? CompletableFuture.completedFuture(true)
+            : runTask("close", lane.getOptions().claimTimeout().toNanos(), this::closeOnce);
+    return closure.whenComplete(
+        (result, failure) -> {
+          executor.close();
+          if (executor.isAbandoned()) {
+            timeouts.recordAbandonedCall();
+            lease.markLeaked(batchBytes);
+          }
+          runAfterAbandonedCall(lease::close);
+        });
+  }
+
+  /** Runs {@code action} at once, or when an abandoned call has freed its rows. */
+  void runAfterAbandonedCall(Runnable action) {
+    executor.runAfterAbandonedCall(action);
+  }
+
+  /** Returns whether other lanes need this connection's memory, so that it must be closed. */
+  boolean tryYieldMemory() {
+    return lease.tryYield();
+  }
+
+  boolean isBusy() {
+    return watchdog != null;
+  }
+
+  /** Makes the running task fail soon. The watchdog repeats this until the task returns. */
+  void abortTask() {
+    abortNanos = aborted ? abortNanos : lane.getLoop().getNanoTime();
+    aborted = true;
+    SinkConnection current = connection;
+    if (current != null) {
+      executor.requestAbort(
+          () -> {
+            if (!closeFinished) {
+              current.abort();
+            }
+          });
+    }
+  }
+
+  /** Describes the running call or the wait for memory, if it is slow enough for the status. */
+  @Nullable LaneFailure getSlowCallFailure() {
+    return isBusy() && getCallNanos() >= errorDelayNanos
+        ? describeSlowCall()
+        : lease.getWaitFailure();
+  }
+
+  /** Classifies a task's failure. {@code position} says which rows the task was about. */
+  LaneFailure convertFailure(Throwable failure, String position) {
+    if (timeoutFailure != null) {
+      return timeoutFailure;
+    }
+    if (!(LaneFailure.unwrapFailure(failure) instanceof SinkException sinkFailure)) {
+      return LaneFailure.convertFailure(failure);
+    }
+    return sinkFailure.getKind() == SinkException.Kind.REJECTED
+        ? LaneFailure.createStopped(
+            "the sink rejected " + position + ": " + sinkFailure.getMessage())
+        : LaneFailure.createRetrying(String.valueOf(sinkFailure.getMessage()));
+  }
+
+  private void recordCommit() {
+    timeouts.recordCommit(slowestCallNanos);
+    slowestCallNanos = 0;
+  }
+
+  /** Called on the executor. */
+  private void writeBatch(RowBatch rows) throws SinkException {
+    callStartNanos = lane.getLoop().getNanoTime();
+    batchBytes = rows.getAllocatedBytes();
+    executor.setUsingSharedMemory(false);
+    Objects.requireNonNull(connection).writeRows(rows);
+    executor.setUsingSharedMemory(true);
+  }
+
+  private MemoryDemand readMemoryDemand() {
+    try {
+      return Objects.requireNonNull(sink.getSink().getMemoryDemand());
+    } catch (Throwable failure) {
+      throw LaneFailure.createStopped(
+          "the sink cannot be created on this worker: "
+              + ConnectorFailures.describeWithMessages(failure));
+    }
+  }
+
+  private void applyMemoryLimit() {
+    appliedLimitBytes = lease.getLimitBytes();
+    Objects.requireNonNull(connection).setMemoryLimit(appliedLimitBytes);
+  }
+
+  private boolean closeOnce() {
+    SinkConnection current = connection;
+    if (current != null && !closeStarted) {
+      closeStarted = true;
+      current.close();
+      closeFinished = true;
+    }
+    return true;
+  }
+
+  private StoreState openConnection() throws SinkException {
+    SinkConnection created = sink.createConnection();
+    connection = created;
+    closeStarted = false;
+    closeFinished = false;
+    if (executor.isAbandoned()) {
+      // A late claim could end the session of this connection's successor.
+      throw new CancellationException();
+    }
+    applyMemoryLimit();
+    return sink.claimVnodes(created);
+  }
+
+  private <T> CompletableFuture<T> runTransactionTask(String name, Callable<T> task) {
+    return runTask(name, timeouts.getCallTimeoutNanos(), task)
+        .whenComplete(
+            (result, failure) -> {
+              slowestCallNanos = Math.max(slowestCallNanos, getCallNanos());
+              if (failure != null && timeoutFailure != null) {
+                timeouts.recordCallTimeout();
+              }
+            });
+  }
+
+  private <T> CompletableFuture<T> runTask(String name, long taskTimeoutNanos, Callable<T> task) {
+    callName = name;
+    abortNanos = lane.getLoop().getNanoTime();
+    timeoutNanos = taskTimeoutNanos;
+    errorDelayNanos = timeouts.getErrorDelayNanos();
+    callStartNanos = lane.getLoop().getNanoTime();
+    scheduleCheck();
+    return executor
+        .submitCall(task)
+        .whenComplete(
+            (result, failure) -> {
+              Objects.requireNonNull(watchdog).cancel();
+              watchdog = null;
+            });
+  }
+
+  private void scheduleCheck() {
+    Duration interval = lane.getOptions().claimTimeout().dividedBy(CHECKS_PER_TIMEOUT);
+    watchdog = lane.getLoop().schedule(interval, this::checkCall);
+  }
+
+  private void checkCall() {
+    scheduleCheck();
+    if (timeoutFailure == null && getCallNanos() >= timeoutNanos) {
+      timeoutFailure = describeSlowCall();
+    }
+    if (aborted || timeoutFailure != null) {
+      abortTask();
+      if (lane.getLoop().getNanoTime() - abortNanos >= timeouts.getAbortTimeoutNanos()) {
+        executor.abandonCall(describeSlowCall(), this::closeOnce);
+      }
+    }
+  }
+
+  private LaneFailure describeSlowCall() {
+    return LaneFailure.createRetrying(
+        "the sink has not answered a %s for %d s"
+            .formatted(callName, Duration.ofNanos(getCallNanos()).toSeconds()));
+  }
+
+  private long getCallNanos() {
+    return lane.getLoop().getNanoTime() - callStartNanos;
+  }
+}

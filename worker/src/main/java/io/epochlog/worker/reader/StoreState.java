@@ -1,0 +1,43 @@
+package io.epochlog.worker.reader;
+
+import com.google.common.primitives.Longs;
+import io.epochlog.client.connector.SinkConnection;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.StoreIdentity;
+import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.rpc.proto.ClaimReport;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/** What a lane has found in its sink's store, with one progress for each of its vnodes. */
+record StoreState(StoreIdentity identity, List<VnodeProgress> progress) {
+  /** Reads the state through a claimed connection, if that can. Runs on the executor. */
+  static Optional<StoreState> readState(SinkConnection connection) throws SinkException {
+    List<VnodeProgress> progress = List.copyOf(connection.readClaimedProgress());
+    return progress.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new StoreState(Objects.requireNonNull(connection.identifyStore()), progress));
+  }
+
+  long[] getNextSequences() {
+    return progress.stream().mapToLong(VnodeProgress::nextSequence).toArray();
+  }
+
+  ClaimReport toReport(boolean coordinated) {
+    ClaimReport.Builder report =
+        ClaimReport.newBuilder()
+            .setProgressMissing(progress.stream().anyMatch(VnodeProgress::isMissing));
+    report
+        .getStoreBuilder()
+        .setSystemId(identity.systemId())
+        .setTimeline(identity.timeline())
+        .setTableName(identity.tableName())
+        .setTableId(identity.tableId())
+        .setProgressId(identity.progressId());
+    if (!coordinated && !report.getProgressMissing()) {
+      report.addAllNextSequences(Longs.asList(getNextSequences()));
+    }
+    return report.build();
+  }
+}

@@ -1,0 +1,55 @@
+package io.epochlog.worker.reader.stream;
+
+import io.epochlog.core.block.BlockTag;
+import io.epochlog.core.id.VnodeRange;
+import java.util.Arrays;
+
+/**
+ * What one cut holds for a lane, as parallel arrays with an entry for each vnode that has rows, in
+ * ascending vnode order. {@link EpochPlanner} fills it, and nothing changes it afterwards.
+ */
+final class CutPlan {
+  static final int BYTES_PER_ENTRY = Integer.BYTES + 3 * Long.BYTES + 1;
+
+  final long epoch;
+  final BlockTag tag;
+  final int entryCount;
+  final int[] vnodes;
+  final long[] firstSequences;
+  final long[] rowCounts;
+  final long[] storedBytes;
+
+  /** False for an entry whose rows the sink already holds. */
+  final boolean[] pending;
+
+  CutPlan(long epoch, BlockTag tag, int entryCount) {
+    this.epoch = epoch;
+    this.tag = tag;
+    this.entryCount = entryCount;
+    vnodes = new int[entryCount];
+    firstSequences = new long[entryCount];
+    rowCounts = new long[entryCount];
+    storedBytes = new long[entryCount];
+    pending = new boolean[entryCount];
+  }
+
+  /** Returns the entry of {@code vnode}, or a negative value if it has no rows. */
+  int findEntry(int vnode) {
+    return Arrays.binarySearch(vnodes, vnode);
+  }
+
+  long getEndSequence(int entry) {
+    return firstSequences[entry] + rowCounts[entry];
+  }
+
+  boolean hasPendingRows(VnodeRange range) {
+    int position = findEntry(range.start());
+    int firstEntry = position < 0 ? -position - 1 : position;
+    for (int entry = firstEntry; entry < entryCount && vnodes[entry] < range.end(); entry++) {
+      if (pending[entry]) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

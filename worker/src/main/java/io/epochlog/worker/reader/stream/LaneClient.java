@@ -1,0 +1,132 @@
+package io.epochlog.worker.reader.stream;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochlog.core.id.LogId;
+import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
+import io.epochlog.rpc.proto.LaneId;
+import io.epochlog.rpc.proto.PollLogRequest;
+import io.epochlog.rpc.proto.PollLogResponse;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One lane's polls of the log and requests for budget, and what they last showed. Confined to the
+ * reader loop.
+ */
+public final class LaneClient {
+  /** Shorter than the 10 s for which an epoch counts as the tail. */
+  private static final long TAIL_VALIDITY_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final long MAX_PAUSED_TAIL_READ_BYTES = 4 << 20;
+
+  /** The polls for the next epoch that the lanes of one sink on this worker share. */
+  public static final class SharedPolls {
+    private final Map<Long, CompletableFuture<PollLogResponse>> pollsByEpoch = new HashMap<>();
+  }
+
+  private final ReaderContext context;
+  private final LaneId laneId;
+  private final SharedPolls sharedPolls;
+  private long headEpoch = Long.MAX_VALUE;
+  private long firstTailEpoch;
+  private long firstCurrentEpoch;
+  private long lastPollNanos;
+  private long maxHistoricalReadBytes;
+
+  /** Creates the client of the lane {@code laneId}. */
+  public LaneClient(ReaderContext context, LaneId laneId, SharedPolls sharedPolls) {
+    this.context = context;
+    this.laneId = laneId;
+    this.sharedPolls = sharedPolls;
+  }
+
+  ReaderContext getContext() {
+    return context;
+  }
+
+  LogId getLogId() {
+    return LogId.parse(laneId.getLogId());
+  }
+
+  String getSinkId() {
+    return laneId.getSinkId();
+  }
+
+  CompletableFuture<PollLogResponse> pollLog(long afterEpoch) {
+    return (isHead(afterEpoch) ? joinSharedPoll(afterEpoch) : sendPoll(afterEpoch, false))
+        .thenApply(
+            response -> {
+              headEpoch = response.getHeadEpoch();
+              firstTailEpoch = Math.max(firstTailEpoch, response.getFirstTailEpoch());
+              firstCurrentEpoch = response.getFirstCurrentEpoch();
+              maxHistoricalReadBytes = response.getMaxHistoricalReadBytes();
+              lastPollNanos = context.loop().getNanoTime();
+              return response;
+            });
+  }
+
+  /** Returns the granted bytes, which may be fewer than requested. */
+  CompletableFuture<Long> acquireReadBudget(AcquireReadBudgetRequest.Builder request) {
+    return context
+        .sendRequest(Request.newBuilder().setAcquireReadBudget(request.setLane(laneId)))
+        .thenApply(response -> response.getAcquireReadBudget().getGrantedBytes());
+  }
+
+  /** Returns whether the last poll showed no committed epoch after {@code epoch}. */
+  boolean isHead(long epoch) {
+    return epoch >= headEpoch;
+  }
+
+  /** Returns whether {@code epoch} had left the tail by the last poll. */
+  boolean isHistorical(long epoch) {
+    return epoch < firstTailEpoch;
+  }
+
+  /** Returns whether {@code epoch} was so recent at the last poll that its reads never wait. */
+  boolean isCurrent(long epoch) {
+    return epoch >= firstCurrentEpoch;
+  }
+
+  /** Returns the coordinator's limit on a read of several frames that starts in {@code epoch}. */
+  long getMaxReadBytes(long epoch) {
+    if (isHistorical(epoch) && maxHistoricalReadBytes > 0) {
+      return maxHistoricalReadBytes;
+    }
+    return isCurrent(epoch) ? Long.MAX_VALUE : MAX_PAUSED_TAIL_READ_BYTES;
+  }
+
+  /** Returns whether the last poll is recent enough to classify a read as a tail read. */
+  boolean isLastPollRecent() {
+    return context.loop().getNanoTime() - lastPollNanos <= TAIL_VALIDITY_NANOS;
+  }
+
+  /**
+   * A lane that the response does not name may be fenced, as after a change of the schema, so it
+   * asks by itself.
+   */
+  private CompletableFuture<PollLogResponse> joinSharedPoll(long afterEpoch) {
+    sharedPolls.pollsByEpoch.values().removeIf(CompletableFuture::isDone);
+    return sharedPolls
+        .pollsByEpoch
+        .computeIfAbsent(afterEpoch, epoch -> sendPoll(epoch, true))
+        .thenCompose(
+            response ->
+                response.getGenerationsByFirstVnodeOrDefault(laneId.getFirstVnode(), 0)
+                        == laneId.getGeneration()
+                    ? completedFuture(response)
+                    : sendPoll(afterEpoch, false));
+  }
+
+  private CompletableFuture<PollLogResponse> sendPoll(long afterEpoch, boolean shared) {
+    PollLogRequest.Builder poll =
+        PollLogRequest.newBuilder().setLane(laneId).setAfterEpoch(afterEpoch).setShared(shared);
+    return context
+        .sendRequest(Request.newBuilder().setPollLog(poll))
+        .thenApply(Response::getPollLog);
+  }
+}

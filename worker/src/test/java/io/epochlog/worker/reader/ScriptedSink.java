@@ -1,0 +1,206 @@
+package io.epochlog.worker.reader;
+
+import io.epochlog.client.connector.MemoryDemand;
+import io.epochlog.client.connector.ProgressUpdate;
+import io.epochlog.client.connector.Sink;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkConnection;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.fake.FakeCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** A transactional sink that records rows out of order as violations, and fails on request. */
+final class ScriptedSink implements Sink {
+  final Map<Integer, VnodeProgress> progress = new HashMap<>();
+  final List<String> violations = new ArrayList<>();
+  boolean refusing;
+  boolean hanging;
+  boolean ignoringAborts;
+  MemoryDemand demand = MemoryDemand.DEFAULT;
+
+  /** The sum of the memory limits of the open connections. */
+  long totalLimitBytes;
+
+  int lostCommitReplyCount;
+  long rejectedEpoch = -1;
+  Duration writeDuration = Duration.ZERO;
+  Duration commitDuration = Duration.ZERO;
+
+  long committedRowCount;
+  long peakBatchBytes;
+  int writeCount;
+  boolean canReadProgress = true;
+  int claimCount;
+  int commitCount;
+  int openConnectionCount;
+  int openTransactionCount;
+
+  private final FakeCluster cluster;
+  private final List<Runnable> hungCalls = new ArrayList<>();
+
+  /** The size of the batch of each write, by the time at which the write ends. */
+  private final NavigableMap<Long, Long> batchBytesByEndNanos = new TreeMap<>();
+
+  ScriptedSink(FakeCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  @Override
+  public int getMaxConnections() {
+    return Integer.MAX_VALUE;
+  }
+
+  @Override
+  public MemoryDemand getMemoryDemand() {
+    return demand;
+  }
+
+  void failHungCalls() {
+    hungCalls.forEach(Runnable::run);
+  }
+
+  @Override
+  public SinkConnection createConnection(SinkClaim claim) {
+    openConnectionCount++;
+    return new Connection(claim.vnodes());
+  }
+
+  /** Updates {@link #peakBatchBytes}, the most heap that concurrent writes have held. */
+  private void recordBatch(RowBatch rows) {
+    long nowNanos = cluster.getNanoTime();
+    batchBytesByEndNanos.headMap(nowNanos, true).clear();
+    batchBytesByEndNanos.merge(
+        nowNanos + writeDuration.toNanos(), rows.estimateMemoryBytes(), Long::sum);
+    peakBatchBytes =
+        Math.max(
+            peakBatchBytes,
+            batchBytesByEndNanos.values().stream().mapToLong(Long::longValue).sum());
+  }
+
+  private final class Connection implements SinkConnection {
+    private final VnodeRange vnodes;
+    private final Map<Integer, Long> writtenSequences = new HashMap<>();
+    private long writtenRowCount;
+    private long lastEpoch;
+    private Runnable unblock = () -> {};
+    private boolean aborted;
+    private long limitBytes;
+
+    Connection(VnodeRange vnodes) {
+      this.vnodes = vnodes;
+    }
+
+    @Override
+    public List<VnodeProgress> readClaimedProgress() throws SinkException {
+      checkAvailable();
+      return canReadProgress
+          ? IntStream.range(vnodes.start(), vnodes.end()).mapToObj(progress::get).toList()
+          : List.of();
+    }
+
+    @Override
+    public void setMemoryLimit(long newLimitBytes) {
+      totalLimitBytes += newLimitBytes - limitBytes;
+      limitBytes = newLimitBytes;
+    }
+
+    @Override
+    public List<VnodeProgress> claimVnodes(List<VnodeProgress> initial) throws SinkException {
+      claimCount++;
+      checkAvailable();
+      return initial.stream()
+          .map(item -> progress.computeIfAbsent(item.vnode(), v -> item))
+          .toList();
+    }
+
+    @Override
+    public void writeRows(RowBatch rows) throws SinkException {
+      checkAvailable();
+      long epoch = rows.getEpoch().value();
+      if (epoch == rejectedEpoch) {
+        throw new SinkException(SinkException.Kind.REJECTED, "amount is out of range", null);
+      }
+      writeCount++;
+      recordBatch(rows);
+      cluster.delayCurrentTask(writeDuration);
+      openTransactionCount += writtenRowCount == 0 ? 1 : 0;
+      for (int row = 0; row < rows.getRowCount(); row++) {
+        int vnode = rows.getVnode(row);
+        long expected = writtenSequences.getOrDefault(vnode, progress.get(vnode).nextSequence());
+        if (rows.getSequence(row) != expected
+            || rows.getColumn(0).getLong(row) != expected
+            || epoch < lastEpoch) {
+          violations.add("vnode " + vnode + ", epoch " + epoch + ": expected " + expected);
+        }
+        writtenSequences.put(vnode, expected + 1);
+      }
+      lastEpoch = epoch;
+      writtenRowCount += rows.getRowCount();
+    }
+
+    @Override
+    public void commitRows(List<ProgressUpdate> updates) throws SinkException {
+      checkAvailable();
+      Map<Integer, Long> updatedSequences = new HashMap<>();
+      for (ProgressUpdate update : updates) {
+        VnodeProgress next = update.progress();
+        if (progress.put(next.vnode(), next).nextSequence() != update.expectedSequence()) {
+          violations.add("wrong expected sequence in " + update);
+        }
+        updatedSequences.put(next.vnode(), next.nextSequence());
+      }
+      if (!updatedSequences.equals(writtenSequences)) {
+        violations.add("wrote " + writtenSequences + " and committed " + updatedSequences);
+      }
+      commitCount++;
+      committedRowCount += writtenRowCount;
+      endTransaction();
+      cluster.delayCurrentTask(commitDuration);
+      if (lostCommitReplyCount > 0) {
+        lostCommitReplyCount--;
+        throw new SinkException(SinkException.Kind.RETRYABLE, "connection reset", null);
+      }
+    }
+
+    @Override
+    public void abort() {
+      aborted = true;
+      if (!ignoringAborts) {
+        unblock.run();
+      }
+    }
+
+    @Override
+    public void close() {
+      openConnectionCount--;
+      setMemoryLimit(0);
+      endTransaction();
+    }
+
+    private void endTransaction() {
+      openTransactionCount -= writtenRowCount > 0 ? 1 : 0;
+      writtenRowCount = 0;
+      writtenSequences.clear();
+    }
+
+    private void checkAvailable() throws SinkException {
+      if (hanging) {
+        unblock = cluster.blockCurrentTask();
+        hungCalls.add(unblock);
+      }
+      if (refusing || hanging || aborted) {
+        throw new SinkException(SinkException.Kind.RETRYABLE, "connection refused", null);
+      }
+    }
+  }
+}
