@@ -163,7 +163,7 @@ final class JobController implements DiskController.Job {
   }
 
   void addAssignments(WorkerIdentity worker, PollAssignmentsResponse.Builder response) {
-    writers.findAssignment(worker).ifPresent(response::addWriters);
+    writers.listAssignments(worker).forEach(response::addWriters);
     log.getSinks()
         .forEach(
             sink -> response.addAllReaders(getSinkEntry(sink).readers().getAssignments(worker)));

@@ -154,7 +154,10 @@ final class CutValidator {
 
   private boolean ownsBlob(BlobRecord blob) {
     return blob.getLogId().equals(report.getPhase().getLogId())
-        && blob.getGeneration() == report.getPhase().getGeneration()
+        && blob.getGeneration()
+            == (report.getWriterGeneration() == 0
+                ? report.getPhase().getGeneration()
+                : report.getWriterGeneration())
         && ownedVnodes.contains(blob.getVnodes().getStart());
   }
 

@@ -169,7 +169,11 @@ public final class MetadataStateMachine {
     LogState log = getLog(command.getLogId());
     if (command.getSinkId().isEmpty()) {
       log.startWriterGeneration(command);
-      state.getBlobs().closeBlobs(log);
+      for (BlobRecord blob : state.getBlobs().listOpenBlobs(log)) {
+        if (!log.isRetainedWriter(blob.getGeneration(), blob.getVnodes())) {
+          state.getBlobs().closeBlob(blob.getBlobId());
+        }
+      }
     } else {
       getSink(log, command.getSinkId())
           .getReaders()
@@ -226,7 +230,9 @@ public final class MetadataStateMachine {
   private List<Long> allocateBlobs(AllocateBlobs command) {
     LogState log = getLog(command.getLogId());
     if (log.getSpec().hasSource()) {
-      log.getWriters().requireCurrent(command.getGeneration());
+      if (!log.isRetainedWriter(command.getGeneration(), command.getVnodes())) {
+        log.getWriters().requireCurrent(command.getGeneration());
+      }
     } else {
       log.getAttempts().getOpenAttempt(command.getGeneration());
     }
