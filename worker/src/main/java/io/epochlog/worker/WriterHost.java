@@ -9,10 +9,10 @@ import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.JobSpec;
-import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.WriterAssignment;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +30,7 @@ final class WriterHost {
   private final MemoryPool pollMemory;
 
   /** A fenced writer stays here while it is assigned, so that its generation never starts twice. */
-  private List<JobWriter> writers = new ArrayList<>();
+  private Map<String, JobWriter> writersByLogId = new TreeMap<>();
 
   WriterHost(
       NodeRuntime runtime,
@@ -48,39 +48,27 @@ final class WriterHost {
   }
 
   void applyAssignments(List<WriterAssignment> assignments) {
-    List<JobWriter> previousWriters = writers;
-    List<PhaseId> phases = assignments.stream().map(WriterAssignment::getStartPhase).toList();
-    previousWriters.stream()
-        .filter(writer -> !phases.contains(writer.getAssignment().getStartPhase()))
-        .forEach(JobWriter::close);
-    writers = new ArrayList<>();
+    Map<String, JobWriter> previousWriters = writersByLogId;
+    writersByLogId = new TreeMap<>();
     for (WriterAssignment assignment : assignments) {
-      List<JobWriter> ofLog =
-          previousWriters.stream()
-              .filter(
-                  writer ->
-                      writer.getResources().logId().equals(assignment.getStartPhase().getLogId()))
-              .toList();
-      writers.add(
-          ofLog.stream()
-              .filter(writer -> getGeneration(writer.getAssignment()) == getGeneration(assignment))
-              .findFirst()
-              .orElseGet(
-                  () -> replaceWriter(ofLog.isEmpty() ? null : ofLog.getLast(), assignment)));
+      String logId = assignment.getStartPhase().getLogId();
+      JobWriter previous = previousWriters.remove(logId);
+      boolean current =
+          previous != null && getGeneration(previous.getAssignment()) >= getGeneration(assignment);
+      writersByLogId.put(logId, current ? previous : replaceWriter(previous, assignment));
     }
-    previousWriters.stream()
-        .map(JobWriter::getResources)
-        .distinct()
-        .filter(
-            resources ->
-                phases.stream().noneMatch(phase -> phase.getLogId().equals(resources.logId())))
-        .forEach(JobResources::closeAccounts);
+    for (JobWriter removed : previousWriters.values()) {
+      removed.close();
+      removed.getResources().closeAccounts();
+    }
   }
 
   private JobWriter replaceWriter(@Nullable JobWriter previous, WriterAssignment assignment) {
     JobSpec job = assignment.getJob();
     CreatedSource reusable = previous == null ? null : previous.findReusableSource(assignment);
-
+    if (previous != null) {
+      previous.close();
+    }
     String logId = assignment.getStartPhase().getLogId();
     JobResources resources =
         previous != null

@@ -163,7 +163,7 @@ final class JobController implements DiskController.Job {
   }
 
   void addAssignments(WorkerIdentity worker, PollAssignmentsResponse.Builder response) {
-    writers.listAssignments(worker).forEach(response::addWriters);
+    writers.findAssignment(worker).ifPresent(response::addWriters);
     log.getSinks()
         .forEach(
             sink -> response.addAllReaders(getSinkEntry(sink).readers().getAssignments(worker)));

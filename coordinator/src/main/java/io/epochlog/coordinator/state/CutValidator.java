@@ -154,10 +154,7 @@ final class CutValidator {
 
   private boolean ownsBlob(BlobRecord blob) {
     return blob.getLogId().equals(report.getPhase().getLogId())
-        && blob.getGeneration()
-            == (report.getWriterGeneration() == 0
-                ? report.getPhase().getGeneration()
-                : report.getWriterGeneration())
+        && blob.getGeneration() == report.getPhase().getGeneration()
         && ownedVnodes.contains(blob.getVnodes().getStart());
   }
 

@@ -3,17 +3,14 @@ package io.epochlog.coordinator.state;
 import static com.google.common.base.Preconditions.checkState;
 import static io.epochlog.coordinator.state.Refusals.require;
 
-import io.epochlog.coordinator.phase.PhasePlan;
 import io.epochlog.coordinator.proto.LogRecord;
 import io.epochlog.coordinator.proto.StartGeneration;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.VnodeRange;
-import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.JobSpec;
-import io.epochlog.rpc.proto.VnodeRangeMessage;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -204,14 +201,6 @@ public final class LogState {
         .orElse(new Epoch(0));
   }
 
-  boolean isRetainedWriter(long generation, VnodeRangeMessage vnodes) {
-    return writers.getPlan().getGroupsList().stream()
-        .anyMatch(
-            group ->
-                group.getWriterGeneration() == generation
-                    && PhasePlan.getGroupRange(group).equals(VnodeRanges.fromMessage(vnodes)));
-  }
-
   void startWriterGeneration(StartGeneration command) {
     require(
         !inputEnded,
@@ -219,9 +208,7 @@ public final class LogState {
         "the input of job %s has ended",
         spec.getName());
     writers.startGeneration(command.getGeneration(), command.getPlan());
-    if (!command.getHandover()) {
-      nextEpoch += nextEpoch == 0 ? 1 : RESERVED_EPOCH_COUNT;
-    }
+    nextEpoch += nextEpoch == 0 ? 1 : RESERVED_EPOCH_COUNT;
   }
 
   void recordCheckpoint(CheckpointRecord checkpoint, long nextDueAtMillis, boolean inputEnded) {

@@ -169,11 +169,7 @@ public final class MetadataStateMachine {
     LogState log = getLog(command.getLogId());
     if (command.getSinkId().isEmpty()) {
       log.startWriterGeneration(command);
-      for (BlobRecord blob : state.getBlobs().listOpenBlobs(log)) {
-        if (!log.isRetainedWriter(blob.getGeneration(), blob.getVnodes())) {
-          state.getBlobs().closeBlob(blob.getBlobId());
-        }
-      }
+      state.getBlobs().closeBlobs(log);
     } else {
       getSink(log, command.getSinkId())
           .getReaders()
@@ -230,9 +226,7 @@ public final class MetadataStateMachine {
   private List<Long> allocateBlobs(AllocateBlobs command) {
     LogState log = getLog(command.getLogId());
     if (log.getSpec().hasSource()) {
-      if (!log.isRetainedWriter(command.getGeneration(), command.getVnodes())) {
-        log.getWriters().requireCurrent(command.getGeneration());
-      }
+      log.getWriters().requireCurrent(command.getGeneration());
     } else {
       log.getAttempts().getOpenAttempt(command.getGeneration());
     }

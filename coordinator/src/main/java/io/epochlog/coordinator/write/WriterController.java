@@ -9,7 +9,6 @@ import io.epochlog.coordinator.blobs.DiskController;
 import io.epochlog.coordinator.phase.RejectionReason;
 import io.epochlog.coordinator.phase.ReportResult;
 import io.epochlog.coordinator.plan.Planner;
-import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.CommandResult;
 import io.epochlog.coordinator.proto.Plan;
@@ -34,11 +33,8 @@ import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.rpc.proto.WriterId;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -104,13 +100,8 @@ public final class WriterController {
     polls.releaseDuePolls();
     reportReplies.releaseExpired();
     loads.sampleLoads();
-    if (state instanceof WriterState.Active active
-        && !(state instanceof WriterState.Committing)
-        && !(state instanceof WriterState.HandingOver)) {
-      failureDetector
-          .detectFailure(active.generation())
-          .filter(cause -> !tryHandOver(active.generation(), cause))
-          .ifPresent(this::abortGeneration);
+    if (state instanceof WriterState.Active active && !(state instanceof WriterState.Committing)) {
+      failureDetector.detectFailure(active.generation()).ifPresent(this::abortGeneration);
     }
     if (state instanceof WriterState.Starting(WriterGeneration current) && current.hasStarted()) {
       changeState(new WriterState.Running(current));
@@ -133,13 +124,10 @@ public final class WriterController {
   }
 
   /** Returns the writer that {@code worker} should run, if any. */
-  public List<WriterAssignment> listAssignments(WorkerIdentity worker) {
-    WriterGeneration current = findGeneration();
-    return current == null
-        ? List.of()
-        : current.getSessions().listWriters(worker).stream()
-            .map(WriterSessions.Writer::assignment)
-            .toList();
+  public Optional<WriterAssignment> findAssignment(WorkerIdentity worker) {
+    return Optional.ofNullable(findGeneration())
+        .map(current -> current.getSessions().findWriter(worker))
+        .map(WriterSessions.Writer::assignment);
   }
 
   /** Returns the assignment of a running writer, and refuses any other caller. */
@@ -249,66 +237,13 @@ public final class WriterController {
   private WriterSessions.Writer getWriter(WriterId id) {
     WriterGeneration current = findGeneration();
     WriterSessions.Writer writer =
-        current != null
-            ? current.getSessions().findWriter(id.getWorker(), id.getGeneration())
+        current != null && current.getNumber() == id.getGeneration()
+            ? current.getSessions().findWriter(id.getWorker())
             : null;
     if (writer == null) {
       throw Term.createStaleCallerError(id.getGeneration(), log.getWriters().getGeneration());
     }
     return writer;
-  }
-
-  /** Moves only the ranges of unavailable workers, each to the worker with the fewest actors. */
-  private boolean tryHandOver(WriterGeneration current, String cause) {
-    if (!isRunning() || current.getNumber() != log.getWriters().getGeneration().value()) {
-      return false;
-    }
-    Plan.Builder plan = log.getWriters().getPlan().toBuilder();
-    Map<WorkerIdentity, Integer> actorCounts = new LinkedHashMap<>();
-    workers.getAvailableWorkers().forEach(worker -> actorCounts.put(worker.identity(), 0));
-    List<ActorGroup.Builder> moved = new ArrayList<>();
-    for (ActorGroup.Builder group : plan.getGroupsBuilderList()) {
-      if (actorCounts.computeIfPresent(
-              group.getWorker(), (_, count) -> count + group.getActorsCount())
-          == null) {
-        moved.add(group);
-      } else if (group.getWriterGeneration() == 0) {
-        group.setWriterGeneration(current.getNumber());
-      }
-    }
-    if (moved.isEmpty() || moved.size() > actorCounts.size()) {
-      return false;
-    }
-    for (ActorGroup.Builder group : moved) {
-      WorkerIdentity target =
-          Collections.min(actorCounts.entrySet(), Map.Entry.comparingByValue()).getKey();
-      actorCounts.remove(target);
-      group.setWorker(target).clearWriterGeneration();
-    }
-    term.recordEvent(
-        "job " + log.getSpec().getName() + ": handing over " + moved.size() + " writers: " + cause);
-    schedule.recordAbort();
-    changeState(new WriterState.HandingOver(current));
-    awaitCommand(
-        commands.submitCommand(
-            Command.newBuilder()
-                .setStartGeneration(
-                    StartGeneration.newBuilder()
-                        .setLogId(log.getId().toString())
-                        .setGeneration(current.getNumber() + 1)
-                        .setHandover(true)
-                        .setPlan(plan))),
-        () -> {
-          if (log.getWriters().getGeneration().value() != current.getNumber() + 1) {
-            abortGeneration("a change of the job replaced the generation");
-            return;
-          }
-          WriterGeneration next = new WriterGeneration(term, log, PhaseKind.RECOVERY, current);
-          changeState(new WriterState.Starting(next));
-          polls.setCreditHolders(next.getSessions().listSessions());
-          term.invalidateAssignments();
-        });
-    return true;
   }
 
   private void abortGeneration(String cause) {
@@ -381,7 +316,7 @@ public final class WriterController {
             abortGeneration("a change of the job replaced the generation");
             return;
           }
-          WriterGeneration started = new WriterGeneration(term, log, kind, null);
+          WriterGeneration started = new WriterGeneration(term, log, kind);
           changeState(new WriterState.Starting(started));
           polls.setCreditHolders(started.getSessions().listSessions());
           term.invalidateAssignments();
@@ -410,7 +345,6 @@ public final class WriterController {
       current.openCheckpoint(cutNanos);
       failureDetector.recordBarrier(cutNanos);
       changeState(new WriterState.Cutting(current));
-      current.countCarriedReports();
       polls.releaseAll();
     } else if (barrierTimer == null) {
       barrierTimer =

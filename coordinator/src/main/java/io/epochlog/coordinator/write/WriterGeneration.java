@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.epochlog.coordinator.phase.PhaseTracker;
 import io.epochlog.coordinator.phase.ReportResult;
-import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.CommandResult;
 import io.epochlog.coordinator.proto.CommitCheckpoint;
 import io.epochlog.coordinator.state.LogState;
@@ -39,14 +38,13 @@ final class WriterGeneration {
 
   private @Nullable PhaseTracker openCheckpoint;
   private @Nullable PhaseTracker lastCheckpoint;
-  private final List<ReportPhaseRequest> carriedReports = new ArrayList<>();
   private long barrierEpoch;
   private long barrierCutNanos;
   private boolean finalBarrierIssued;
   private long phaseStartActiveNanos;
 
   /** Opens the start phase of the log's current generation. */
-  WriterGeneration(Term term, LogState log, PhaseKind kind, @Nullable WriterGeneration previous) {
+  WriterGeneration(Term term, LogState log, PhaseKind kind) {
     this.term = term;
     this.log = log;
     PhaseId startPhase =
@@ -56,23 +54,9 @@ final class WriterGeneration {
             .setGeneration(log.getWriters().getGeneration().value())
             .setEpoch(log.getNextEpoch().value())
             .build();
-    sessions =
-        new WriterSessions(term, log, startPhase, previous == null ? null : previous.sessions);
+    sessions = new WriterSessions(term, log, startPhase);
     barrierCutNanos = term.getLoop().getNanoTime();
     startTracker = log.getWriters().createTracker(startPhase);
-    for (ActorGroup group : log.getWriters().getPlan().getGroupsList()) {
-      if (group.getWriterGeneration() != 0) {
-        startTracker.recordReport(
-            ReportPhaseRequest.newBuilder()
-                .setPhase(startPhase)
-                .setWorker(group.getWorker())
-                .addAllActors(group.getActorsList())
-                .build());
-      }
-    }
-    if (previous != null) {
-      previous.reports.forEach(this::recordReport);
-    }
     phaseStartActiveNanos = term.getActiveNanos();
   }
 
@@ -132,32 +116,7 @@ final class WriterGeneration {
     phaseStartActiveNanos = term.getActiveNanos();
   }
 
-  void countCarriedReports() {
-    carriedReports.forEach(this::recordReport);
-    carriedReports.clear();
-  }
-
-  private static long getWriterGeneration(ReportPhaseRequest report) {
-    return report.getWriterGeneration() == 0
-        ? report.getPhase().getGeneration()
-        : report.getWriterGeneration();
-  }
-
   ReportResult recordReport(ReportPhaseRequest report) {
-    long writerGeneration = getWriterGeneration(report);
-    if (writerGeneration != getNumber()
-        && report.hasCut()
-        && sessions.findWriter(report.getWorker(), writerGeneration) != null) {
-      report =
-          report.toBuilder()
-              .setWriterGeneration(writerGeneration)
-              .setPhase(report.getPhase().toBuilder().setGeneration(getNumber()))
-              .build();
-      if (barrierEpoch == 0) {
-        carriedReports.add(report);
-        return new ReportResult.Duplicate();
-      }
-    }
     if (report.getPhase().getKind() != PhaseKind.CHECKPOINT) {
       return startTracker.recordReport(report);
     }
@@ -205,9 +164,7 @@ final class WriterGeneration {
         byteCount += counts.getStoredBytes(i);
       }
       polls.recordStoredBytes(
-          requireNonNull(sessions.findWriter(report.getWorker(), getWriterGeneration(report)))
-              .session(),
-          byteCount);
+          requireNonNull(sessions.findWriter(report.getWorker())).session(), byteCount);
     }
     reports.clear();
     encodedReports = ByteString.EMPTY;

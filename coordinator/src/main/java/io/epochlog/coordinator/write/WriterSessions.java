@@ -16,7 +16,9 @@ import io.epochlog.rpc.proto.SplitState;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.rpc.proto.WriterId;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -28,12 +30,11 @@ final class WriterSessions {
   record Writer(WriterAssignment assignment, WriterSession session) {}
 
   private final Term term;
-  private final com.google.common.collect.ListMultimap<String, Writer> writersByNodeId =
-      com.google.common.collect.LinkedListMultimap.create();
+  private final Map<String, Writer> writersByNodeId = new LinkedHashMap<>();
   private int unfinishedSplitCount;
 
   /** Fixes the assignments at the log's last checkpoint, where the generation starts. */
-  WriterSessions(Term term, LogState log, PhaseId startPhase, @Nullable WriterSessions previous) {
+  WriterSessions(Term term, LogState log, PhaseId startPhase) {
     this.term = term;
     Plan plan = log.getWriters().getPlan();
     NavigableMap<Integer, WriterAssignment.Builder> assignmentsByStart = new TreeMap<>();
@@ -58,16 +59,6 @@ final class WriterSessions {
     for (WriterAssignment.Builder assignment : assignmentsByStart.values()) {
 
       WorkerIdentity worker = plan.getGroups(writersByNodeId.size()).getWorker();
-      long retainedGeneration = plan.getGroups(writersByNodeId.size()).getWriterGeneration();
-      if (retainedGeneration != 0) {
-        Writer retained =
-            requireNonNull(requireNonNull(previous).findWriter(worker, retainedGeneration));
-        unfinishedSplitCount +=
-            retained.session().getLastPoll().getUnfinishedSplitCount()
-                - assignment.getSplitsCount();
-        writersByNodeId.put(worker.getNodeId(), retained);
-        continue;
-      }
       WriterId id =
           WriterId.newBuilder()
               .setLogId(startPhase.getLogId())
@@ -80,17 +71,9 @@ final class WriterSessions {
     }
   }
 
-  @Nullable Writer findWriter(WorkerIdentity worker, long generation) {
-    return listWriters(worker).stream()
-        .filter(writer -> writer.session().getId().getGeneration() == generation)
-        .findFirst()
-        .orElse(null);
-  }
-
-  List<Writer> listWriters(WorkerIdentity worker) {
-    return writersByNodeId.get(worker.getNodeId()).stream()
-        .filter(writer -> writer.session().getId().getWorker().equals(worker))
-        .toList();
+  @Nullable Writer findWriter(WorkerIdentity worker) {
+    Writer writer = writersByNodeId.get(worker.getNodeId());
+    return writer != null && writer.session().getId().getWorker().equals(worker) ? writer : null;
   }
 
   List<WriterSession> listSessions() {

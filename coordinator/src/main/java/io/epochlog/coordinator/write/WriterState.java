@@ -34,9 +34,6 @@ sealed interface WriterState {
   /** The command that commits a checkpoint is in flight. */
   record Committing(WriterGeneration generation) implements Active {}
 
-  /** The command that replaces some writers is in flight. */
-  record HandingOver(WriterGeneration generation) implements Active {}
-
   /** The term or the log has ended. */
   record Stopped() implements WriterState {}
 
@@ -48,8 +45,7 @@ sealed interface WriterState {
       case Stopped _ -> true;
       case Idle _ -> this instanceof Planned || this instanceof Active;
       case Planned _ -> this instanceof Idle;
-      case Starting _ -> this instanceof Planned || this instanceof HandingOver;
-      case HandingOver _ -> this instanceof Running || this instanceof Cutting;
+      case Starting _ -> this instanceof Planned;
       case Running(WriterGeneration generation) ->
           (equals(new Starting(generation)) || equals(new Committing(generation)))
               && generation.findOpenPhase() == null;
