@@ -276,6 +276,7 @@ final class ActorScheduler {
 
   private Turn.Poll startPoll(ScheduledActor actor) {
     actor.pollState = PollState.POLLING;
+    actor.pollDetached = false;
     actor.inputAnnounced = false;
     pollingTurnCount++;
     return new Turn.Poll(requireNonNull(source), allowance.takeRows(), memory.takeReservation());
@@ -359,6 +360,8 @@ final class ActorScheduler {
   }
 
   private void detachPoll(Turn turn) {
+    turn.actor().pollDetached = true;
+    turn.actor().saturated = false;
     shrinkReservation(turn);
     releaseActor(turn);
     finishTask();

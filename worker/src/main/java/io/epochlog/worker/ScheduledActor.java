@@ -54,6 +54,9 @@ final class ScheduledActor {
   /** Whether the actor has had rows to poll ever since the last barrier. */
   boolean saturated;
 
+  /** Whether {@link PollWatchdog} has detached the running poll. */
+  boolean pollDetached;
+
   boolean hadErrors;
 
   private int earlyWakeCount;
@@ -69,7 +72,7 @@ final class ScheduledActor {
   boolean hasInput() {
     return pollState == PollState.READY
         || pollState == PollState.DEFERRED
-        || pollState == PollState.POLLING;
+        || (pollState == PollState.POLLING && !pollDetached);
   }
 
   void recordPolledBytes(long byteCount) {

@@ -40,6 +40,15 @@ class SourcePollingTest {
     assertThat(completeSecondCheckpoint().getSaturated()).as("no credit").isFalse();
   }
 
+  @Test
+  void reportsNoSaturationWhileAPollHangs() {
+    source.afterPoll = _ -> fixture.cluster.blockCurrentTask();
+    fixture.startGeneration(1, 1);
+    fixture.runForMillis(1000);
+
+    assertThat(completeSecondCheckpoint().getSaturated()).isFalse();
+  }
+
   private ReportPhaseRequest completeSecondCheckpoint() {
     fixture.runForMillis(5);
     fixture.completeCheckpoint();
