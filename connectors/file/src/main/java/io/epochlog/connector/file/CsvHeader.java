@@ -39,7 +39,8 @@ record CsvHeader(
       return Optional.empty();
     }
     char usualDelimiter = MoreFiles.getFileExtension(file).equalsIgnoreCase("tsv") ? '\t' : ',';
-    CsvHeader header = selectHeader(sample, usualDelimiter, options, new FieldNames(schema));
+    CsvHeader header =
+        selectHeader(sample, usualDelimiter, options, options.createFieldNames(schema));
     new CsvTitles(schema, options, header)
         .rejectRows(sample.subList(0, header.lineIndex - options.skipLineCount()));
     return Optional.of(header);

@@ -1,8 +1,10 @@
 package io.epochlog.connector.file;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
+import io.epochlog.connector.file.RecordParser.Result;
 import io.epochlog.connector.text.Conventions;
 import io.epochlog.connector.text.FieldNames;
+import io.epochlog.connector.text.FieldPath;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.connector.text.NumberParser;
 import io.epochlog.connector.text.ValueParser;
@@ -14,10 +16,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 
 /** Parses the records of a CSV file, which may span lines within quotes. */
 final class CsvParser implements RecordParser {
+  /** The column index of a field that the user has declared to be ignored. */
+  private static final int IGNORED = FieldNames.UNKNOWN - 1;
+
   private final LineReader lines;
   private final Schema schema;
   private final FileOptions options;
@@ -48,8 +54,8 @@ final class CsvParser implements RecordParser {
     // Spreadsheets separate fields by semicolons where the comma is the decimal separator.
     NumberParser numbers =
         new NumberParser(options.decimalSeparator(), conventions, header.delimiter() != ';');
-    values = new ValueParser(schema, options.times(), conventions, numbers);
-    columnsByField = readHeader(lines, header, schema);
+    values = new ValueParser(schema, options.mapping().times(), conventions, numbers);
+    columnsByField = readHeader(lines, header, schema, options);
     classifier = new CsvRecordClassifier(schema, options, header, columnsByField);
   }
 
@@ -95,22 +101,29 @@ final class CsvParser implements RecordParser {
   }
 
   /** Moves past the header, so that an error in it has its line number. */
-  private static int[] readHeader(LineReader lines, CsvHeader header, Schema schema)
-      throws IOException {
+  private static int[] readHeader(
+      LineReader lines, CsvHeader header, Schema schema, FileOptions options) throws IOException {
     while (lines.getRecordLineNumber() <= header.lineIndex() && lines.readLine()) {
       lines.markConsumed();
     }
-    FieldNames fieldNames = new FieldNames(schema);
+    FieldNames fieldNames = options.createFieldNames(schema);
     // Otherwise the line may be a row in which one value equals a column's name.
     boolean isCertain =
         CsvHeader.countColumns(header.names(), fieldNames) > 1
             || CsvHeader.hasKey(header.names(), fieldNames, schema);
     int[] columns = new int[header.names().size()];
     BitSet seenColumns = new BitSet();
+    List<String> ignoredNames =
+        options.mapping().ignoredPaths().stream().map(FieldPath::getFlatName).toList();
+    FieldNames ignoredFields = new FieldNames(ignoredNames);
     for (int field = 0; field < columns.length; field++) {
       String name = header.names().get(field);
       columns[field] = name.isEmpty() ? FieldNames.UNKNOWN : fieldNames.findColumn(name);
-      if (!name.isEmpty()) {
+      boolean isIgnored =
+          options.mapping().ignoresUnknownFields() || ignoredFields.findColumn(name) >= 0;
+      if (isIgnored && (columns[field] == FieldNames.UNKNOWN || ignoredNames.contains(name))) {
+        columns[field] = IGNORED;
+      } else if (!name.isEmpty()) {
         if (columns[field] == FieldNames.UNKNOWN) {
           throw fieldNames.createUnknownFieldError(name, field, isCertain);
         }
@@ -170,6 +183,9 @@ final class CsvParser implements RecordParser {
   }
 
   private void parseField(RowBuilder row, int field, int column) {
+    if (column == IGNORED) {
+      return;
+    }
     if (column == FieldNames.UNKNOWN) {
       if (!fields.areBlank(field, field + 1)) {
         throw new InputException(

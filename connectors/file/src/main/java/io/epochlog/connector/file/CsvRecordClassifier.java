@@ -36,7 +36,16 @@ final class CsvRecordClassifier {
     this.options = options;
     this.header = header;
     this.columnsByField = columnsByField;
-    fieldNames = new FieldNames(schema);
+    FieldNames columnNames = options.createFieldNames(schema);
+    // The names of ignored fields mark a header as those of columns do.
+    Stream<String> ignoredNames =
+        IntStream.range(0, columnsByField.length)
+            .filter(field -> columnsByField[field] < 0)
+            .mapToObj(header.names()::get)
+            .filter(name -> !name.isEmpty());
+    fieldNames =
+        new FieldNames(
+            Stream.concat(columnNames.getColumnNames().stream(), ignoredNames).distinct().toList());
     columnFilter = new NameFilter(fieldNames.getColumnNames());
   }
 
@@ -96,7 +105,10 @@ final class CsvRecordClassifier {
     int[] columns = names.stream().mapToInt(fieldNames::findColumn).toArray();
     long nameCount = names.stream().filter(name -> !name.isEmpty()).count();
     long columnCount = Arrays.stream(columns).filter(column -> column >= 0).distinct().count();
-    boolean isSame = columnCount == nameCount && Arrays.equals(columns, columnsByField);
+    int[] headerColumns = header.names().stream().mapToInt(fieldNames::findColumn).toArray();
+    boolean isSame =
+        Arrays.stream(columns).filter(column -> column >= 0).count() == nameCount
+            && Arrays.equals(columns, headerColumns);
     if (isSame && columnCount > 1) {
       return true;
     }

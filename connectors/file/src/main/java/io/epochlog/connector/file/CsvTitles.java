@@ -32,7 +32,7 @@ final class CsvTitles {
     this.schema = schema;
     this.options = options;
     this.header = header;
-    fieldNames = new FieldNames(schema);
+    fieldNames = options.createFieldNames(schema);
   }
 
   /** Throws if one of {@code titles}, the lines between skip_lines and the header, may be a row. */
@@ -88,7 +88,7 @@ final class CsvTitles {
     // A scan accepts every convention.
     Conventions conventions = new ConventionScan(Convention.DECIMAL_POINT);
     NumberParser numbers = new NumberParser(options.decimalSeparator(), conventions, true);
-    ValueParser values = new ValueParser(schema, options.times(), conventions, numbers);
+    ValueParser values = new ValueParser(schema, options.mapping().times(), conventions, numbers);
     RowBuilder row = new RowBatch(schema).beginRow();
     int parsedCount = 0;
     int failedCount = 0;

@@ -1,7 +1,10 @@
 package io.epochlog.connector.file;
 
 import io.epochlog.client.connector.ConnectorOptions;
-import io.epochlog.connector.text.TimeOptions;
+import io.epochlog.connector.text.FieldMapping;
+import io.epochlog.connector.text.FieldNames;
+import io.epochlog.connector.text.InputException;
+import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -9,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The options of a file source. Null means that the files decide; see docs/connectors/file.md. */
@@ -26,7 +30,7 @@ record FileOptions(
     List<String> nullValues,
     boolean quotedNulls,
     @Nullable Character decimalSeparator,
-    TimeOptions times,
+    FieldMapping mapping,
     Map<String, Long> fileSizes) {
 
   static FileOptions parse(ConnectorOptions options) {
@@ -48,8 +52,19 @@ record FileOptions(
         options.getList("null_values"),
         options.getBoolean("quoted_nulls", false),
         options.findValue("decimal_separator", FileOptions::parseDecimalSeparator).orElse(null),
-        TimeOptions.parse(options),
+        FieldMapping.parse(options),
         FileSizes.parseSizes(options));
+  }
+
+  /** Returns the matcher of a CSV header, in which a path such as {@code a.b} is one name. */
+  FieldNames createFieldNames(Schema schema) {
+    List<String> names =
+        schema.columns().stream().map(column -> mapping.getPath(column).getFlatName()).toList();
+    if (names.contains("") || Set.copyOf(names).size() < names.size()) {
+      throw new InputException(
+          "in CSV each column needs a field of its own; correct the option fields");
+    }
+    return new FieldNames(names);
   }
 
   boolean allowsQuotes() {

@@ -8,6 +8,7 @@ import io.epochlog.client.connector.SourceReader;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.SourceUpdate;
 import io.epochlog.client.connector.Split;
+import io.epochlog.connector.text.FieldPath;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,7 +26,7 @@ public final class FileSourceFactory implements SourceFactory {
   @Override
   public Source createSource(ConnectorOptions options, Schema schema, int vnodeCount) {
     FileOptions parsed = FileOptions.parse(options);
-    parsed.times().checkColumns(schema);
+    parsed.mapping().checkColumns(schema, List.of(FieldPath.VALUE_ROOT));
     return new FileSource(parsed, schema);
   }
 

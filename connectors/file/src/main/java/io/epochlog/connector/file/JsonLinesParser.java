@@ -1,6 +1,8 @@
 package io.epochlog.connector.file;
 
+import io.epochlog.connector.file.RecordParser.Result;
 import io.epochlog.connector.text.Conventions;
+import io.epochlog.connector.text.FieldPath;
 import io.epochlog.connector.text.JsonObjectParser;
 import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.Schema;
@@ -15,7 +17,11 @@ final class JsonLinesParser implements RecordParser {
     this.lines = lines;
     objects =
         new JsonObjectParser(
-            schema, options.times(), conventions, "JSON Lines has one whole object on each line");
+            schema,
+            options.mapping().createTarget(schema, FieldPath.VALUE_ROOT),
+            options.mapping().times(),
+            conventions,
+            "JSON Lines has one whole object on each line");
   }
 
   @Override

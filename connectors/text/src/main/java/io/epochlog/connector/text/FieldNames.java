@@ -1,7 +1,5 @@
 package io.epochlog.connector.text;
 
-import io.epochlog.core.schema.Column;
-import io.epochlog.core.schema.Schema;
 import io.epochlog.core.text.Suggestions;
 import java.text.Normalizer;
 import java.util.HashMap;
@@ -15,23 +13,25 @@ public final class FieldNames {
   /** The index of a name that denotes no column. */
   public static final int UNKNOWN = -1;
 
+  static final String IGNORE_ADVICE =
+      "to discard it, set ignore_fields, or unknown_fields: ignore, and run job update";
+
   private static final Pattern IGNORED_PATTERN = Pattern.compile("[\\s\\p{Z}_-]");
 
   /** Words with at most three digits, which excludes card numbers, addresses and most tokens. */
   private static final Pattern IDENTIFIER_PATTERN =
       Pattern.compile("(?=.{1,40}$)[\\p{L}_][\\p{L}_ -]*(\\d[\\p{L}_ -]*){0,3}");
 
-  private final Schema schema;
+  private final List<String> names;
   private final Map<String, Integer> columnsByExactName = new HashMap<>();
   private final Map<String, Integer> columnsByFoldedName = new HashMap<>();
 
-  /** Creates a matcher of the columns of {@code schema}. */
-  public FieldNames(Schema schema) {
-    this.schema = schema;
-    for (int column = 0; column < schema.getColumnCount(); column++) {
-      String name = schema.getColumn(column).name();
-      columnsByExactName.put(name, column);
-      columnsByFoldedName.merge(foldName(name), column, (_, _) -> UNKNOWN);
+  /** Creates a matcher of {@code names}, which holds the field name of each column. */
+  public FieldNames(List<String> names) {
+    this.names = names;
+    for (int column = 0; column < names.size(); column++) {
+      columnsByExactName.put(names.get(column), column);
+      columnsByFoldedName.merge(foldName(names.get(column)), column, (_, _) -> UNKNOWN);
     }
   }
 
@@ -50,17 +50,17 @@ public final class FieldNames {
    */
   public InputException createUnknownFieldError(
       String name, int fieldIndex, boolean isAmongColumns) {
-    if (isAmongColumns && IDENTIFIER_PATTERN.matcher(name).matches()) {
-      return new InputException(Suggestions.describeUnknown("field", name, getColumnNames()));
-    }
-    return new InputException(
-        "unknown field at position %d, whose name may be data and is not shown; expected one of: %s"
-            .formatted(fieldIndex + 1, String.join(", ", getColumnNames())));
+    String cause =
+        isAmongColumns && IDENTIFIER_PATTERN.matcher(name).matches()
+            ? Suggestions.describeUnknown("field", name, names)
+            : "unknown field at position %d, whose name may be data and is not shown; expected one of: %s"
+                .formatted(fieldIndex + 1, String.join(", ", names));
+    return new InputException(cause + "; " + IGNORE_ADVICE);
   }
 
-  /** Returns the columns' names, in order. */
+  /** Returns the columns' field names, in order. */
   public List<String> getColumnNames() {
-    return schema.columns().stream().map(Column::name).toList();
+    return names;
   }
 
   private static String foldName(String name) {

@@ -1,10 +1,15 @@
 package io.epochlog.connector.text;
 
+import com.google.common.collect.Sets;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.ColumnType.Kind;
 import io.epochlog.core.schema.Schema;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -24,31 +29,67 @@ public final class JsonObjectParser {
   private final JsonParser parser = JsonText.createParser(input);
   private final String formatAdvice;
   private final Schema schema;
-  private final FieldNames fieldNames;
+  private final FieldTarget root;
   private final ValueParser values;
-  private final boolean[] seenColumns;
-
-  /** The previous record's names and columns by position, since most records repeat them. */
-  private final @Nullable String[] previousNames;
-
-  private final int[] previousColumns;
+  private final @Nullable RawValueDecoder[] decoders;
+  private final IdentityHashMap<FieldTarget, FieldCache> caches = new IdentityHashMap<>();
   private int recordStart;
 
-  /** Creates a parser that adds {@code formatAdvice} to the error for a malformed record. */
-  public JsonObjectParser(Schema schema, TimeOptions options, String formatAdvice) {
-    this(schema, options, Conventions.NONE, formatAdvice);
+  /** The previous object's names and targets by position, since most records repeat them. */
+  private record FieldCache(List<String> names, List<FieldTarget> targets, Set<FieldTarget> seen) {}
+
+  /** Reads a column's values in place of the usual rules. */
+  public interface RawValueDecoder {
+    /**
+     * Sets {@code column} from the valid JSON in {@code json[start, end)}, which is not null.
+     *
+     * @return false if the usual rules apply to this value
+     */
+    boolean decodeValue(RowBuilder row, int column, byte[] json, int start, int end);
   }
 
-  /** Creates a parser of an input whose dates follow {@code conventions}. */
+  /** Creates a parser in which each column takes the field of its own name. */
+  public JsonObjectParser(Schema schema, TimeOptions options, String formatAdvice) {
+    this(
+        schema,
+        new FieldMapping(Map.of(), List.of(), false, options)
+            .createTarget(schema, FieldPath.VALUE_ROOT),
+        options,
+        Conventions.NONE,
+        formatAdvice);
+  }
+
+  /** Creates a parser that adds {@code formatAdvice} to the error for a malformed record. */
   public JsonObjectParser(
-      Schema schema, TimeOptions options, Conventions conventions, String formatAdvice) {
+      Schema schema,
+      FieldTarget root,
+      TimeOptions options,
+      Conventions conventions,
+      String formatAdvice) {
+    this(
+        schema,
+        root,
+        new ValueParser(schema, options, conventions, NumberParser.JSON),
+        new RawValueDecoder[schema.getColumnCount()],
+        formatAdvice);
+  }
+
+  private JsonObjectParser(
+      Schema schema,
+      FieldTarget root,
+      ValueParser values,
+      @Nullable RawValueDecoder[] decoders,
+      String formatAdvice) {
     this.schema = schema;
+    this.root = root;
+    this.values = values;
+    this.decoders = decoders;
     this.formatAdvice = formatAdvice;
-    fieldNames = new FieldNames(schema);
-    values = new ValueParser(schema, options, conventions, NumberParser.JSON);
-    seenColumns = new boolean[schema.getColumnCount()];
-    previousNames = new String[schema.getColumnCount() + 1];
-    previousColumns = new int[schema.getColumnCount() + 1];
+  }
+
+  /** Sets the decoder of {@code column}, or with null restores the usual rules. */
+  public void setDecoder(int column, @Nullable RawValueDecoder decoder) {
+    decoders[column] = decoder;
   }
 
   /**
@@ -64,11 +105,13 @@ public final class JsonObjectParser {
     input.beginRange(buffer, start, end);
     recordStart = start;
     try {
-      if (parser.nextToken() != JsonToken.START_OBJECT) {
+      if (parser.nextToken() != JsonToken.START_OBJECT
+          && root instanceof FieldTarget.Container container
+          && container.getElements().isEmpty()) {
         throw new InputException(
             "expected an object, but got %s; %s".formatted(describeValue(), formatAdvice));
       }
-      parseFields(row);
+      parseTarget(row, root);
       if (!isBlank(buffer, getParserIndex(), end)) {
         throw new InputException("another value follows the object; " + formatAdvice);
       }
@@ -78,45 +121,92 @@ public final class JsonObjectParser {
     }
   }
 
-  private void parseFields(RowBuilder row) {
-    Arrays.fill(seenColumns, false);
-    int position = 0;
-    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-      if (!name.equals(previousNames[position])) {
-        previousColumns[position] = getColumn(name, position);
-        previousNames[position] = name;
-      }
-      int column = previousColumns[position++];
-      try {
-        if (seenColumns[column]) {
-          throw new InputException("the object has this field twice");
+  private void parseTarget(RowBuilder row, FieldTarget target) {
+    if (parser.currentToken() == JsonToken.VALUE_NULL) {
+      return;
+    }
+    switch (target) {
+      case FieldTarget.Leaf(int column) -> parseColumn(row, column);
+      case FieldTarget.Container container -> parseContainer(row, container);
+      case FieldTarget.Ignored _ -> parser.skipChildren();
+      case FieldTarget.Multiple(List<FieldTarget> targets) -> {
+        int start = skipRawValue();
+        for (FieldTarget part : targets) {
+          new JsonObjectParser(schema, part, values, decoders, formatAdvice)
+              .parseObject(row, input.getBuffer(), start, getParserIndex());
         }
-        seenColumns[column] = true;
-        parseValue(row, column);
-      } catch (InputException e) {
-        throw e.addField(schema.getColumn(column));
-      } catch (JacksonException e) {
-        throw new InputException(describeSyntaxError(e)).addField(schema.getColumn(column));
       }
     }
   }
 
-  private int getColumn(String name, int position) {
-    int column = fieldNames.findColumn(name);
-    if (column == FieldNames.UNKNOWN) {
-      throw fieldNames.createUnknownFieldError(name, position, position > 0 || skipToKnownField());
+  private void parseContainer(RowBuilder row, FieldTarget.Container container) {
+    if (parser.currentToken() == JsonToken.START_ARRAY && !container.getElements().isEmpty()) {
+      for (int index = 0; parser.nextToken() != JsonToken.END_ARRAY; index++) {
+        parseTarget(row, container.getElement(index));
+      }
+      return;
     }
-    return column;
+    if (parser.currentToken() != JsonToken.START_OBJECT || !container.getElements().isEmpty()) {
+      throw container.createTypeError(describeValue());
+    }
+    FieldCache cache =
+        caches.computeIfAbsent(
+            container,
+            _ -> new FieldCache(new ArrayList<>(), new ArrayList<>(), Sets.newIdentityHashSet()));
+    cache.seen().clear();
+    int position = 0;
+    for (String name = parser.nextName(); name != null; name = parser.nextName(), position++) {
+      boolean isCached =
+          position < cache.names().size() && name.equals(cache.names().get(position));
+      FieldTarget target = isCached ? cache.targets().get(position) : container.findField(name);
+      if (target == null) {
+        throw container.createUnknownFieldError(
+            name, position, position > 0 || skipToKnownField(container));
+      }
+      if (position == cache.names().size() && position < container.getFields().size()) {
+        cache.names().add(name);
+        cache.targets().add(target);
+      }
+      if (!(target instanceof FieldTarget.Ignored) && !cache.seen().add(target)) {
+        throw container.addPath(new InputException("the object has a field twice"));
+      }
+      parser.nextToken();
+      parseTarget(row, target);
+    }
   }
 
-  /** Returns whether a later field of the object denotes a column. */
-  private boolean skipToKnownField() {
+  /** Returns whether a later field of the object has a target. */
+  private boolean skipToKnownField(FieldTarget.Container container) {
     String name;
     do {
       parser.nextToken();
       name = parser.skipChildren().nextName();
-    } while (name != null && fieldNames.findColumn(name) == FieldNames.UNKNOWN);
+    } while (name != null && container.findField(name) == null);
     return name != null;
+  }
+
+  private void parseColumn(RowBuilder row, int column) {
+    try {
+      RawValueDecoder decoder = decoders[column];
+      if (decoder == null) {
+        parseValue(row, column);
+        return;
+      }
+      int start = skipRawValue();
+      if (!decoder.decodeValue(row, column, input.getBuffer(), start, getParserIndex())) {
+        new JsonObjectParser(
+                schema,
+                new FieldTarget.Leaf(column),
+                values,
+                new RawValueDecoder[decoders.length],
+                formatAdvice)
+            .parseObject(row, input.getBuffer(), start, getParserIndex());
+      }
+    } catch (InputException e) {
+      throw e.addField(schema.getColumn(column));
+    } catch (JacksonException e) {
+      throw new InputException(describeSyntaxError(e)).addField(schema.getColumn(column));
+    }
   }
 
   private String describeSyntaxError(JacksonException error) {
@@ -129,13 +219,12 @@ public final class JsonObjectParser {
   }
 
   private void parseValue(RowBuilder row, int column) {
-    JsonToken token = parser.nextToken();
+    JsonToken token = parser.currentToken();
     Kind kind = schema.getColumn(column).type().kind();
-    if (token == JsonToken.VALUE_NULL) {
-      return;
-    }
+
     if (kind == Kind.JSON) {
-      copyRawValue(row, column);
+      int start = skipRawValue();
+      row.setBytes(column, input.getBuffer(), start, getParserIndex() - start);
     } else if (acceptsToken(kind, token)) {
       values.parseValue(
           row,
@@ -160,17 +249,20 @@ public final class JsonObjectParser {
     };
   }
 
-  /** Keeps the value's own text, so that no number is rounded. */
-  private void copyRawValue(RowBuilder row, int column) {
+  /** Moves past the current value, and returns the index at which it starts. */
+  private int skipRawValue() {
     int start = input.getBufferIndex(parser.currentTokenLocation().getByteOffset());
-    while (!parser.isNaN() && parser.streamReadContext().getNestingDepth() > 1) {
+    int depth =
+        parser.streamReadContext().getNestingDepth()
+            - (parser.currentToken().isStructStart() ? 1 : 0);
+    while (!parser.isNaN() && parser.streamReadContext().getNestingDepth() > depth) {
       parser.nextToken();
     }
     if (parser.isNaN()) {
       throw InputException.createMismatch("standard JSON");
     }
     parser.finishToken();
-    row.setBytes(column, input.getBuffer(), start, getParserIndex() - start);
+    return start;
   }
 
   private int getParserIndex() {

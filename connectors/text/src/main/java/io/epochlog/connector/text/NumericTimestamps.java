@@ -2,6 +2,7 @@ package io.epochlog.connector.text;
 
 import io.epochlog.connector.text.TimeOptions.TimestampUnit;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
@@ -31,8 +32,12 @@ final class NumericTimestamps {
           "the magnitude of the number suggests another unit than %s; %s"
               .formatted(unit.name().toLowerCase(Locale.ROOT), formatAdvice(columnName)));
     }
+    BigDecimal wholeMicros = micros.setScale(0, RoundingMode.FLOOR);
+    if (wholeMicros.compareTo(micros) != 0) {
+      options.checkTruncation();
+    }
     try {
-      return micros.longValueExact();
+      return wholeMicros.longValueExact();
     } catch (ArithmeticException e) {
       throw InputException.createMismatch("whole microseconds within 64 bits");
     }

@@ -1,5 +1,6 @@
 package io.epochlog.connector.text;
 
+import com.google.common.base.Strings;
 import io.epochlog.connector.text.TimeOptions.DateOrder;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -39,7 +40,7 @@ final class TimeParser {
           (?<first>\\d{1,4}|[a-z]{3,9}) (?:st|nd|rd|th)? (?<separator>[-/.\\s]) \\s*
           (?<second>\\d{1,2}|[a-z]{3,9}) (?:st|nd|rd|th)? [-/.,\\s] \\s* (?<third>\\d{1,4})
           (?: (?:T|,?\\s+) (?<hour>\\d{1,2}) : (?<minute>\\d\\d)
-            (?: : (?<seconds>\\d\\d) (?:[.,](?<fraction>\\d{1,6})0*)? )?
+            (?: : (?<seconds>\\d\\d) (?:[.,](?<fraction>\\d{1,6}+)0*+(?<finer>\\d*))? )?
             \\s* (?<meridiem>[ap]m)?
             \\s* (?<zone>z|utc|gmt|(?:utc|gmt)?[+-]\\d{1,2}(?::?\\d\\d)?)?
             (?:\\[!?(?<region>[\\w/:+-]+)\\])? )?
@@ -55,7 +56,7 @@ final class TimeParser {
 
   /** A parsed value. The offset and the zone are null if the text has none. */
   private record DateTime(
-      LocalDateTime local, @Nullable ZoneOffset offset, @Nullable ZoneId zone) {}
+      LocalDateTime local, @Nullable ZoneOffset offset, @Nullable ZoneId zone, boolean truncated) {}
 
   TimeParser(TimeOptions options, Conventions conventions) {
     this.conventions = conventions;
@@ -68,11 +69,11 @@ final class TimeParser {
       return epochDay;
     }
     String value = new String(text, start, end - start);
-    LocalDateTime parsed = parseDateTime(value, "a date such as 2026-03-31").local();
-    if (!parsed.toLocalTime().equals(LocalTime.MIDNIGHT)) {
+    DateTime parsed = parseDateTime(value, "a date such as 2026-03-31");
+    if (!parsed.local().toLocalTime().equals(LocalTime.MIDNIGHT) || parsed.truncated()) {
       throw InputException.createMismatch("a date without a time of day");
     }
-    return parsed.toLocalDate().toEpochDay();
+    return parsed.local().toLocalDate().toEpochDay();
   }
 
   long parseEpochMicros(String columnName, char[] text, int start, int end) {
@@ -86,6 +87,9 @@ final class TimeParser {
     }
     DateTime parsed =
         parseDateTime(value, "a timestamp such as 2026-03-31T14:30:00.123456Z, to a microsecond");
+    if (parsed.truncated()) {
+      options.checkTruncation();
+    }
     return parsed.local().toEpochSecond(resolveOffset(parsed)) * MICROS_PER_SECOND
         + parsed.local().getLong(ChronoField.MICRO_OF_SECOND);
   }
@@ -96,17 +100,22 @@ final class TimeParser {
       return offset;
     }
     ZoneId zone = Objects.requireNonNullElse(parsed.zone(), options.timeZone());
-    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(parsed.local());
-    if (offset != null) {
-      if (!offsets.contains(offset)) {
-        throw new InputException("the offset contradicts the zone in brackets; remove one of them");
-      }
-      return offset;
+    if (offset == null) {
+      return getOnlyOffset(
+          parsed.local(), zone, parsed.zone() == null ? "time_zone " + zone : "its zone");
     }
+    if (!zone.getRules().isValidOffset(parsed.local(), offset)) {
+      throw new InputException("the offset contradicts the zone in brackets; remove one of them");
+    }
+    return offset;
+  }
+
+  static ZoneOffset getOnlyOffset(LocalDateTime local, ZoneId zone, String zoneDescription) {
+    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
     if (offsets.size() != 1) {
       throw new InputException(
           "the local time occurs %d times in %s, because the clocks change; add its offset"
-              .formatted(offsets.size(), parsed.zone() == null ? "time_zone " + zone : "its zone"));
+              .formatted(offsets.size(), zoneDescription));
     }
     return offsets.getFirst();
   }
@@ -196,7 +205,8 @@ final class TimeParser {
         return new DateTime(
             parseDate(parts).atTime(parseTime(parts)),
             zone == null ? null : parseOffset(zone),
-            region == null || "z".equalsIgnoreCase(zone) ? null : ZoneId.of(region));
+            region == null || "z".equalsIgnoreCase(zone) ? null : ZoneId.of(region),
+            !Strings.isNullOrEmpty(parts.group("finer")));
       }
     } catch (ZoneRulesException e) {
       throw InputException.createMismatch("a zone such as Europe/Paris in the brackets");

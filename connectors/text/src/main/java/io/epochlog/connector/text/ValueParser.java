@@ -1,10 +1,12 @@
 package io.epochlog.connector.text;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Utf8;
 import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
+import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.UUID;
@@ -100,6 +102,20 @@ public final class ValueParser {
         }
         parseScalar(row, column, text, start, end);
       }
+    }
+  }
+
+  /** Like the other overload, for the bytes {@code utf8[start, end)}, which it validates. */
+  public void parseValue(RowBuilder row, int column, byte[] utf8, int start, int end) {
+    int length = end - start;
+    if (!Utf8.isWellFormed(utf8, start, length)) {
+      throw InputException.createMismatch("UTF-8 text");
+    }
+    if (types[column].kind() == ColumnType.Kind.STRING) {
+      row.setBytes(column, utf8, start, length);
+    } else {
+      char[] text = new String(utf8, start, length, StandardCharsets.UTF_8).toCharArray();
+      parseValue(row, column, text, 0, text.length);
     }
   }
 
