@@ -63,12 +63,12 @@ final class HeartbeatSender {
             .setHeartbeatNumber(++heartbeatNumber)
             .setMetadataId(metadataId)
             .setInventoryToken(inventoryToken)
-            .addAllDiskFullBlobIds(maintainer.listDiskFullBlobIds())
             .setFullInventory(fullInventoryNeeded)
             .addAllReplicas(
                 fullInventoryNeeded
                     ? inventory.listAllLengths()
                     : inventory.listLengths(changedIds));
+    maintainer.describeRepairs(heartbeat);
     coordinator
         .call(Request.newBuilder().setBlobHeartbeat(heartbeat).build(), CALL_TIMEOUT)
         .whenComplete(

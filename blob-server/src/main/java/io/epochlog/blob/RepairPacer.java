@@ -6,7 +6,6 @@ import io.epochlog.rpc.proto.RepairPriority;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /**
  * Keeps a node's copies from delaying appends. While the node takes appends, it copies one chunk at
@@ -14,6 +13,12 @@ import java.util.function.Supplier;
  * source therefore slows the copies, with no configured rate. See journal/zones.md.
  */
 final class RepairPacer {
+  /** One read and write of a copy. */
+  interface Chunk {
+    /** Returns a future that completes when both have ended. */
+    CompletableFuture<?> startCopy();
+  }
+
   /** Longer than a blob's lifetime, because a node without an open blob still loads its sources. */
   private static final long INGEST_WINDOW_NANOS = Duration.ofSeconds(60).toNanos();
 
@@ -26,13 +31,15 @@ final class RepairPacer {
   /** Completes when the last admitted chunk and its pause have ended. */
   private CompletableFuture<Void> lastTurn = CompletableFuture.completedFuture(null);
 
+  private long copiedChunkCount;
+
   RepairPacer(EventLoop loop, LongSupplier lastAppendNanos) {
     this.loop = loop;
     this.lastAppendNanos = lastAppendNanos;
   }
 
-  /** Calls {@code copyChunk} in its turn. Its future completes when the chunk has ended. */
-  void scheduleChunk(RepairPriority priority, Supplier<CompletableFuture<?>> copyChunk) {
+  /** Starts the copy of {@code chunk} in its turn. */
+  void scheduleChunk(RepairPriority priority, Chunk chunk) {
     int pauseFactor =
         switch (priority) {
           case LAST_REPLICA, UNRECOGNIZED -> 0;
@@ -41,23 +48,29 @@ final class RepairPacer {
         };
     if (pauseFactor == 0
         || loop.getNanoTime() - lastAppendNanos.getAsLong() > INGEST_WINDOW_NANOS) {
-      copyChunk.get();
+      startChunk(chunk);
       return;
     }
     CompletableFuture<Void> previousTurn = lastTurn;
     CompletableFuture<Void> turn = new CompletableFuture<>();
     lastTurn = turn;
     previousTurn.thenRun(
-        () -> loop.execute(() -> runTurn(copyChunk, pauseFactor, () -> turn.complete(null))));
+        () -> loop.execute(() -> runTurn(chunk, pauseFactor, () -> turn.complete(null))));
   }
 
-  private void runTurn(
-      Supplier<CompletableFuture<?>> copyChunk, int pauseFactor, Runnable endTurn) {
+  long getCopiedChunkCount() {
+    return copiedChunkCount;
+  }
+
+  private CompletableFuture<?> startChunk(Chunk chunk) {
+    return chunk.startCopy().thenRun(() -> copiedChunkCount++);
+  }
+
+  private void runTurn(Chunk chunk, int pauseFactor, Runnable endTurn) {
     long startNanos = loop.getNanoTime();
     ScheduledTask timeout =
         loop.schedule(MAX_CHUNK_DURATION.multipliedBy(1L + pauseFactor), endTurn);
-    copyChunk
-        .get()
+    startChunk(chunk)
         .whenComplete(
             (_, _) ->
                 loop.schedule(

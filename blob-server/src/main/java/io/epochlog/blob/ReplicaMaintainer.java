@@ -8,6 +8,7 @@ import io.epochlog.core.id.BlobId;
 import io.epochlog.core.runtime.TaskExecutor;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ReadPriority;
 import io.epochlog.rpc.proto.RepairTask;
@@ -78,12 +79,16 @@ final class ReplicaMaintainer {
     startRepairs();
   }
 
-  /** Returns the blobs whose repair has recently failed for lack of space. */
-  List<Long> listDiskFullBlobIds() {
-    return recentFailures.entrySet().stream()
-        .filter(failure -> failure.getValue() == ErrorCode.DISK_FULL)
-        .map(failure -> failure.getKey().value())
-        .toList();
+  /** Adds the progress and the recent failures of repairs to {@code heartbeat}. */
+  void describeRepairs(BlobHeartbeatRequest.Builder heartbeat) {
+    heartbeat.setCopiedChunkCount(pacer.getCopiedChunkCount());
+    recentFailures.forEach(
+        (id, code) -> {
+          heartbeat.addFailedBlobIds(id.value());
+          if (code == ErrorCode.DISK_FULL) {
+            heartbeat.addDiskFullBlobIds(id.value());
+          }
+        });
   }
 
   /** No directory fsync follows: a replica that a power loss brings back is deleted again. */

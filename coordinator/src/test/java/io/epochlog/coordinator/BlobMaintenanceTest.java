@@ -47,6 +47,19 @@ class BlobMaintenanceTest {
   }
 
   @Test
+  void abandonsASlowCopyOnlyOnceItStalls() {
+    coordinator.stopNode(holders.getFirst());
+    for (int chunkCount = 1; chunkCount <= 10; chunkCount++) {
+      coordinator.getHeartbeat(spareNodeId).setCopiedChunkCount(chunkCount);
+      coordinator.runFor(Duration.ofSeconds(11));
+      assertThat(coordinator.getBlobReply(spareNodeId).getRepairsList()).hasSize(1);
+    }
+
+    coordinator.runFor(Duration.ofSeconds(21));
+    assertThat(coordinator.getBlobReply(spareNodeId).getRepairsList()).isEmpty();
+  }
+
+  @Test
   void repairsAShortReplicaInPlace() {
     coordinator
         .getHeartbeat(holders.getFirst())

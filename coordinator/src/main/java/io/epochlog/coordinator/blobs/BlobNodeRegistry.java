@@ -440,6 +440,13 @@ public final class BlobNodeRegistry {
     return getSession(nodeId).getLastHeartbeat().getDiskFullBlobIdsList().contains(blobId);
   }
 
+  /** Returns whether a node's copy of a blob has failed, or all its copies have stalled. */
+  boolean isCopyStuck(String nodeId, long blobId, Duration stallTimeout) {
+    BlobNodeSession session = getSession(nodeId);
+    return session.getLastHeartbeat().getFailedBlobIdsList().contains(blobId)
+        || term.hasElapsed(session.getCopyProgressActiveNanos(), stallTimeout);
+  }
+
   long getPendingDeletionBytes(String nodeId) {
     return getSession(nodeId).getPendingDeletionBytes();
   }

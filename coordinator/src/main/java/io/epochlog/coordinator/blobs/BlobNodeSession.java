@@ -38,6 +38,8 @@ final class BlobNodeSession {
   private BlobHeartbeatRequest lastHeartbeat;
   private long lastHeartbeatActiveNanos;
   private long inventoryActiveNanos;
+  private long copiedChunkCount;
+  private long copyProgressActiveNanos;
   private long highestBlobId;
   private boolean hasInventory;
 
@@ -62,6 +64,10 @@ final class BlobNodeSession {
     token.recordEcho(heartbeat.getInventoryToken());
     inventoryActiveNanos = lastHeartbeatActiveNanos;
     lastHeartbeatActiveNanos = activeNanos;
+    if (heartbeat.getCopiedChunkCount() != copiedChunkCount) {
+      copiedChunkCount = heartbeat.getCopiedChunkCount();
+      copyProgressActiveNanos = activeNanos;
+    }
     // A gap may hide changes that another leader acknowledged.
     hasInventory &= heartbeat.getHeartbeatNumber() == lastHeartbeat.getHeartbeatNumber() + 1;
     lastHeartbeat = heartbeat.toBuilder().clearReplicas().build();
@@ -190,6 +196,11 @@ final class BlobNodeSession {
   /** Returns a time before the node read the lengths that it last reported. */
   long getInventoryActiveNanos() {
     return inventoryActiveNanos;
+  }
+
+  /** Returns when a heartbeat last showed that the node has copied a chunk. */
+  long getCopyProgressActiveNanos() {
+    return copyProgressActiveNanos;
   }
 
   boolean hasInventory() {

@@ -42,8 +42,6 @@ final class BlobRepairer {
   /** A repair that makes no progress gives up its slot for as long as it held it. */
   private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(30);
 
-  private static final long MIN_REPAIR_BYTES_PER_SECOND = 2L << 20;
-
   /** Copies a blob to {@code targetId}, in place of {@code replacedId}, which may be the same. */
   private record Repair(
       long blobId,
@@ -363,9 +361,8 @@ final class BlobRepairer {
     }
     boolean diskFull = nodes.hasRefusedCopy(repair.targetId(), repair.blobId());
     if (diskFull
-        || term.hasElapsed(
-            repair.startActiveNanos(),
-            REPAIR_TIMEOUT.plusSeconds(blob.getCommittedLength() / MIN_REPAIR_BYTES_PER_SECOND))) {
+        || (term.hasElapsed(repair.startActiveNanos(), REPAIR_TIMEOUT)
+            && nodes.isCopyStuck(repair.targetId(), repair.blobId(), REPAIR_TIMEOUT))) {
       abandonedActiveNanos.put(repair.blobId(), term.getActiveNanos());
       term.recordEvent(
           "blob "
