@@ -11,3 +11,7 @@ CREATE TABLE card_events (
   entry_mode smallint, verification_method smallint, transaction_type smallint,
   response_code smallint, terminal_id text
 ) WITH (autovacuum_enabled = off);
+
+CREATE TABLE card_features (
+  card_token uuid PRIMARY KEY, event_count bigint, amount_cents bigint, event_time timestamptz
+);

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Compares the digests of a {@code digest} sink with those of regenerated rows. */
@@ -92,14 +93,20 @@ public final class DigestChecker {
 
   private static VnodeDigest computeDigest(RowGenerator generator, int vnode, long rowCount) {
     DigestAccumulator accumulator = new DigestAccumulator(new VnodeRange(vnode, vnode + 1));
+    generateBatches(generator, vnode, rowCount, accumulator::addRows);
+    return accumulator.takeDigest(vnode);
+  }
+
+  /** Passes the first {@code rowCount} rows of {@code vnode} to {@code consumer}, in order. */
+  static void generateBatches(
+      RowGenerator generator, int vnode, long rowCount, Consumer<RowBatch> consumer) {
     RowBatch rows = new RowBatch(generator.getSchema());
     int batchRowCount = chooseBatchRowCount(generator);
     for (long sequence = 0; sequence < rowCount; sequence += batchRowCount) {
       rows.clear();
       generator.appendRows(
           rows, vnode, sequence, (int) Math.min(batchRowCount, rowCount - sequence));
-      accumulator.addRows(rows);
+      consumer.accept(rows);
     }
-    return accumulator.takeDigest(vnode);
   }
 }

@@ -1,5 +1,6 @@
 package io.epochlog.cli.verify;
 
+import io.epochlog.cli.common.CommandException;
 import io.epochlog.connector.postgres.PostgresConnections;
 import io.epochlog.connector.sql.Statements;
 import java.nio.file.Path;
@@ -52,6 +53,13 @@ public record SinkDatabase(
         : PostgresConnections.openConnection(url, properties);
   }
 
+  Connection openOnlyShard() throws SQLException {
+    if (urls.size() != 1) {
+      throw new CommandException("expected the URL of one shard, but got " + urls.size());
+    }
+    return openConnection(urls.getFirst());
+  }
+
   /** Executes {@code sql} in every shard. */
   public void executeSql(String sql) throws SQLException {
     for (String url : urls) {
@@ -94,7 +102,7 @@ public record SinkDatabase(
     return outage;
   }
 
-  private boolean isSqlite() {
+  boolean isSqlite() {
     return urls.getFirst().startsWith(SQLITE_PREFIX);
   }
 }

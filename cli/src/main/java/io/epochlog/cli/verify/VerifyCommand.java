@@ -6,6 +6,7 @@ import io.epochlog.cli.common.ClientCommand;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.connector.digest.DigestTable;
 import io.epochlog.connector.generator.RowGenerator;
+import io.epochlog.connector.sql.WriteMode;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.JobStatus;
 import java.sql.Connection;
@@ -22,7 +23,11 @@ import tools.jackson.databind.json.JsonMapper;
 @Command(
     name = "verify",
     description = "Compare a part of a sink's output with the regenerated rows of a generator job.",
-    subcommands = {VerifyCommand.Digests.class, VerifyCommand.Shard.class})
+    subcommands = {
+      VerifyCommand.Digests.class,
+      VerifyCommand.Shard.class,
+      VerifyCommand.Features.class
+    })
 public final class VerifyCommand {
   private VerifyCommand() {}
 
@@ -111,6 +116,39 @@ public final class VerifyCommand {
   }
 
   @Command(
+      name = "features",
+      description =
+          "Check every key in one shard of a keyed sink of feature rows that has committed every saved row.")
+  @SuppressWarnings("NullAway.Init") // Injected by picocli.
+  static final class Features extends Check {
+    @Option(names = "--table", required = true, description = "The sink's table.")
+    private String table;
+
+    @Option(names = "--upsert", description = "The sink's mode is upsert, and not increment.")
+    private boolean isUpsert;
+
+    @Option(
+        names = "--load-keys",
+        description =
+            "Check nothing, and INSERT each missing key with sums of 0, to prepare a run.")
+    private boolean loadsKeys;
+
+    @Override
+    CheckResult checkPart(
+        SinkDatabase database, RowGenerator generator, VnodeRange vnodes, long[] savedRowCounts)
+        throws SQLException {
+      FeatureTable features =
+          new FeatureTable(
+              database, table, isUpsert ? WriteMode.UPSERT : WriteMode.INCREMENT, generator);
+      if (loadsKeys) {
+        printNotice("Inserted " + features.loadKeys(vnodes) + " keys.");
+        return new CheckResult(0, List.of());
+      }
+      return features.checkKeys(vnodes, savedRowCounts);
+    }
+  }
+
+  @Command(
       name = "shard",
       description =
           "Check one PostgreSQL shard that has committed every saved row. Its table needs an"
@@ -131,10 +169,7 @@ public final class VerifyCommand {
     CheckResult checkPart(
         SinkDatabase database, RowGenerator generator, VnodeRange vnodes, long[] savedRowCounts)
         throws SQLException {
-      if (database.urls().size() != 1) {
-        throw new CommandException("--url: expected one shard, but got " + database.urls().size());
-      }
-      try (Connection connection = database.openConnection(database.urls().getFirst())) {
+      try (Connection connection = database.openOnlyShard()) {
         ShardChecker checker = new ShardChecker(connection, table, generator, vnodes);
         return dropVerified ? checker.checkAndDropRows() : checker.checkAllRows(savedRowCounts);
       }

@@ -54,10 +54,12 @@ final class BucketSampler {
    * -exponent}. The first 64 ranks are exact, and each later one is within 2%.
    */
   static BucketSampler createZipf(int rankCount, double exponent, double offset) {
+    // More ranks need wider buckets, within 3%, to fit into the slots.
+    int bucketsPerStep = rankCount <= KeySpace.KEY_COUNT ? 32 : 20;
     int[] boundaries =
         IntStream.concat(
                 IntStream.iterate(
-                    0, rank -> rank < rankCount, rank -> rank + Math.max(1, rank / 32)),
+                    0, rank -> rank < rankCount, rank -> rank + Math.max(1, rank / bucketsPerStep)),
                 IntStream.of(rankCount))
             .toArray();
     return createFromDensity(boundaries, rank -> StrictMath.pow(rank + offset, -exponent));

@@ -19,6 +19,7 @@ public record GeneratorOptions(
     RowShape shape,
     int rowBytes,
     KeyDistribution distribution,
+    int keyCount,
     long rowCount,
     long rowsPerSecond,
     long startTimeMillis,
@@ -31,6 +32,8 @@ public record GeneratorOptions(
   static final long MAX_ROW_COUNT = 1L << 48;
 
   private static final int MIN_ROW_BYTES = 20;
+  private static final int MIN_KEY_COUNT = 500_000;
+  private static final int MAX_KEY_COUNT = 1_000_000_000;
   private static final long MAX_ROWS_PER_SECOND = 10_000_000_000L;
   private static final long MAX_START_TIME_MILLIS = 1L << 50;
 
@@ -42,6 +45,7 @@ public record GeneratorOptions(
         shape,
         parseRowBytes(options, shape),
         options.getEnum("distribution", KeyDistribution.ZIPF),
+        (int) options.getLong("key_count", KeySpace.KEY_COUNT, MIN_KEY_COUNT, MAX_KEY_COUNT),
         parseLimit(options, "row_count", 0, MAX_ROW_COUNT),
         parseLimit(options, "rows_per_second", 1, MAX_ROWS_PER_SECOND),
         options.getLong(START_TIME_KEY, 0, 0, MAX_START_TIME_MILLIS),
@@ -57,6 +61,7 @@ public record GeneratorOptions(
         shape,
         shape.getDefaultRowBytes(),
         KeyDistribution.ZIPF,
+        KeySpace.KEY_COUNT,
         UNLIMITED,
         UNLIMITED,
         0,
@@ -73,10 +78,18 @@ public record GeneratorOptions(
     if (shape != other.shape) {
       return Optional.of("shape");
     }
+    if (keyCount != other.keyCount) {
+      return Optional.of("key_count");
+    }
     if (rowBytes != other.rowBytes) {
       return Optional.of("row_bytes");
     }
     return distribution == other.distribution ? Optional.empty() : Optional.of("distribution");
+  }
+
+  /** Returns whether every key number is below the default key count. */
+  boolean hasSmallKeys() {
+    return keyCount <= KeySpace.KEY_COUNT && distribution != KeyDistribution.UNIQUE;
   }
 
   private static long parseLimit(ConnectorOptions options, String key, long minimum, long maximum) {

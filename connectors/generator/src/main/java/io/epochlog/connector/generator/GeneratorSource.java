@@ -39,7 +39,7 @@ public final class GeneratorSource implements Source {
 
   @Override
   public boolean isPartitionedByKey() {
-    return GenericColumns.hasUniqueKeys(generator.getSchema());
+    return generator.isPartitionedByKey();
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
+import java.util.UUID;
 import java.util.function.LongUnaryOperator;
 
 /** Values for the columns of a job file's own schema, chosen by type. None is null. */
@@ -28,10 +29,14 @@ final class GenericColumns {
   }
 
   /** Returns whether the key is wide enough for each key number, and so stays in one vnode. */
-  static boolean hasUniqueKeys(Schema schema) {
+  static boolean hasUniqueKeys(Schema schema, boolean hasSmallKeys) {
     return schema.columns().stream()
         .filter(column -> schema.key().contains(column.name()))
-        .anyMatch(column -> getValueBound(column.type()) >= KeySpace.KEY_COUNT);
+        .map(Column::type)
+        .anyMatch(
+            type ->
+                type.equals(ColumnType.UUID)
+                    || (hasSmallKeys && getValueBound(type) >= KeySpace.KEY_COUNT));
   }
 
   /** Returns a bound below which the type holds every non-negative integer. */

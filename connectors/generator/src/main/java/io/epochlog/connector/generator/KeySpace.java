@@ -20,16 +20,18 @@ final class KeySpace {
   private static final int EXACT_TERM_COUNT = 3;
 
   private final int vnodeCount;
+  private final boolean hasUniqueKeys;
   private final int[] slotsByVnode;
   private final double[] shares;
   private final long[] firstKeyThresholds;
   private final BucketSampler[] tailSamplers;
 
-  KeySpace(long seed, KeyDistribution distribution, int vnodeCount) {
+  KeySpace(long seed, KeyDistribution distribution, int keyCount, int vnodeCount) {
+    hasUniqueKeys = distribution == KeyDistribution.UNIQUE;
     this.vnodeCount = vnodeCount;
     slotsByVnode = shuffleSlots(seed, vnodeCount);
-    double exponent = distribution == KeyDistribution.UNIFORM ? 0 : ZIPF_EXPONENT;
-    int tailKeyCount = KEY_COUNT / vnodeCount - 1;
+    double exponent = distribution == KeyDistribution.UNIFORM || hasUniqueKeys ? 0 : ZIPF_EXPONENT;
+    int tailKeyCount = keyCount / vnodeCount - 1;
     double[] firstWeights = new double[vnodeCount];
     double[] weights = new double[vnodeCount];
     for (int slot = 0; slot < vnodeCount; slot++) {
@@ -79,6 +81,15 @@ final class KeySpace {
       long tailMask = (threshold - (firstKeyBits[index] >>> 32)) >> 63;
       keys[index] = slot + ((1 + keys[index]) & tailMask) * slotCount;
     }
+  }
+
+  boolean hasUniqueKeys() {
+    return hasUniqueKeys;
+  }
+
+  /** Returns the number of the key at {@code keyIndex} among those of {@code vnode}. */
+  long getKey(int vnode, long keyIndex) {
+    return slotsByVnode[vnode] + keyIndex * vnodeCount;
   }
 
   /**

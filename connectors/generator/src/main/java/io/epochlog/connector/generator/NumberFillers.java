@@ -1,5 +1,6 @@
 package io.epochlog.connector.generator;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /** Fillers of fixed-width columns that several shapes share. */
@@ -63,6 +64,10 @@ final class NumberFillers {
       bits[index] = Long.MIN_VALUE | (bits[index] >>> 2);
     }
     span.storeValues(bits, column, 1);
+  }
+
+  static void fillOnes(RowSpan span, int column) {
+    Arrays.fill(span.getLane(column), span.firstRow(), span.firstRow() + span.rowCount(), 1);
   }
 
   static void fillEventTimes(RowSpan span, int column) {

@@ -21,6 +21,8 @@ public final class RowGenerator {
   private final RowLayout layout;
   private final Schema schema;
   private final KeySpace keySpace;
+  private final int keysPerVnode;
+  private final boolean isPartitionedByKey;
   private final long[] eventGapsMicros;
 
   /** A stack with one element for each thread that has generated rows at the same time. */
@@ -34,9 +36,11 @@ public final class RowGenerator {
   /** Creates a generator of any schema. Columns that the shape lacks get values by type. */
   public RowGenerator(GeneratorOptions options, Schema schema, int vnodeCount) {
     this.schema = schema;
+    isPartitionedByKey = GenericColumns.hasUniqueKeys(schema, options.hasSmallKeys());
     salt = KeyHasher.mixBits(options.seed());
     layout = RowLayout.createForSchema(schema, options.shape(), options.rowBytes());
-    keySpace = new KeySpace(salt, options.distribution(), vnodeCount);
+    keySpace = new KeySpace(salt, options.distribution(), options.keyCount(), vnodeCount);
+    keysPerVnode = keySpace.hasUniqueKeys() ? 0 : options.keyCount() / vnodeCount;
     eventGapsMicros = new long[vnodeCount];
     for (int vnode = 0; vnode < vnodeCount; vnode++) {
       double gapMicros = 1 / (NOMINAL_ROWS_PER_MICRO * keySpace.getShare(vnode));
@@ -73,6 +77,20 @@ public final class RowGenerator {
     commitGeneratedRows(output, actual.getRowCount());
   }
 
+  /** Appends a row for each key that {@code vnode} repeats. Only the key columns are meaningful. */
+  public void appendKeys(RowBatch output, int vnode) {
+    int firstRow = output.reserveRows(keysPerVnode);
+    storePositions(output, firstRow, vnode, 0, keysPerVnode);
+    Scratch scratch = Scratch.allocateArrays(keysPerVnode);
+    Arrays.setAll(scratch.keys(), keyIndex -> keySpace.getKey(vnode, keyIndex));
+    layout.fillColumns(new RowSpan(output, firstRow, keysPerVnode, salt, scratch));
+    output.commitRows(keysPerVnode);
+  }
+
+  boolean isPartitionedByKey() {
+    return isPartitionedByKey;
+  }
+
   KeySpace getKeySpace() {
     return keySpace;
   }
@@ -104,7 +122,13 @@ public final class RowGenerator {
       while (end < rowCount && vnodes[firstRow + end] == vnode) {
         end++;
       }
-      keySpace.sampleKeys(vnode, keyBits, firstKeyBits, scratch.keys(), start, end);
+      if (keySpace.hasUniqueKeys()) {
+        for (int index = start; index < end; index++) {
+          scratch.keys()[index] = keySpace.getKey(vnode, output.getSequences()[firstRow + index]);
+        }
+      } else {
+        keySpace.sampleKeys(vnode, keyBits, firstKeyBits, scratch.keys(), start, end);
+      }
       computeTimes(scratch, eventGapsMicros[vnode], start, end);
     }
     Arrays.fill(

@@ -24,6 +24,12 @@ final class RowLayout {
     int payloadBytes = rowBytes - KEY_BYTES;
     return switch (shape) {
       case CARD_EVENT -> CardEventColumns.createLayout();
+      case FEATURE ->
+          new RowLayout(List.of("card_token"))
+              .addColumn("card_token", ColumnType.UUID, NumberFillers::fillKeyTokens)
+              .addColumn("event_count", ColumnType.INT64, NumberFillers::fillOnes)
+              .addColumn("amount_cents", ColumnType.INT64, NumberFillers::fillAmounts)
+              .addColumn("event_time", ColumnType.TIMESTAMP, NumberFillers::fillEventTimes);
       case TINY ->
           new RowLayout(List.of("id"))
               .addColumn("id", ColumnType.INT64, NumberFillers::fillKeyNumbers)

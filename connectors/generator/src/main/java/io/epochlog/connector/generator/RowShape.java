@@ -4,6 +4,8 @@ package io.epochlog.connector.generator;
 public enum RowShape {
   /** The benchmark row: a card payment with 128 bytes of values. */
   CARD_EVENT(0),
+  /** The benchmark row's card token, a count of 1, its amount and its timestamp: 40 bytes. */
+  FEATURE(0),
   /** A key, a timestamp and a number: 20 bytes. */
   TINY(0),
   /** A key, a timestamp and 250 float32 features: 1 KiB. */

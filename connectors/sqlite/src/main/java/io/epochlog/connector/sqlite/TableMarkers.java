@@ -1,6 +1,5 @@
 package io.epochlog.connector.sqlite;
 
-
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import io.epochlog.client.connector.StoreIdentity;
