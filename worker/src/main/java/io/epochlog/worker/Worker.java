@@ -35,6 +35,7 @@ public final class Worker {
   private final GuardedLoop controlLoop;
   private final GuardedLoop writeLoop;
   private final WriterHost writers;
+  private final WriterWarmUp warmUp;
   private final ReaderHost readers;
   private final AssignmentPoller poller;
   private int actorCount;
@@ -57,17 +58,29 @@ public final class Worker {
     CoordinatorClient writeClient =
         clientFactory.apply(writeEndpoint, CoordinatorClient.Options.FOLLOWER);
     controlClient.addFollower(writeClient);
-    WriterContext writerContext =
-        new WriterContext(
+    BiFunction<Endpoint, CoordinatorClient, WriterHost> hostFactory =
+        (endpoint, client) ->
+            new WriterHost(
+                runtime,
+                new WriterContext(
+                    endpoint,
+                    client,
+                    identity,
+                    runtime.createRandom(),
+                    options.buffers(),
+                    options.uploads(),
+                    this::handleFailure),
+                connectors,
+                options);
+    writeLoop = new GuardedLoop(writeEndpoint.getLoop(), this::handleFailure);
+    writers = hostFactory.apply(writeEndpoint, writeClient);
+    warmUp =
+        new WriterWarmUp(
             writeEndpoint,
-            writeClient,
-            identity,
-            runtime.createRandom(),
-            options.buffers(),
-            options.uploads(),
+            endpoint ->
+                hostFactory.apply(
+                    endpoint, clientFactory.apply(endpoint, CoordinatorClient.Options.FOLLOWER)),
             this::handleFailure);
-    writeLoop = writerContext.createGuardedLoop();
-    writers = new WriterHost(runtime, writerContext, connectors, options);
     readers =
         new ReaderHost(
             runtime,
@@ -88,7 +101,13 @@ public final class Worker {
             .build();
     poller = new AssignmentPoller(controlLoop, controlClient, registration, this::applyAssignments);
     poller.setProbeHandler(
-        new ProbeRunner(runtime, connectors, controlLoop, controlClient, this::handleFailure)
+        new ProbeRunner(
+                runtime,
+                connectors,
+                controlLoop,
+                controlClient,
+                warmUp::runWriters,
+                this::handleFailure)
             ::advanceProbe);
     // A worker that takes over after a failure should not also wait for TLS handshakes.
     writeLoop.execute(
@@ -146,6 +165,9 @@ public final class Worker {
             + assignments.getReadersList().stream()
                 .mapToInt(ReaderAssignment::getActorsCount)
                 .sum();
+    if (assignments.getWritersCount() > 0) {
+      writeLoop.execute(warmUp::stopWriters);
+    }
     writeLoop.execute(() -> writers.applyAssignments(assignments.getWritersList()));
     readers.applyAssignments(assignments.getReadersList());
   }

@@ -1,9 +1,12 @@
 package io.epochlog.coordinator.leader;
 
+import com.google.common.collect.Iterables;
 import io.epochlog.coordinator.blobs.BlobNodeRegistry;
 import io.epochlog.coordinator.health.ConnectorUse;
 import io.epochlog.coordinator.health.NodeHealth;
 import io.epochlog.coordinator.health.ProbeScheduler;
+import io.epochlog.coordinator.phase.PhasePlan;
+import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.NodeHealthRecord;
 import io.epochlog.coordinator.state.BlobTable;
@@ -13,11 +16,14 @@ import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.PhaseId;
+import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.ProbeLoad;
 import io.epochlog.rpc.proto.ProbeTask;
 import io.epochlog.rpc.proto.Replica;
+import io.epochlog.rpc.proto.WriterAssignment;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -107,7 +113,7 @@ final class HealthController {
       case ProbeScheduler.Subject.Baseline _ -> task.setLoad(createLoad());
       case ProbeScheduler.Subject.Load(boolean warmUp) -> {
         task.setLoad(createLoad());
-        if (warmUp) {
+        if (warmUp && task.getLoad().getBlobNodesCount() == BlobTable.REPLICA_COUNT) {
           addBusiestJobs(task);
         }
       }
@@ -147,12 +153,13 @@ final class HealthController {
         .limit(MAX_WARM_UP_JOB_COUNT)
         .forEach(
             log -> {
-              if (log.getSpec().hasSource()) {
-                int vnodeCount =
-                    Math.ceilDiv(
-                        log.getSpec().getVnodeCount(),
-                        Math.max(1, workers.getAvailableWorkers().size()));
-                addSource(task, log, new VnodeRange(0, vnodeCount));
+              for (ActorGroup group :
+                  Iterables.limit(log.getWriters().getPlan().getGroupsList(), 1)) {
+                VnodeRange vnodes = PhasePlan.getGroupRange(group);
+                task.addWarmUpWriters(
+                    describeSource(log, vnodes)
+                        .addAllActors(group.getActorsList())
+                        .addAllNextSequences(log.getSaved().getSequences(vnodes)));
               }
               log.getSinks().stream().limit(1).forEach(sink -> addSink(task, log, sink, 0));
             });
@@ -168,16 +175,22 @@ final class HealthController {
         return;
       }
       if (log.getId().toString().equals(use.ownerId()) && !log.hasInputEnded()) {
-        addSource(task, log, use.vnodes());
+        task.addSources(describeSource(log, use.vnodes()));
         return;
       }
     }
     health.getConnectors().removeExclusions(other -> other.ownerId().equals(use.ownerId()));
   }
 
-  private static void addSource(ProbeTask.Builder task, LogState log, VnodeRange vnodes) {
-    task.addSourcesBuilder()
-        .setStartPhase(PhaseId.newBuilder().setLogId(log.getId().toString()))
+  private static WriterAssignment.Builder describeSource(LogState log, VnodeRange vnodes) {
+    return WriterAssignment.newBuilder()
+        .setStartPhase(
+            PhaseId.newBuilder()
+                .setLogId(log.getId().toString())
+                .setKind(PhaseKind.RECOVERY)
+                .setGeneration(1)
+                .setEpoch(1))
+        .setVnodes(VnodeRanges.toMessage(vnodes))
         .setJob(log.getSpec())
         .addAllSinks(log.getSinks().stream().map(SinkState::getSpec).toList())
         .addAllSplits(

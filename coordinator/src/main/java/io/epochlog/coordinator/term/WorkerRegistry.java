@@ -293,18 +293,6 @@ public final class WorkerRegistry {
     return Optional.empty();
   }
 
-  /**
-   * Returns whether {@code plan} uses a worker that is out of service, or fewer workers than a new
-   * plan would once the set of workers is stable.
-   */
-  public boolean needsRebalance(Plan plan, int expectedWorkerCount) {
-    Set<WorkerIdentity> planned =
-        plan.getGroupsList().stream().map(ActorGroup::getWorker).collect(Collectors.toSet());
-    return !availableWeights.keySet().containsAll(planned)
-        || (planned.size() < expectedWorkerCount
-            && term.hasElapsed(lastChangeActiveNanos, term.getOptions().rebalanceDelay()));
-  }
-
   /** Returns whether a worker named {@code nodeId} is up. */
   public boolean isUp(String nodeId) {
     Session session = sessions.get(nodeId);

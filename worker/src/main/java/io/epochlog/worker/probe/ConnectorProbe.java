@@ -12,13 +12,6 @@ import io.epochlog.client.isolation.ConnectorFailures;
 import io.epochlog.client.isolation.ConnectorThreads;
 import io.epochlog.client.isolation.IsolatedExecutor;
 import io.epochlog.client.memory.MemoryPool;
-import io.epochlog.core.block.BlockDecoder;
-import io.epochlog.core.block.BlockEncoder;
-import io.epochlog.core.block.BlockTag;
-import io.epochlog.core.block.EncodedBlock;
-import io.epochlog.core.id.Generation;
-import io.epochlog.core.id.LogId;
-import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.core.runtime.ScheduledTask;
@@ -45,14 +38,14 @@ import org.jspecify.annotations.Nullable;
 final class ConnectorProbe {
   private static final String OWNER_ID = "probe";
   private static final Duration TIMEOUT = Duration.ofSeconds(8);
+
+  /** A sink that is down should not keep a new process waiting. */
   private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(3);
+
   private static final Duration IDLE_DELAY = Duration.ofMillis(50);
   private static final long SOURCE_MEMORY_BYTES = 8 << 20;
   private static final int POLL_ROW_COUNT = 2048;
   private static final int POLL_BYTES = 256 << 10;
-
-  /** Enough for the optimizing compiler to reach the code that runs for each row. */
-  private static final int WARM_UP_ROW_COUNT = 100_000;
 
   private final GuardedLoop loop;
   private final NodeRuntime runtime;
@@ -146,10 +139,9 @@ final class ConnectorProbe {
   private final class SourceCheck {
     private final WriterAssignment assignment;
     private final long endNanos = loop.getNanoTime() + getTimeout().toNanos() / 2;
-    private final BlockEncoder encoder = new BlockEncoder();
-    private final BlockDecoder decoder = new BlockDecoder();
+
     private @Nullable SourceReader reader;
-    private int remainingRowCount = task.hasLoad() ? WARM_UP_ROW_COUNT : POLL_ROW_COUNT;
+    private int remainingRowCount = POLL_ROW_COUNT;
 
     SourceCheck(WriterAssignment assignment) {
       this.assignment = assignment;
@@ -191,11 +183,7 @@ final class ConnectorProbe {
           throw new IOException(error.message());
         }
       }
-      int rowCount = rows.getRowCount();
-      if (task.hasLoad()) {
-        warmUpCodec(rows);
-      }
-      return rowCount;
+      return rows.getRowCount();
     }
 
     private SourceReader createReader() {
@@ -211,17 +199,6 @@ final class ConnectorProbe {
                           VnodeRanges.fromMessage(split.getVnodes()),
                           split.getOffset()))
               .toList());
-    }
-
-    private void warmUpCodec(RowBatch rows) {
-      VnodeRange vnodes = new VnodeRange(0, assignment.getJob().getVnodeCount());
-      BlockTag tag =
-          new BlockTag(LogId.parse(assignment.getStartPhase().getLogId()), new Generation(1), 1);
-      for (EncodedBlock block :
-          encoder.encodeBlocks(rows, tag, vnodes, new long[vnodes.getSize()], POLL_BYTES)) {
-        rows.clear();
-        decoder.decodeBlock(block.frame(), block.frame().position(), rows);
-      }
     }
   }
 }

@@ -28,6 +28,7 @@ public final class ProbeRunner {
   private final GuardedLoop controlLoop;
   private final CoordinatorClient coordinator;
   private final Consumer<Throwable> failureHandler;
+  private final Function<ProbeTask, CompletableFuture<?>> writerWarmUp;
   private final ConnectorThreads threads;
   private final Supplier<Endpoint> endpoint;
   private long probeId;
@@ -39,11 +40,13 @@ public final class ProbeRunner {
       ConnectorRegistry connectors,
       GuardedLoop controlLoop,
       CoordinatorClient coordinator,
+      Function<ProbeTask, CompletableFuture<?>> writerWarmUp,
       Consumer<Throwable> failureHandler) {
     this.runtime = runtime;
     this.connectors = connectors;
     this.controlLoop = controlLoop;
     this.coordinator = coordinator;
+    this.writerWarmUp = writerWarmUp;
     this.failureHandler = failureHandler;
     threads = new ConnectorThreads(controlLoop);
     endpoint = Suppliers.memoize(() -> runtime.createEndpoint("probe"));
@@ -66,8 +69,14 @@ public final class ProbeRunner {
   }
 
   private CompletableFuture<ProbeResult.Builder> runTask(ProbeTask task, GuardedLoop loop) {
-    return new ConnectorProbe(loop, runtime, threads, connectors, task)
-        .checkConnectors()
+    CompletableFuture<?> warmUp =
+        task.getWarmUpWritersCount() > 0
+            ? writerWarmUp.apply(task)
+            : CompletableFuture.completedFuture(true);
+    return warmUp
+        .thenComposeAsync(
+            _ -> new ConnectorProbe(loop, runtime, threads, connectors, task).checkConnectors(),
+            loop)
         .thenCompose(
             error ->
                 task.hasLoad()
