@@ -67,6 +67,10 @@ final class NumberedJob {
 
   /** Stops the source, and returns the number of saved rows once there is no backlog. */
   long pauseAndDrain() {
+    return pauseAndDrain(cluster);
+  }
+
+  static long pauseAndDrain(TestCluster cluster) {
     cluster.runCommand("job", "pause", "events");
     cluster.waitForCheckpoints(3);
     return cluster
