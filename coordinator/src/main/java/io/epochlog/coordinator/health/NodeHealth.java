@@ -35,6 +35,8 @@ public final class NodeHealth {
   /** At most one in this many workers, and at least one, is excluded although it can work. */
   private static final int WORKERS_PER_EXCLUSION = 3;
 
+  private static final int MIN_WORKERS_TO_SPARE_ONE = 5;
+
   /** The second rollback gets the longest probation, so that a flapping node causes no third. */
   private static final int ROLLBACK_FACTOR =
       (int) (Probation.MAX_DURATION_NANOS / Probation.FIRST_DURATION_NANOS);
@@ -168,14 +170,15 @@ public final class NodeHealth {
   }
 
   /**
-   * Records a worker's new process. A restart counts as the repair of a first fault, but not of a
-   * repeated one.
+   * Records a worker's new process. A restart counts as a repair, unless the fault is a repeated
+   * one and the cluster can easily spare the worker.
    *
    * @param needsWarmUp whether it gets no work until it has passed one probe
    */
   public void recordNewProcess(String nodeId, boolean needsWarmUp) {
     if (isExcluded(nodeId)
-        && getEntry(nodeId).lastProbationNanos > Probation.FIRST_DURATION_NANOS) {
+        && getEntry(nodeId).lastProbationNanos > Probation.FIRST_DURATION_NANOS
+        && upWorkerIds.stream().filter(this::isHealthy).count() >= MIN_WORKERS_TO_SPARE_ONE) {
       return;
     }
     if (needsWarmUp) {

@@ -45,9 +45,13 @@ public final class ProbeScheduler {
   /** A round that exceeds the limit by this much is no noise. */
   private static final long SEVERE_EXCESS_MICROS = 500_000;
 
+  /** A round that exceeds its probe's median by this much has waited for a retransmission. */
+  private static final long STALL_MICROS = 150_000;
+
   private final NodeHealth health;
   private final SortedMap<String, Probe> probesByNodeId = new TreeMap<>();
   private final Set<String> newProcessIds = new HashSet<>();
+  private final Set<String> stalledNodeIds = new HashSet<>();
   private long lastProbeId;
   private long baselineMicros;
   private long nextBaselineNanos;
@@ -120,10 +124,19 @@ public final class ProbeScheduler {
     List<String> peerIds = listHealthyWorkerIds();
     long limitMicros =
         peerIds.isEmpty() ? SEVERE_EXCESS_MICROS : MARGIN_MICROS + BASELINE_FACTOR * baselineMicros;
-    long roundMicros = Quantiles.findUpperValue(streamRounds(result));
+
     long slowestMicros = streamRounds(result).max().orElse(0);
     boolean severe = slowestMicros > limitMicros + SEVERE_EXCESS_MICROS;
-    if (roundMicros <= limitMicros && !severe) {
+    boolean stalled =
+        slowestMicros
+            > Math.max(limitMicros, Quantiles.findMedian(streamRounds(result)) + STALL_MICROS);
+    boolean stalledBefore = stalled ? !stalledNodeIds.add(nodeId) : stalledNodeIds.remove(nodeId);
+    // One slow round is noise, unless the previous probe had one too.
+    long roundMicros =
+        severe || (stalled && stalledBefore)
+            ? slowestMicros
+            : Quantiles.findUpperValue(streamRounds(result));
+    if (roundMicros <= limitMicros) {
       health.recordProbeOutcome(nodeId, ProbeOutcome.PASSED, "");
       return;
     }
@@ -131,7 +144,7 @@ public final class ProbeScheduler {
         nodeId,
         severe ? ProbeOutcome.FAILED : ProbeOutcome.SLOW,
         "encoding and uploading a cut took %d ms, and the limit is %d ms"
-            .formatted((severe ? slowestMicros : roundMicros) / 1000, limitMicros / 1000));
+            .formatted(roundMicros / 1000, limitMicros / 1000));
     if (!peerIds.isEmpty() && health.getNanoTime() >= nextBaselineNanos) {
       nextBaselineNanos = health.getNanoTime() + BASELINE_EXPIRY_NANOS;
       startProbe(peerIds.get(Math.floorMod(lastProbeId, peerIds.size())), new Subject.Baseline());

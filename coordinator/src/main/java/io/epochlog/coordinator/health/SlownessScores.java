@@ -63,7 +63,14 @@ final class SlownessScores {
   private static final double HALF_LIFE_SECONDS = 8;
   private static final double NEGLIGIBLE_SCORE = 0.001;
 
+  // Packet loss delays too few checkpoints for the score, so these stalls are counted for longer.
+  private static final long STALL_EXCESS_NANOS = Duration.ofMillis(75).toNanos();
+  private static final double STALL_HALF_LIFE_SECONDS = 60;
+  private static final double MAX_STALL_COUNT = 5;
+  private static final double STALL_PEER_FACTOR = 4;
+
   private static final class Score {
+    private double stallCount;
     private double points;
     private double slowSeconds;
   }
@@ -116,11 +123,15 @@ final class SlownessScores {
       long diskNanos,
       Predicate<WriterSample> isExplained) {
     double decay = StrictMath.pow(0.5, seconds / HALF_LIFE_SECONDS);
+    double stallDecay = StrictMath.pow(0.5, seconds / STALL_HALF_LIFE_SECONDS);
+    double totalStallCount = 0;
     for (Score score : scores.values()) {
+      score.stallCount *= stallDecay;
+      totalStallCount += score.stallCount;
       score.points *= decay;
       score.slowSeconds *= decay;
     }
-    scores.values().removeIf(score -> score.points < NEGLIGIBLE_SCORE);
+    scores.values().removeIf(score -> score.points + score.stallCount < NEGLIGIBLE_SCORE);
     // An empty cut needs no upload, so it shows nothing about how long one takes.
     List<WriterSample> uploading =
         samples.stream().filter(sample -> sample.storedBytes() > 0).toList();
@@ -134,9 +145,21 @@ final class SlownessScores {
       Score score = scores.computeIfAbsent(sample.nodeId(), _ -> new Score());
       score.points += points * seconds;
       score.slowSeconds += seconds;
-      if (score.points >= MAX_SCORE) {
+      double peerStallCount = (totalStallCount - score.stallCount) / Math.max(1, peers.count());
+      if (computeExcessNanos(sample, peers, diskNanos) > STALL_EXCESS_NANOS
+          && peers.count() > 0
+          && peers.computeRelativeRate(sample) < OVERLOAD_RATE) {
+        score.stallCount += seconds;
+      }
+      boolean stallsOften =
+          score.stallCount >= MAX_STALL_COUNT + STALL_PEER_FACTOR * peerStallCount;
+      if (stallsOften) {
+        score.stallCount = 0;
+      }
+      if (score.points >= MAX_SCORE || stallsOften) {
         findings.add(
-            createFinding(sample, peers, score.points >= SEVERE_POINTS * score.slowSeconds));
+            createFinding(
+                sample, peers, stallsOften || score.points >= SEVERE_POINTS * score.slowSeconds));
         // A worker that stays slow with less work reaches the limit again in half the time.
         score.slowSeconds *= MAX_SCORE / 3 / score.points;
         score.points = MAX_SCORE / 3;
@@ -145,14 +168,19 @@ final class SlownessScores {
     return findings;
   }
 
-  private static double computePoints(WriterSample sample, Peers peers, long diskNanos) {
+  private static double computeExcessNanos(WriterSample sample, Peers peers, long diskNanos) {
     double relativeRate = peers.computeRelativeRate(sample);
     double allowedNanos =
         Math.max(
             2 * Math.clamp(relativeRate, 1, MAX_SIZE_FACTOR) * (double) peers.delayNanos()
                 + (double) MARGIN_NANOS,
             (double) (SYNCS_PER_CUT * diskNanos));
-    double excessNanos = (double) sample.delayNanos() - allowedNanos;
+    return (double) sample.delayNanos() - allowedNanos;
+  }
+
+  private static double computePoints(WriterSample sample, Peers peers, long diskNanos) {
+    double relativeRate = peers.computeRelativeRate(sample);
+    double excessNanos = computeExcessNanos(sample, peers, diskNanos);
     double points = excessNanos > 0 ? interpolatePoints(excessNanos / SEVERE_EXCESS_NANOS) : 0;
     if (peers.isAheadOf(sample)) {
       // A writer above its peers' rate may only be catching up after a recovery.

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.rpc.proto.ProbeResult;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class NodeHealthTest {
   private static final String SUSPECT = "worker-0";
@@ -28,15 +31,39 @@ class NodeHealthTest {
   }
 
   @Test
-  void readmitsARestartedWorkerOnlyAfterItsFirstCrash() {
-    health.recordFailedWorker(SUSPECT, "crashed");
-    health.recordNewProcess(SUSPECT, true);
+  void failsAWorkerWithOneStalledRoundInEachProbe() {
+    health.recordFailedWorker(SUSPECT, "late");
+    for (int second = 0; second < 600; second++) {
+      fixture.advanceTime(1000);
+      probes.advanceState();
+      ProbeScheduler.Probe probe = probes.findProbe(SUSPECT);
+      if (probe != null) {
+        probes.recordResult(
+            SUSPECT,
+            ProbeResult.newBuilder()
+                .setProbeId(probe.id())
+                .addAllRoundMicros(Collections.nCopies(8, 20_000L))
+                .addRoundMicros(220_000)
+                .build());
+      }
+    }
 
-    assertThat(fixture.describeNode(SUSPECT).getHealth()).isEqualTo("probing");
-    assertThat(fixture.measureProbationSeconds(SUSPECT)).isZero();
-    health.recordFailedWorker(SUSPECT, "crashed");
-    health.recordNewProcess(SUSPECT, true);
-    assertThat(fixture.measureProbationSeconds(SUSPECT)).isEqualTo(90);
+    assertThat(health.isExcluded(SUSPECT)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 0", "6, 90"})
+  void keepsACrashingWorkerOutOnlyIfTheClusterCanSpareIt(int workerCount, long expectedSeconds) {
+    HealthFixture sized = new HealthFixture(workerCount);
+    List<Long> seconds = new ArrayList<>();
+    for (int crash = 0; crash < 2; crash++) {
+      sized.health.recordFailedWorker(SUSPECT, "crashed");
+      sized.health.recordNewProcess(SUSPECT, true);
+      assertThat(sized.health.isExcluded(SUSPECT)).isTrue();
+      seconds.add(sized.measureProbationSeconds(SUSPECT));
+    }
+
+    assertThat(seconds).containsExactly(0L, expectedSeconds);
   }
 
   @Test

@@ -75,6 +75,16 @@ class WriterMonitorTest {
   }
 
   @Test
+  void excludesAWorkerThatStallsEveryTenthCheckpoint() {
+    for (int count = 0; count < 8; count++) {
+      fixture.runCheckpoints(9, id -> createSample(id, 20));
+      fixture.runCheckpoints(1, id -> createSample(id, id.equals(SUSPECT) ? 220 : 20));
+    }
+
+    assertThat(fixture.health.isExcluded(SUSPECT)).isTrue();
+  }
+
+  @Test
   void neverBlamesTheOnlyWorker() {
     HealthFixture single = new HealthFixture(1);
     single.runCheckpoints(60, id -> createSample(id, 2000));

@@ -13,19 +13,26 @@ import io.epochlog.rpc.proto.Request;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
  * Times rounds that each resemble a cut: computation, an upload to three blob nodes, which discard
- * it, and a call to the leader. Confined to the probes' loop.
+ * it, a few small round trips to each of them, and one to the leader. Confined to the probes' loop.
  */
 final class LoadProbe {
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
   private static final int ROUND_COUNT = 9;
+
+  /** A lost packet stalls a small call for a retransmission timeout. 81 calls show a loss of 2%. */
+  private static final int SMALL_CALL_COUNT = 3;
+
   private static final Duration ROUND_GAP = Duration.ofMillis(100);
   private static final long MAX_DURATION_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -37,11 +44,14 @@ final class LoadProbe {
   private final Supplier<CompletableFuture<?>> leaderPinger;
   private final ProbeLoad load;
   private final TaskExecutor executor;
-  private final List<Replica> reachableNodes;
-  private final ProbeResult.Builder result = ProbeResult.newBuilder();
+
+  /** For each blob node that has answered every call, the time of each round. */
+  private final Map<Replica, List<Long>> elapsedNanosByNode = new LinkedHashMap<>();
+
+  private final List<Long> leaderNanos = new ArrayList<>();
   private final CompletableFuture<ProbeResult.Builder> completion = new CompletableFuture<>();
   private final long startNanos;
-  private boolean connected;
+
   private String uploadError = "no blob node is up";
 
   LoadProbe(
@@ -55,7 +65,7 @@ final class LoadProbe {
     this.leaderPinger = leaderPinger;
     this.load = load;
     executor = runtime.createExecutor("probe-load", 1);
-    reachableNodes = new ArrayList<>(load.getBlobNodesList());
+    load.getBlobNodesList().forEach(node -> elapsedNanosByNode.put(node, new ArrayList<>()));
     startNanos = loop.getNanoTime();
   }
 
@@ -86,26 +96,19 @@ final class LoadProbe {
   }
 
   private void uploadPayload(long value, long dueNanos) {
-    ByteBuf payload =
-        endpoint
-            .getAllocator()
-            .buffer(Long.BYTES + load.getPayloadBytes())
-            .writeLong(value)
-            .writeZero(load.getPayloadBytes());
-    Request request = Request.newBuilder().setWarmUp(Empty.getDefaultInstance()).build();
-    List<Long> elapsedNanos = new ArrayList<>();
     List<CompletableFuture<?>> uploads = new ArrayList<>();
-    for (Replica node : List.copyOf(reachableNodes)) {
-      uploads.add(
-          endpoint
-              .call(node.getAddress(), request, payload.retainedDuplicate(), CALL_TIMEOUT)
-              .whenComplete(
-                  (reply, failure) -> {
-                    if (failure == null) {
-                      reply.payload().release();
-                      elapsedNanos.add(loop.getNanoTime() - dueNanos);
-                    } else {
-                      reachableNodes.remove(node);
+    elapsedNanosByNode.forEach(
+        (node, elapsedNanos) -> {
+          CompletableFuture<Void> calls = sendPadding(node, value, load.getPayloadBytes());
+          for (int count = 0; count < SMALL_CALL_COUNT && !leaderNanos.isEmpty(); count++) {
+            calls = calls.thenCompose(_ -> sendPadding(node, value, 0));
+          }
+          uploads.add(
+              calls.whenComplete(
+                  (_, failure) -> {
+                    elapsedNanos.add(loop.getNanoTime() - dueNanos);
+                    if (failure != null) {
+                      elapsedNanosByNode.remove(node);
                       uploadError =
                           "an upload to "
                               + node.getNodeId()
@@ -113,41 +116,81 @@ final class LoadProbe {
                               + describeFailure(failure);
                     }
                   }));
-    }
-    payload.release();
+        });
     loop.handleOutcome(
         CompletableFuture.allOf(uploads.toArray(CompletableFuture<?>[]::new)),
-        _ -> callLeader(elapsedNanos),
-        _ -> callLeader(elapsedNanos));
+        _ -> callLeader(),
+        _ -> callLeader());
   }
 
-  /** A majority of the uploads counts, so that one bad blob node does not fail this worker. */
-  private void callLeader(List<Long> elapsedNanos) {
-    int majorityIndex = load.getBlobNodesCount() / 2;
-    if (elapsedNanos.size() <= majorityIndex) {
-      completion.complete(result.setError(uploadError));
+  private CompletableFuture<Void> sendPadding(Replica node, long value, int byteCount) {
+    ByteBuf payload =
+        endpoint
+            .getAllocator()
+            .buffer(Long.BYTES + byteCount)
+            .writeLong(value)
+            .writeZero(byteCount);
+    return endpoint
+        .call(
+            node.getAddress(),
+            Request.newBuilder().setWarmUp(Empty.getDefaultInstance()).build(),
+            payload,
+            CALL_TIMEOUT)
+        .thenAccept(reply -> reply.payload().release());
+  }
+
+  private void callLeader() {
+    if (elapsedNanosByNode.size() < getMajorityCount()) {
+      failProbe(uploadError);
       return;
     }
     long callNanos = loop.getNanoTime();
     loop.handleOutcome(
         leaderPinger.get(),
-        _ -> endRound(elapsedNanos.get(majorityIndex) + loop.getNanoTime() - callNanos),
-        failure -> completion.complete(result.setError(describeFailure(failure))));
+        _ -> endRound(loop.getNanoTime() - callNanos),
+        failure -> failProbe(describeFailure(failure)));
   }
 
-  private void endRound(long durationNanos) {
-    if (connected) {
-      result.addRoundMicros(TimeUnit.NANOSECONDS.toMicros(durationNanos));
-    }
-    connected = true;
-    int roundCount = result.getRoundMicrosCount();
-    if (roundCount == ROUND_COUNT
-        || (roundCount > 0 && loop.getNanoTime() - startNanos > MAX_DURATION_NANOS)) {
-      completion.complete(result);
+  private void endRound(long leaderCallNanos) {
+    leaderNanos.add(leaderCallNanos);
+    int timedCount = leaderNanos.size() - 1;
+    if (timedCount == ROUND_COUNT
+        || (timedCount > 0 && loop.getNanoTime() - startNanos > MAX_DURATION_NANOS)) {
+      completion.complete(createResult());
     } else {
       long dueNanos = loop.getNanoTime() + ROUND_GAP.toNanos();
       loop.schedule(ROUND_GAP, () -> startRound(dueNanos));
     }
+  }
+
+  /**
+   * The faster majority of the blob nodes counts, so that one bad one does not fail this worker.
+   */
+  private ProbeResult.Builder createResult() {
+    List<List<Long>> fastest =
+        elapsedNanosByNode.values().stream()
+            .sorted(
+                Comparator.comparingLong(
+                    rounds -> rounds.stream().skip(1).mapToLong(Long::longValue).sum()))
+            .limit(getMajorityCount())
+            .toList();
+    ProbeResult.Builder result = ProbeResult.newBuilder();
+    for (int round = 1; round < leaderNanos.size(); round++) {
+      long uploadNanos = 0;
+      for (List<Long> elapsedNanos : fastest) {
+        uploadNanos = Math.max(uploadNanos, elapsedNanos.get(round));
+      }
+      result.addRoundMicros(TimeUnit.NANOSECONDS.toMicros(uploadNanos + leaderNanos.get(round)));
+    }
+    return result;
+  }
+
+  private int getMajorityCount() {
+    return load.getBlobNodesCount() / 2 + 1;
+  }
+
+  private void failProbe(String error) {
+    completion.complete(ProbeResult.newBuilder().setError(error));
   }
 
   private static String describeFailure(Throwable failure) {
