@@ -3,6 +3,7 @@ package io.epochlog.connector.file;
 import io.epochlog.connector.file.RecordParser.Result;
 import io.epochlog.connector.text.Conventions;
 import io.epochlog.connector.text.FieldPath;
+import io.epochlog.connector.text.InputException;
 import io.epochlog.connector.text.JsonObjectParser;
 import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.Schema;
@@ -29,9 +30,14 @@ final class JsonLinesParser implements RecordParser {
     if (!lines.readLine()) {
       return Result.END_OF_FILE;
     }
-    lines.validateLine();
-    return objects.parseObject(row, lines.getBuffer(), lines.getLineStart(), lines.getLineEnd())
-        ? Result.ROW
-        : Result.BLANK;
+    try {
+      return objects.parseObject(row, lines.getBuffer(), lines.getLineStart(), lines.getLineEnd())
+          ? Result.ROW
+          : Result.BLANK;
+    } catch (InputException e) {
+      // A wrong encoding is the likelier cause, and has its own advice.
+      lines.validateLine();
+      throw e;
+    }
   }
 }

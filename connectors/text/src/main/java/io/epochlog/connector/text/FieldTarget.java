@@ -1,8 +1,11 @@
 package io.epochlog.connector.text;
 
 import com.google.common.collect.ImmutableMap;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What becomes of one value of a record, in any format. Immutable. */
@@ -65,6 +68,39 @@ public sealed interface FieldTarget {
     public @Nullable FieldTarget findField(String name) {
       FieldTarget target = findNamedField(name);
       return target == null && ignoresOthers ? IGNORED : target;
+    }
+
+    /**
+     * Like {@link #findField} for all fields of a writer's schema, each given as its name and its
+     * aliases. A target goes to one field: by its exact name, or else to the first that matches.
+     */
+    public List<@Nullable FieldTarget> matchFields(List<List<String>> namesByField) {
+      Set<FieldTarget> takenTargets = new HashSet<>();
+      namesByField.forEach(
+          spellings -> takenTargets.add(fields.getOrDefault(spellings.getFirst(), IGNORED)));
+      List<@Nullable FieldTarget> targets = new ArrayList<>();
+      for (List<String> spellings : namesByField) {
+        FieldTarget target = fields.get(spellings.getFirst());
+        for (int index = 0; target == null && index < spellings.size(); index++) {
+          FieldTarget match = findNamedField(spellings.get(index));
+          target =
+              match instanceof Ignored || (match != null && takenTargets.add(match)) ? match : null;
+        }
+        targets.add(target == null && ignoresOthers ? IGNORED : target);
+      }
+      return targets;
+    }
+
+    /** Returns the target of a map's key and adds it to {@code seenTargets}, or throws. */
+    public FieldTarget getMapEntry(String key, int entryIndex, Set<FieldTarget> seenTargets) {
+      FieldTarget target = findField(key);
+      if (target == null) {
+        throw createUnknownFieldError(key, entryIndex, /* isAmongColumns= */ false);
+      }
+      if (!seenTargets.add(target) && !(target instanceof Ignored)) {
+        throw addPath(new InputException("the map has a key twice"));
+      }
+      return target;
     }
 
     /** Returns the target of an array's element, or throws {@link InputException}. */

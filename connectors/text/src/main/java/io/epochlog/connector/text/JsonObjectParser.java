@@ -1,42 +1,29 @@
 package io.epochlog.connector.text;
 
-import com.google.common.collect.Sets;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.row.RowBuilder;
-import io.epochlog.core.schema.ColumnType.Kind;
 import io.epochlog.core.schema.Schema;
-import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.TokenStreamLocation;
 
 /**
  * Parses records that each hold one JSON object. A value's JSON type must suit its column. Not
- * thread-safe, and not usable after it has thrown.
+ * thread-safe.
  */
 public final class JsonObjectParser {
   /** Twice the limit of a row's values, which leaves room for base64, escapes and field names. */
   public static final int MAX_TEXT_BYTES = 2 * RowBatch.MAX_ROW_BYTES;
 
-  private final RangeInputStream input = new RangeInputStream();
-  private final JsonParser parser = JsonText.createParser(input);
+  private final JsonReader reader = new JsonReader();
   private final String formatAdvice;
   private final Schema schema;
   private final FieldTarget root;
-  private final ValueParser values;
+  private final JsonValueParser values;
   private final @Nullable RawValueDecoder[] decoders;
-  private final IdentityHashMap<FieldTarget, FieldCache> caches = new IdentityHashMap<>();
-  private int recordStart;
-
-  /** The previous object's names and targets by position, since most records repeat them. */
-  private record FieldCache(List<String> names, List<FieldTarget> targets, Set<FieldTarget> seen) {}
+  private final IdentityHashMap<FieldTarget.Container, JsonFieldTable> tables =
+      new IdentityHashMap<>();
 
   /** Reads a column's values in place of the usual rules. */
   public interface RawValueDecoder {
@@ -66,24 +53,10 @@ public final class JsonObjectParser {
       TimeOptions options,
       Conventions conventions,
       String formatAdvice) {
-    this(
-        schema,
-        root,
-        new ValueParser(schema, options, conventions, NumberParser.JSON),
-        new RawValueDecoder[schema.getColumnCount()],
-        formatAdvice);
-  }
-
-  private JsonObjectParser(
-      Schema schema,
-      FieldTarget root,
-      ValueParser values,
-      @Nullable RawValueDecoder[] decoders,
-      String formatAdvice) {
     this.schema = schema;
     this.root = root;
-    this.values = values;
-    this.decoders = decoders;
+    values = new JsonValueParser(reader, schema, options, conventions);
+    decoders = new RawValueDecoder[schema.getColumnCount()];
     this.formatAdvice = formatAdvice;
   }
 
@@ -93,200 +66,141 @@ public final class JsonObjectParser {
   }
 
   /**
-   * Parses the valid UTF-8 in {@code buffer[start, end)} into {@code row}, which the caller ends.
+   * Parses {@code buffer[start, end)} into {@code row}, which the caller ends.
    *
    * @return false if the text is blank
    * @throws InputException if the text is malformed or does not fit the schema
    */
   public boolean parseObject(RowBuilder row, byte[] buffer, int start, int end) {
-    if (isBlank(buffer, start, end)) {
-      return false;
-    }
-    input.beginRange(buffer, start, end);
-    recordStart = start;
+
+    reader.beginText(buffer, start, end);
     try {
-      if (parser.nextToken() != JsonToken.START_OBJECT
-          && root instanceof FieldTarget.Container container
-          && container.getElements().isEmpty()) {
-        throw new InputException(
-            "expected an object, but got %s; %s".formatted(describeValue(), formatAdvice));
+      int token = reader.peekToken();
+      if (token == JsonReader.END) {
+        return false;
       }
-      parseTarget(row, root);
-      if (!isBlank(buffer, getParserIndex(), end)) {
+      if (root instanceof FieldTarget.Container container && container.getElements().isEmpty()) {
+        if (token != '{') {
+          throw new InputException(
+              "expected an object, but got %s; %s".formatted(values.describeValue(), formatAdvice));
+        }
+        parseFields(row, container, 1);
+      } else {
+        parseTarget(row, root, 0);
+      }
+      if (reader.peekToken() != JsonReader.END) {
         throw new InputException("another value follows the object; " + formatAdvice);
       }
       return true;
-    } catch (JacksonException e) {
-      throw new InputException(describeSyntaxError(e) + "; " + formatAdvice);
+    } catch (JsonReader.SyntaxException e) {
+      throw e.toInputException(formatAdvice);
+    } finally {
+      reader.releaseText();
     }
   }
 
-  private void parseTarget(RowBuilder row, FieldTarget target) {
-    if (parser.currentToken() == JsonToken.VALUE_NULL) {
-      return;
-    }
+  private void parseTarget(RowBuilder row, FieldTarget target, int depth) {
     switch (target) {
-      case FieldTarget.Leaf(int column) -> parseColumn(row, column);
-      case FieldTarget.Container container -> parseContainer(row, container);
-      case FieldTarget.Ignored _ -> parser.skipChildren();
+      case FieldTarget.Ignored _ -> reader.skipValue(depth);
+      case FieldTarget.Container container -> parseContainer(row, container, depth + 1);
+      case FieldTarget.Leaf(int column) -> parseColumn(row, column, depth);
       case FieldTarget.Multiple(List<FieldTarget> targets) -> {
-        int start = skipRawValue();
+        int start = reader.getPosition();
         for (FieldTarget part : targets) {
-          new JsonObjectParser(schema, part, values, decoders, formatAdvice)
-              .parseObject(row, input.getBuffer(), start, getParserIndex());
+          reader.setPosition(start);
+          parseTarget(row, part, depth);
         }
       }
     }
   }
 
-  private void parseContainer(RowBuilder row, FieldTarget.Container container) {
-    if (parser.currentToken() == JsonToken.START_ARRAY && !container.getElements().isEmpty()) {
-      for (int index = 0; parser.nextToken() != JsonToken.END_ARRAY; index++) {
-        parseTarget(row, container.getElement(index));
+  private void parseContainer(RowBuilder row, FieldTarget.Container container, int depth) {
+    int token = reader.peekToken();
+    if (token == 'n') {
+      reader.readLiteral("null");
+    } else if (token != (container.getElements().isEmpty() ? '{' : '[')) {
+      throw container.createTypeError(values.describeValue());
+    } else if (token == '{') {
+      parseFields(row, container, depth);
+    } else {
+      reader.readSymbol('[');
+      if (reader.peekToken() != ']') {
+        int index = 0;
+        do {
+          parseTarget(row, container.getElement(index++), depth);
+        } while (reader.takeSymbol(','));
       }
-      return;
-    }
-    if (parser.currentToken() != JsonToken.START_OBJECT || !container.getElements().isEmpty()) {
-      throw container.createTypeError(describeValue());
-    }
-    FieldCache cache =
-        caches.computeIfAbsent(
-            container,
-            _ -> new FieldCache(new ArrayList<>(), new ArrayList<>(), Sets.newIdentityHashSet()));
-    cache.seen().clear();
-    int position = 0;
-    for (String name = parser.nextName(); name != null; name = parser.nextName(), position++) {
-      boolean isCached =
-          position < cache.names().size() && name.equals(cache.names().get(position));
-      FieldTarget target = isCached ? cache.targets().get(position) : container.findField(name);
-      if (target == null) {
-        throw container.createUnknownFieldError(
-            name, position, position > 0 || skipToKnownField(container));
-      }
-      if (position == cache.names().size() && position < container.getFields().size()) {
-        cache.names().add(name);
-        cache.targets().add(target);
-      }
-      if (!(target instanceof FieldTarget.Ignored) && !cache.seen().add(target)) {
-        throw container.addPath(new InputException("the object has a field twice"));
-      }
-      parser.nextToken();
-      parseTarget(row, target);
+      reader.readSymbol(']');
     }
   }
 
-  /** Returns whether a later field of the object has a target. */
-  private boolean skipToKnownField(FieldTarget.Container container) {
-    String name;
-    do {
-      parser.nextToken();
-      name = parser.skipChildren().nextName();
-    } while (name != null && container.findField(name) == null);
-    return name != null;
+  private void parseFields(RowBuilder row, FieldTarget.Container container, int depth) {
+    reader.readSymbol('{');
+    if (reader.peekToken() != '}') {
+      JsonFieldTable table = tables.computeIfAbsent(container, JsonFieldTable::new);
+      JsonFieldTable.Field field = table.beginObject();
+      int fieldIndex = 0;
+      do {
+        field = table.readName(reader, field);
+        if (!table.markPresent(field)) {
+          throw createDuplicateError(container, field);
+        } else if (field.column >= 0) {
+          parseColumn(row, field.column, depth);
+        } else if (field.target != null) {
+          parseTarget(row, field.target, depth);
+        } else {
+          throw container.createUnknownFieldError(
+              field.getName(), fieldIndex, fieldIndex > 0 || skipToKnownField(table, field, depth));
+        }
+        fieldIndex++;
+      } while (reader.takeSymbol(','));
+    }
+    reader.readSymbol('}');
   }
 
-  private void parseColumn(RowBuilder row, int column) {
+  private static InputException createDuplicateError(
+      FieldTarget.Container container, JsonFieldTable.Field field) {
+    return container.addPath(
+        new InputException(
+            "the object has the field \"%s\" twice; if the spellings differ, list one in ignore_fields"
+                .formatted(field.getName())));
+  }
+
+  /** Returns whether a field after {@code unknown} has a target. */
+  private boolean skipToKnownField(JsonFieldTable table, JsonFieldTable.Field unknown, int depth) {
+    reader.skipValue(depth);
+    while (reader.takeSymbol(',')) {
+      if (table.readName(reader, unknown).target != null) {
+        return true;
+      }
+      reader.skipValue(depth);
+    }
+    return false;
+  }
+
+  private void parseColumn(RowBuilder row, int column, int depth) {
     try {
       RawValueDecoder decoder = decoders[column];
-      if (decoder == null) {
-        parseValue(row, column);
-        return;
-      }
-      int start = skipRawValue();
-      if (!decoder.decodeValue(row, column, input.getBuffer(), start, getParserIndex())) {
-        new JsonObjectParser(
-                schema,
-                new FieldTarget.Leaf(column),
-                values,
-                new RawValueDecoder[decoders.length],
-                formatAdvice)
-            .parseObject(row, input.getBuffer(), start, getParserIndex());
+      if (decoder == null || !applyDecoder(decoder, row, column, depth)) {
+        values.parseValue(row, column, depth);
       }
     } catch (InputException e) {
       throw e.addField(schema.getColumn(column));
-    } catch (JacksonException e) {
-      throw new InputException(describeSyntaxError(e)).addField(schema.getColumn(column));
+    } catch (JsonReader.SyntaxException e) {
+      throw e.toInputException("").addField(schema.getColumn(column));
     }
   }
 
-  private String describeSyntaxError(JacksonException error) {
-    TokenStreamLocation location = error.getLocation();
-    int byteIndex =
-        location == null || location.getByteOffset() < 0
-            ? -1
-            : input.getBufferIndex(location.getByteOffset()) - recordStart;
-    return JsonText.describeError(error) + (byteIndex < 0 ? "" : " near byte " + (byteIndex + 1));
-  }
-
-  private void parseValue(RowBuilder row, int column) {
-    JsonToken token = parser.currentToken();
-    Kind kind = schema.getColumn(column).type().kind();
-
-    if (kind == Kind.JSON) {
-      int start = skipRawValue();
-      row.setBytes(column, input.getBuffer(), start, getParserIndex() - start);
-    } else if (acceptsToken(kind, token)) {
-      values.parseValue(
-          row,
-          column,
-          parser.getStringCharacters(),
-          parser.getStringOffset(),
-          parser.getStringLength());
-    } else {
-      throw new InputException("got " + describeValue() + ", which has another JSON type");
+  private boolean applyDecoder(RawValueDecoder decoder, RowBuilder row, int column, int depth) {
+    if (reader.peekToken() == 'n') {
+      return false;
     }
-  }
-
-  private boolean acceptsToken(Kind kind, JsonToken token) {
-    boolean isString = token == JsonToken.VALUE_STRING;
-    return switch (kind) {
-      case BOOLEAN -> token.isBoolean();
-      case INT8, INT16, INT32, INT64 -> token.isNumeric();
-      case FLOAT32, FLOAT64 ->
-          token.isNumeric() || (isString && NumberParser.isNonFinite(parser.getString()));
-      case DECIMAL, TIMESTAMP -> token.isNumeric() || isString;
-      case STRING, BYTES, UUID, DATE, JSON -> isString;
-    };
-  }
-
-  /** Moves past the current value, and returns the index at which it starts. */
-  private int skipRawValue() {
-    int start = input.getBufferIndex(parser.currentTokenLocation().getByteOffset());
-    int depth =
-        parser.streamReadContext().getNestingDepth()
-            - (parser.currentToken().isStructStart() ? 1 : 0);
-    while (!parser.isNaN() && parser.streamReadContext().getNestingDepth() > depth) {
-      parser.nextToken();
+    int start = reader.getPosition();
+    reader.skipValue(depth);
+    if (decoder.decodeValue(row, column, reader.getData(), start, reader.getPosition())) {
+      return true;
     }
-    if (parser.isNaN()) {
-      throw InputException.createMismatch("standard JSON");
-    }
-    parser.finishToken();
-    return start;
-  }
-
-  private int getParserIndex() {
-    return input.getBufferIndex(parser.currentLocation().getByteOffset());
-  }
-
-  private static boolean isBlank(byte[] buffer, int start, int end) {
-    for (int index = start; index < end; index++) {
-      byte value = buffer[index];
-      if (value != ' ' && value != '\t' && value != '\n' && value != '\r') {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private String describeValue() {
-    return switch (parser.currentToken()) {
-      case START_OBJECT -> "an object";
-      case START_ARRAY -> "an array";
-      case VALUE_STRING -> "a string";
-      case VALUE_TRUE, VALUE_FALSE -> "a boolean";
-      case VALUE_NULL -> "null";
-      default -> "a number";
-    };
+    reader.setPosition(start);
+    return false;
   }
 }

@@ -1,5 +1,6 @@
 package io.epochlog.connector.text;
 
+import com.google.common.primitives.Longs;
 import java.math.BigDecimal;
 import java.util.Objects;
 import java.util.Optional;
@@ -16,7 +17,9 @@ public final class NumberParser {
   /** Any number of this many digits fits a long. */
   static final int MAX_FAST_DIGIT_COUNT = 18;
 
-  private static final long MAX_EXACT_FLOAT32 = 1L << 24;
+  /** The bits of a float64 that a float32 lacks. */
+  private static final long EXTRA_BITS_MASK = (1L << 29) - 1;
+
   private static final long MAX_EXACT_FLOAT64 = 1L << 53;
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> 10 * power).limit(MAX_FAST_DIGIT_COUNT + 1).toArray();
@@ -62,14 +65,50 @@ public final class NumberParser {
     return NON_FINITE_PATTERN.matcher(text).matches();
   }
 
-  long parseInteger(char[] text, int start, int end) {
+  /** Returns ten to {@code exponent}, which is 0 to 18. */
+  static long getPowerOfTen(int exponent) {
+    return POWERS_OF_TEN[exponent];
+  }
+
+  /**
+   * Returns a value whose cast is the float32 or float64 nearest to {@code significand} times ten
+   * to {@code exponent}, or NaN if one division does not give it.
+   */
+  static double roundDecimal(long significand, int exponent, boolean isFloat32) {
+    if (significand <= -MAX_EXACT_FLOAT64
+        || significand >= MAX_EXACT_FLOAT64
+        || exponent > 0
+        || exponent < -MAX_FAST_DIGIT_COUNT) {
+      return Double.NaN;
+    }
+    // Both operands are exact, so the division rounds once. The cast to float32 rounds again, which
+    // can err only if the quotient lies exactly between two float32 values.
+    double value = (double) significand / (double) POWERS_OF_TEN[-exponent];
+    boolean isMidpoint =
+        (Double.doubleToRawLongBits(value) & EXTRA_BITS_MASK) == (EXTRA_BITS_MASK + 1) / 2;
+    return isFloat32 && isMidpoint ? Double.NaN : value;
+  }
+
+  /** Parses a number in JSON's syntax, or returns NaN if it may overflow or underflow. */
+  static double parsePlainFloating(byte[] text, int start, int end, boolean isFloat32) {
+    String number = ValueParser.decodeText(text, start, end);
+    double value =
+        isFloat32 ? NumberInput.parseFloat(number, true) : NumberInput.parseDouble(number, true);
+    return value != 0 && Double.isFinite(value) ? value : Double.NaN;
+  }
+
+  long parseInteger(byte[] text, int start, int end) {
     boolean negative = text[start] == '-';
     long magnitude = ValueParser.parseDigits(text, negative ? start + 1 : start, end);
     if (magnitude >= 0) {
       return negative ? -magnitude : magnitude;
     }
-    String number = new String(text, start, end - start);
+    String number = ValueParser.decodeText(text, start, end);
     try {
+      Long plainValue = Longs.tryParse(number);
+      if (plainValue != null) {
+        return plainValue;
+      }
       // In an integer column, 1.000 is as likely a thousand as one.
       return new BigDecimal(normalizeNumber(number, false)).longValueExact();
     } catch (ArithmeticException | NumberFormatException e) {
@@ -78,7 +117,7 @@ public final class NumberParser {
   }
 
   /** Returns a short plain number times 10 to the {@code scale} if that is whole, or NOT_PLAIN. */
-  long parseUnscaled(char[] text, int start, int end, int scale) {
+  long parseUnscaled(byte[] text, int start, int end, int scale) {
     int digitStart = text[start] == '-' ? start + 1 : start;
     int pointIndex = findPoint(text, digitStart, end);
     int fractionLength = Math.max(0, end - pointIndex - 1);
@@ -97,11 +136,11 @@ public final class NumberParser {
     return digitStart > start ? -magnitude : magnitude;
   }
 
-  BigDecimal parseDecimal(char[] text, int start, int end) {
+  BigDecimal parseDecimal(byte[] text, int start, int end) {
     if (isPlainNumber(text, start, end)) {
-      return new BigDecimal(text, start, end - start);
+      return new BigDecimal(ValueParser.decodeText(text, start, end));
     }
-    String number = new String(text, start, end - start);
+    String number = ValueParser.decodeText(text, start, end);
     try {
       return new BigDecimal(normalizeNumber(number, defaultsToPoint));
     } catch (NumberFormatException e) {
@@ -110,27 +149,21 @@ public final class NumberParser {
   }
 
   /** Returns the nearest float32 or float64, and refuses overflow and underflow to zero. */
-  double parseFloating(char[] text, int start, int end, boolean isFloat32) {
+  double parseFloating(byte[] text, int start, int end, boolean isFloat32) {
     int pointIndex = findPoint(text, start, end);
     int scale = Math.max(0, end - pointIndex - 1);
     long unscaled = parseUnscaled(text, start, end, scale);
-    long limit = isFloat32 ? MAX_EXACT_FLOAT32 : MAX_EXACT_FLOAT64;
-    if (unscaled != 0 && unscaled > -limit && unscaled < limit && POWERS_OF_TEN[scale] < limit) {
-      // Both operands are exact, so the division rounds once.
-      return isFloat32
-          ? (float) unscaled / (float) POWERS_OF_TEN[scale]
-          : (double) unscaled / (double) POWERS_OF_TEN[scale];
+    if (unscaled == 0) {
+      return text[start] == '-' ? -0.0 : 0.0;
     }
-    if (isPlainNumber(text, start, end)) {
-      double value =
-          isFloat32
-              ? NumberInput.parseFloat(text, start, end - start, true)
-              : NumberInput.parseDouble(text, start, end - start, true);
-      if (value != 0 && Double.isFinite(value)) {
-        return value;
-      }
+    double plainValue = roundDecimal(unscaled, -scale, isFloat32);
+    if (Double.isNaN(plainValue) && isPlainNumber(text, start, end)) {
+      plainValue = parsePlainFloating(text, start, end, isFloat32);
     }
-    String number = new String(text, start, end - start);
+    if (!Double.isNaN(plainValue)) {
+      return plainValue;
+    }
+    String number = ValueParser.decodeText(text, start, end);
     if (isNonFinite(number)) {
       double infinity = text[start] == '-' ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
       return number.equalsIgnoreCase("nan") ? Double.NaN : infinity;
@@ -144,7 +177,7 @@ public final class NumberParser {
   }
 
   /** Returns the index of the first decimal point, or {@code end}. */
-  private static int findPoint(char[] text, int start, int end) {
+  private static int findPoint(byte[] text, int start, int end) {
     int index = start;
     while (index < end && text[index] != '.') {
       index++;
@@ -153,7 +186,7 @@ public final class NumberParser {
   }
 
   /** Returns whether the text is digits with at most a minus sign and a decimal point. */
-  private boolean isPlainNumber(char[] text, int start, int end) {
+  private boolean isPlainNumber(byte[] text, int start, int end) {
     int digitCount = 0;
     boolean allowsPoint = hasDecimalPoint();
     for (int index = text[start] == '-' ? start + 1 : start; index < end; index++) {

@@ -19,6 +19,15 @@ final class NumericTimestamps {
 
   private NumericTimestamps() {}
 
+  /** Like {@link #parseEpochMicros}, and without allocation for a usual value. */
+  static long convertCount(long count, String columnName, TimeOptions options) {
+    TimestampUnit columnUnit = options.unitsByColumn().get(columnName);
+    TimestampUnit unit = columnUnit != null ? columnUnit : options.timestampUnit();
+    return unit != null && (columnUnit != null || isUsual(count * unit.getMicrosPerUnit()))
+        ? options.convertToMicros(count, unit)
+        : parseEpochMicros(Long.toString(count), columnName, options);
+  }
+
   static long parseEpochMicros(String text, String columnName, TimeOptions options) {
     TimestampUnit columnUnit = options.unitsByColumn().get(columnName);
     TimestampUnit unit = columnUnit != null ? columnUnit : options.timestampUnit();
@@ -56,7 +65,11 @@ final class NumericTimestamps {
   }
 
   private static boolean isUsual(BigDecimal micros) {
-    double magnitude = Math.abs(micros.doubleValue());
+    return isUsual(micros.doubleValue());
+  }
+
+  private static boolean isUsual(double micros) {
+    double magnitude = Math.abs(micros);
     return magnitude >= MIN_USUAL_MICROS && magnitude < MAX_USUAL_MICROS;
   }
 

@@ -48,11 +48,15 @@ public record TimeOptions(
     NANOSECONDS(-3);
 
     private final int exponent;
-    private final long microsPerUnit;
+    private final double microsPerUnit;
 
     TimestampUnit(int exponent) {
       this.exponent = exponent;
-      microsPerUnit = BigDecimal.ONE.scaleByPowerOfTen(exponent).longValue();
+      microsPerUnit = BigDecimal.ONE.scaleByPowerOfTen(exponent).doubleValue();
+    }
+
+    double getMicrosPerUnit() {
+      return microsPerUnit;
     }
 
     BigDecimal convertToMicros(BigDecimal count) {
@@ -87,7 +91,7 @@ public record TimeOptions(
       return Math.floorDiv(count, 1000);
     }
     try {
-      return Math.multiplyExact(count, unit.microsPerUnit);
+      return Math.multiplyExact(count, (long) unit.microsPerUnit);
     } catch (ArithmeticException e) {
       throw InputException.createMismatch("whole microseconds within 64 bits");
     }

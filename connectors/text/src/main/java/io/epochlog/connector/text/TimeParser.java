@@ -2,6 +2,7 @@ package io.epochlog.connector.text;
 
 import com.google.common.base.Strings;
 import io.epochlog.connector.text.TimeOptions.DateOrder;
+import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -50,7 +51,7 @@ final class TimeParser {
   private final Conventions conventions;
 
   /** The latest ISO date, since consecutive rows mostly share one. */
-  private final char[] previousDateText = "1970-01-01".toCharArray();
+  private final byte[] previousDateText = "1970-01-01".getBytes(StandardCharsets.UTF_8);
 
   private long previousEpochDay;
 
@@ -63,12 +64,12 @@ final class TimeParser {
     this.options = options;
   }
 
-  long parseEpochDay(char[] text, int start, int end) {
+  long parseEpochDay(byte[] text, int start, int end) {
     long epochDay = end - start == ISO_DATE_LENGTH ? parseIsoDate(text, start) : NOT_ISO;
     if (epochDay != NOT_ISO) {
       return epochDay;
     }
-    String value = new String(text, start, end - start);
+    String value = ValueParser.decodeText(text, start, end);
     DateTime parsed = parseDateTime(value, "a date such as 2026-03-31");
     if (!parsed.local().toLocalTime().equals(LocalTime.MIDNIGHT) || parsed.truncated()) {
       throw InputException.createMismatch("a date without a time of day");
@@ -76,12 +77,21 @@ final class TimeParser {
     return parsed.local().toLocalDate().toEpochDay();
   }
 
-  long parseEpochMicros(String columnName, char[] text, int start, int end) {
+  /** Converts a count of the column's unit since 1970. */
+  long convertCount(String columnName, long count) {
+    return NumericTimestamps.convertCount(count, columnName, options);
+  }
+
+  long parseEpochMicros(String columnName, byte[] text, int start, int end) {
     long micros = parseIsoTimestamp(text, start, end);
     if (micros != NOT_ISO) {
       return micros;
     }
-    String value = new String(text, start, end - start);
+    long count = ValueParser.parseDigits(text, start, end);
+    if (count >= 0) {
+      return convertCount(columnName, count);
+    }
+    String value = ValueParser.decodeText(text, start, end);
     if (NUMBER_PATTERN.matcher(value).matches()) {
       return NumericTimestamps.parseEpochMicros(value, columnName, options);
     }
@@ -120,7 +130,7 @@ final class TimeParser {
     return offsets.getFirst();
   }
 
-  private long parseIsoDate(char[] text, int start) {
+  private long parseIsoDate(byte[] text, int start) {
     if (!Arrays.equals(
         text, start, start + ISO_DATE_LENGTH, previousDateText, 0, ISO_DATE_LENGTH)) {
       previousEpochDay = computeEpochDay(text, start);
@@ -129,7 +139,7 @@ final class TimeParser {
     return previousEpochDay;
   }
 
-  private static long computeEpochDay(char[] text, int start) {
+  private static long computeEpochDay(byte[] text, int start) {
     int year = (int) ValueParser.parseDigits(text, start, start + 4);
     int month = (int) ValueParser.parseDigits(text, start + 5, start + 7);
     int day = (int) ValueParser.parseDigits(text, start + 8, start + 10);
@@ -144,7 +154,7 @@ final class TimeParser {
   }
 
   /** Parses yyyy-MM-ddTHH:mm:ss, an optional fraction, and Z, +HH:mm or, in UTC, no offset. */
-  private long parseIsoTimestamp(char[] text, int start, int end) {
+  private long parseIsoTimestamp(byte[] text, int start, int end) {
     int secondsEnd = start + ISO_SECONDS_LENGTH;
     if (end < secondsEnd || (text[start + 10] != 'T' && text[start + 10] != ' ')) {
       return NOT_ISO;
@@ -172,7 +182,7 @@ final class TimeParser {
   }
 
   /** Returns HH:mm in minutes, or -1. */
-  private static long parseHoursAndMinutes(char[] text, int start) {
+  private static long parseHoursAndMinutes(byte[] text, int start) {
     long hours = ValueParser.parseDigits(text, start, start + 2);
     long minutes = ValueParser.parseDigits(text, start + 3, start + 5);
     boolean isValid =
@@ -181,7 +191,7 @@ final class TimeParser {
   }
 
   /** Returns an empty text, or a point and up to six digits, in microseconds; otherwise below 0. */
-  private static long parseFraction(char[] text, int start, int end) {
+  private static long parseFraction(byte[] text, int start, int end) {
     if (start == end) {
       return 0;
     }

@@ -1,6 +1,7 @@
 package io.epochlog.connector.text;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.Column;
@@ -24,7 +25,7 @@ public final class ValueParser {
   private static final String[] TRUE_WORDS = {"true", "t", "1", "yes", "y", "on"};
   private static final String[] FALSE_WORDS = {"false", "f", "0", "no", "n", "off"};
 
-  /** The value of each ASCII character as a hexadecimal digit, or -1. */
+  /** The value of each byte as a hexadecimal digit, or -1. */
   private static final byte[] HEX_VALUES = createHexValues();
 
   private final String[] names;
@@ -73,7 +74,7 @@ public final class ValueParser {
   }
 
   /** Returns the value of up to 18 ASCII digits, or -1 if there is none or another character. */
-  static long parseDigits(char[] text, int start, int end) {
+  static long parseDigits(byte[] text, int start, int end) {
     long value = 0;
     for (int index = start; index < end; index++) {
       int digit = text[index] - '0';
@@ -87,39 +88,76 @@ public final class ValueParser {
 
   /** Sets {@code column} of {@code row}, or throws {@link InputException}. */
   public void parseValue(RowBuilder row, int column, char[] text, int offset, int length) {
-    switch (types[column].kind()) {
-      case STRING -> setText(row, column, text, offset, length);
-      case BYTES -> row.setBytes(column, parseBytes(new String(text, offset, length).strip()));
-      case JSON -> {
-        JsonText.validateValue(text, offset, length);
-        setText(row, column, text, offset, length);
+    if (length > asciiBytes.length && length <= MAX_BUFFERED_TEXT_LENGTH) {
+      asciiBytes = new byte[Math.max(length, 2 * asciiBytes.length)];
+    }
+    if (length <= asciiBytes.length) {
+      int allBits = 0;
+      for (int index = 0; index < length; index++) {
+        allBits |= text[offset + index];
+        asciiBytes[index] = (byte) text[offset + index];
       }
-      default -> {
-        int start = skipLeadingSpaces(text, offset, offset + length);
-        int end = skipTrailingSpaces(text, start, offset + length);
-        if (start == end || length > MAX_SCALAR_LENGTH) {
-          throw InputException.createMismatch("1 to " + MAX_SCALAR_LENGTH + " characters");
-        }
-        parseScalar(row, column, text, start, end);
+      if (allBits <= 0x7f) {
+        parseValidText(row, column, asciiBytes, 0, length);
+        return;
       }
     }
+    byte[] utf8 = new String(text, offset, length).getBytes(StandardCharsets.UTF_8);
+    parseValidText(row, column, utf8, 0, utf8.length);
   }
 
   /** Like the other overload, for the bytes {@code utf8[start, end)}, which it validates. */
   public void parseValue(RowBuilder row, int column, byte[] utf8, int start, int end) {
-    int length = end - start;
-    if (!Utf8.isWellFormed(utf8, start, length)) {
+    if (!Utf8.isWellFormed(utf8, start, end - start)) {
       throw InputException.createMismatch("UTF-8 text");
     }
-    if (types[column].kind() == ColumnType.Kind.STRING) {
-      row.setBytes(column, utf8, start, length);
-    } else {
-      char[] text = new String(utf8, start, length, StandardCharsets.UTF_8).toCharArray();
-      parseValue(row, column, text, 0, text.length);
+    parseValidText(row, column, utf8, start, end);
+  }
+
+  /** Sets a timestamp column to {@code count} of its {@code timestamp_unit} since 1970. */
+  public void setNumericTimestamp(RowBuilder row, int column, long count) {
+    row.setLong(column, times.convertCount(names[column], count));
+  }
+
+  static String decodeText(byte[] utf8, int start, int end) {
+    return new String(utf8, start, end - start, StandardCharsets.UTF_8);
+  }
+
+  /** Sets {@code column} from valid UTF-8. */
+  void parseValidText(RowBuilder row, int column, byte[] utf8, int start, int end) {
+    switch (types[column].kind()) {
+      case STRING -> row.setBytes(column, utf8, start, end - start);
+      case BYTES -> row.setBytes(column, parseBytes(decodeText(utf8, start, end).strip()));
+      case JSON -> {
+        JsonText.validateValue(utf8, start, end);
+        row.setBytes(column, utf8, start, end - start);
+      }
+      default -> {
+        if (start < end
+            && end - start <= MAX_SCALAR_LENGTH
+            && utf8[start] > ' '
+            && utf8[end - 1] > ' ') {
+          parseScalar(row, column, utf8, start, end);
+        } else {
+          byte[] trimmed = trimScalar(utf8, start, end);
+          parseScalar(row, column, trimmed, 0, trimmed.length);
+        }
+      }
     }
   }
 
-  private void parseScalar(RowBuilder row, int column, char[] text, int start, int end) {
+  private static byte[] trimScalar(byte[] utf8, int start, int end) {
+    String trimmed =
+        end - start > MAX_SCALAR_LENGTH
+            ? ""
+            : CharMatcher.forPredicate(ValueParser::isSpace).trimFrom(decodeText(utf8, start, end));
+    if (trimmed.isEmpty()) {
+      throw InputException.createMismatch("1 to " + MAX_SCALAR_LENGTH + " characters");
+    }
+    return trimmed.getBytes(StandardCharsets.UTF_8);
+  }
+
+  private void parseScalar(RowBuilder row, int column, byte[] text, int start, int end) {
     switch (types[column].kind()) {
       case BOOLEAN -> row.setBoolean(column, parseBoolean(text, start, end));
       case FLOAT32 -> row.setFloat(column, (float) numbers.parseFloating(text, start, end, true));
@@ -133,25 +171,7 @@ public final class ValueParser {
     }
   }
 
-  private void setText(RowBuilder row, int column, char[] text, int offset, int length) {
-    if (length > asciiBytes.length && length <= MAX_BUFFERED_TEXT_LENGTH) {
-      asciiBytes = new byte[Math.max(length, 2 * asciiBytes.length)];
-    }
-    if (length <= asciiBytes.length) {
-      int allBits = 0;
-      for (int index = 0; index < length; index++) {
-        allBits |= text[offset + index];
-        asciiBytes[index] = (byte) text[offset + index];
-      }
-      if (allBits <= 0x7f) {
-        row.setBytes(column, asciiBytes, 0, length);
-        return;
-      }
-    }
-    row.setString(column, new String(text, offset, length));
-  }
-
-  private static boolean parseBoolean(char[] text, int start, int end) {
+  private static boolean parseBoolean(byte[] text, int start, int end) {
     for (int index = 0; index < TRUE_WORDS.length; index++) {
       if (matchesWord(text, start, end, TRUE_WORDS[index])) {
         return true;
@@ -163,10 +183,10 @@ public final class ValueParser {
     throw InputException.createMismatch("true or false");
   }
 
-  private static boolean matchesWord(char[] text, int start, int end, String lowercaseWord) {
+  private static boolean matchesWord(byte[] text, int start, int end, String lowercaseWord) {
     boolean matches = end - start == lowercaseWord.length();
     for (int index = start; matches && index < end; index++) {
-      matches = Ascii.toLowerCase(text[index]) == lowercaseWord.charAt(index - start);
+      matches = Ascii.toLowerCase((char) text[index]) == lowercaseWord.charAt(index - start);
     }
     return matches;
   }
@@ -181,7 +201,7 @@ public final class ValueParser {
     }
   }
 
-  private void setDecimal(RowBuilder row, int column, char[] text, int start, int end) {
+  private void setDecimal(RowBuilder row, int column, byte[] text, int start, int end) {
     long unscaled = numbers.parseUnscaled(text, start, end, types[column].scale());
     if (unscaled == NumberParser.NOT_PLAIN) {
       row.setDecimal(column, numbers.parseDecimal(text, start, end));
@@ -191,7 +211,7 @@ public final class ValueParser {
   }
 
   /** Accepts 32 hexadecimal digits, with or without the four hyphens and surrounding braces. */
-  private static void setUuid(RowBuilder row, int column, char[] text, int start, int end) {
+  private static void setUuid(RowBuilder row, int column, byte[] text, int start, int end) {
     int braceCount = text[start] == '{' && text[end - 1] == '}' ? 1 : 0;
     int first = start + braceCount;
     int length = end - start - 2 * braceCount;
@@ -217,17 +237,16 @@ public final class ValueParser {
   }
 
   /** Returns the value of up to 15 hexadecimal digits, or below 0 if one is another character. */
-  private static long parseHexDigits(char[] text, int start, int digitCount) {
+  static long parseHexDigits(byte[] text, int start, int digitCount) {
     long value = 0;
     for (int index = start; index < start + digitCount; index++) {
-      char character = text[index];
-      value = (value << 4) | (character < HEX_VALUES.length ? HEX_VALUES[character] : -1);
+      value = (value << 4) | HEX_VALUES[text[index] & 0xff];
     }
     return value;
   }
 
   private static byte[] createHexValues() {
-    byte[] values = new byte[128];
+    byte[] values = new byte[256];
     for (int character = 0; character < values.length; character++) {
       values[character] = (byte) Character.digit(character, 16);
     }
