@@ -29,6 +29,7 @@ import io.epochlog.simulation.model.Draws;
 import io.epochlog.simulation.model.SimulatedJob;
 import io.epochlog.simulation.model.SimulatedSource;
 import io.epochlog.simulation.model.World;
+import io.epochlog.simulation.raft.RaftSimulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,7 +102,11 @@ final class Simulation {
     FakeCluster clock = world.getCluster();
     CURRENT_CLOCK.set(clock);
     try {
-      new Simulation(world, seed < 0, Math.abs(seed) >= FIRST_SMALL_DISK_SEED).runPhases();
+      if (seed >= RaftSimulation.FIRST_SEED) {
+        RaftSimulation.runSeed(world);
+      } else {
+        new Simulation(world, seed < 0, Math.abs(seed) >= FIRST_SMALL_DISK_SEED).runPhases();
+      }
     } catch (RuntimeException | Error failure) {
       world.recordViolation("a task threw " + Throwables.getStackTraceAsString(failure));
     } finally {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.epochlog.simulation.model.Coverage;
+import io.epochlog.simulation.raft.RaftSimulation;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
   private static final int SEED_COUNT = 600;
   private static final int EXTERNAL_SEED_COUNT = 200;
+  private static final int RAFT_SEED_COUNT = 100;
   private static final int SMALL_DISK_SEED_COUNT = 50;
   private static final int REPLAYED_SEED_COUNT = 30;
 
@@ -24,6 +26,8 @@ class SimulationTest {
         Streams.concat(
                 LongStream.rangeClosed(1, SEED_COUNT),
                 LongStream.rangeClosed(-EXTERNAL_SEED_COUNT, -1),
+                LongStream.range(0, RAFT_SEED_COUNT)
+                    .map(index -> RaftSimulation.FIRST_SEED + index),
                 LongStream.range(0, SMALL_DISK_SEED_COUNT)
                     .map(index -> Simulation.FIRST_SMALL_DISK_SEED + index)
                     .flatMap(seed -> LongStream.of(seed, -seed)))
@@ -53,6 +57,7 @@ class SimulationTest {
     for (SeedResult result :
         Iterables.concat(
             results.subList(0, REPLAYED_SEED_COUNT),
+            List.of(results.get(SEED_COUNT + EXTERNAL_SEED_COUNT)),
             results.subList(SEED_COUNT, SEED_COUNT + REPLAYED_SEED_COUNT))) {
       assertThat(Simulation.runSeed(result.seed())).isEqualTo(result);
     }

@@ -162,6 +162,17 @@ public final class GroupMonitor {
     return LeadershipPolicy.chooseSuccessor(listConnectedPeers()).map(NodeId::new);
   }
 
+  /**
+   * Returns how long a candidate waits for a vote. After a split vote it waits this long for a
+   * member whose disk has stalled, so the timeout is short at first and doubles with each election.
+   */
+  public synchronized Duration getVoteTimeout() {
+    MemberState state = engine.readState();
+    int failedElectionCount = Math.clamp(state.term() - state.lastEntry().getTerm() - 1, 0, 3);
+    return Duration.ofNanos(getTimeoutNanos() << failedElectionCount)
+        .plusMillis(3L * ownReport.getDiskDelay().getPeakMs());
+  }
+
   /** Returns the last report of {@code peer}, if the link works in both directions. */
   synchronized Optional<MemberReport> findReport(NodeId peer) {
     return Optional.of(getSession(peer)).filter(this::isConnected).map(PeerSession::getReport);
@@ -258,6 +269,7 @@ public final class GroupMonitor {
     } else if (report.getCandidate()
         || loop.getNanoTime() - termChangeNanos >= electionTimeoutNanos) {
       // A new term shows an election in progress, which gets one timeout to finish.
+      members.set(0, report.setNomineeId(membership.self().value()).build());
       members.set(0, report.setNomineeId(nominateMember(members)).build());
     }
     ownReport = members.getFirst();
@@ -271,17 +283,11 @@ public final class GroupMonitor {
         members.stream()
             .anyMatch(member -> member.hasMove() && member.getState().getTerm() == term);
     List<MemberReport> voters =
-        members.stream()
-            .filter(
-                member ->
-                    resigned
-                        || member.getMemberId().equals(self)
-                        || !member.getNomineeId().isEmpty())
-            .toList();
+        members.stream().filter(member -> resigned || !member.getNomineeId().isEmpty()).toList();
     Optional<String> nominee =
         LeadershipPolicy.chooseNominee(voters, membership.getMajorityCount());
     long nominationCount =
-        1 + voters.stream().filter(voter -> voter.getNomineeId().equals(self)).count();
+        voters.stream().filter(voter -> voter.getNomineeId().equals(self)).count();
     if (nominee.equals(Optional.of(self))
         && nominationCount >= membership.getMajorityCount()
         && loop.getNanoTime() - electionStartNanos >= electionTimeoutNanos) {

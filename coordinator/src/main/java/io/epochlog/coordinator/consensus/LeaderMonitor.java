@@ -7,6 +7,7 @@ import io.epochlog.rpc.proto.MemberReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -66,13 +67,22 @@ final class LeaderMonitor {
     }
     if (nowNanos >= nextEvidenceNanos) {
       nextEvidenceNanos = nowNanos + EVIDENCE_INTERVAL_NANOS;
-      evidenceByMemberId.clear();
-      for (MemberReport member : members) {
-        LeadershipPolicy.findEvidence(member, members, survey.getResult())
-            .ifPresent(evidence -> evidenceByMemberId.put(member.getMemberId(), evidence));
-      }
+      updateEvidence(members);
     }
     return move != null;
+  }
+
+  private void updateEvidence(List<MemberReport> members) {
+    Set<String> previousIds = Set.copyOf(evidenceByMemberId.keySet());
+    evidenceByMemberId.clear();
+    for (MemberReport member : members) {
+      Optional<String> evidence =
+          LeadershipPolicy.findEvidence(member, members, survey.getResult());
+      evidence.ifPresent(text -> evidenceByMemberId.put(member.getMemberId(), text));
+      if (evidence.isPresent() && !previousIds.contains(member.getMemberId())) {
+        LOG.info("{} is degraded: {}", member.getMemberId(), evidence.get());
+      }
+    }
   }
 
   private void startMove(MemberReport leader, LeadershipMove decided) {

@@ -118,7 +118,10 @@ final class LeadershipPolicy {
         .filter(member -> acceptsLog(member, member))
         .filter(
             member ->
-                voters.stream().filter(voter -> acceptsLog(voter, member)).count() >= majorityCount)
+                // Until a successor has nominated, its report may predate the last entry.
+                (member.getNomineeId().isEmpty() && successorIds.contains(member.getMemberId()))
+                    || voters.stream().filter(voter -> acceptsLog(voter, member)).count()
+                        >= majorityCount)
         .min(
             Comparator.comparing((MemberReport member) -> !member.getCandidate())
                 .thenComparing(member -> !successorIds.contains(member.getMemberId()))
@@ -204,6 +207,14 @@ final class LeadershipPolicy {
 
   /** Describes the nodes that {@code memberId} lacks, if another member reaches clearly more. */
   static Optional<String> findMissingNodes(String memberId, List<MemberReport> survey) {
+    if (survey.stream()
+        .anyMatch(
+            member ->
+                member.getState().getLeader()
+                    && member.getNetworkDelay().getPeakMs() >= 2 * MIN_DELAY_MILLIS)) {
+      // That leader had outdated counts of its followers.
+      return Optional.empty();
+    }
     return survey.stream()
         .filter(member -> member.getMemberId().equals(memberId))
         .flatMap(

@@ -21,7 +21,8 @@ public record MemberState(
         convertPosition(message.getCommittedEntry()));
   }
 
-  RaftMemberState toMessage() {
+  /** Returns the state as it is sent. */
+  public RaftMemberState toMessage() {
     return RaftMemberState.newBuilder()
         .setTerm(term)
         .setLeader(leader)

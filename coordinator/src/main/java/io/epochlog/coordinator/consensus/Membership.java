@@ -31,7 +31,7 @@ public record Membership(NodeId self, ImmutableSortedMap<NodeId, String> address
   }
 
   /** Returns every member except this one. */
-  List<NodeId> getPeers() {
+  public List<NodeId> getPeers() {
     return addresses.keySet().stream().filter(member -> !member.equals(self)).toList();
   }
 

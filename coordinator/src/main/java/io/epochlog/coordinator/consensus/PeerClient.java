@@ -54,11 +54,12 @@ final class PeerClient {
   }
 
   /** Sends a Ratis message and blocks until the reply. Must not be called on a loop. */
-  PeerReply callPeer(NodeId peer, RaftRequest.Builder request, MessageLite message)
+  PeerReply callPeer(
+      NodeId peer, RaftRequest.Builder request, MessageLite message, Duration minTimeout)
       throws IOException {
     byte[] payload = message.toByteArray();
-    // Four seconds for the peer's fsyncs, and one more for each MiB.
-    Duration timeout = Duration.ofMillis(4000 + payload.length / 1024);
+    // One more second for each MiB.
+    Duration timeout = minTimeout.plusMillis(payload.length / 1024);
     CompletableFuture<PeerReply> reply =
         CompletableFuture.supplyAsync(
                 () -> sendRequest(peer, request, payload, timeout), endpoint.getLoop())

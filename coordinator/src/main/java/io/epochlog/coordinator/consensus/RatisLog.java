@@ -108,7 +108,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
             ratisPeers,
             context.voteGuard(),
             snapshots,
-            peer -> monitor.findReport(peer).isPresent(),
+            monitor::getVoteTimeout,
             stopSignal::reportFailure);
     member =
         new RaftMember(

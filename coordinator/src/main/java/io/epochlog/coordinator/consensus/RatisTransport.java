@@ -14,7 +14,7 @@ import java.util.Collection;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -45,10 +45,13 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 final class RatisTransport implements ServerFactory, RaftServerRpc {
   private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofMillis(250);
 
+  /** Covers the several fsyncs that starting a log segment takes. */
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(4);
+
   private final PeerClient peers;
   private final VoteGuard voteGuard;
   private final SnapshotStore snapshots;
-  private final Predicate<NodeId> isConnected;
+  private final Supplier<Duration> voteTimeout;
   private final Consumer<Throwable> onFailure;
   private final ImmutableMap<NodeId, FollowerLink> links;
 
@@ -57,9 +60,9 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
       PeerClient peers,
       VoteGuard voteGuard,
       SnapshotStore snapshots,
-      Predicate<NodeId> isConnected,
+      Supplier<Duration> voteTimeout,
       Consumer<Throwable> onFailure) {
-    this.isConnected = isConnected;
+    this.voteTimeout = voteTimeout;
     this.peers = peers;
     this.voteGuard = voteGuard;
     this.snapshots = snapshots;
@@ -78,15 +81,11 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
       throw new IOException("this member has not caught up, so it is not a candidate");
     }
     NodeId peer = getReceiver(request.getServerRequest());
-    if (!request.getPreVote() && !isConnected.test(peer)) {
-      // After a split vote, the candidate would wait for this reply before it tries again.
-      throw new IOException(peer + " is not connected");
-    }
     RaftRequest.Builder header = peers.createRequest(RaftRequest.Kind.REQUEST_VOTE);
     if (!request.getPreVote()) {
       header.setVoteToken(voteGuard.getElectionToken(peer, request.getCandidateTerm()));
     }
-    PeerClient.PeerReply reply = peers.callPeer(peer, header, request);
+    PeerClient.PeerReply reply = peers.callPeer(peer, header, request, voteTimeout.get());
     voteGuard.recordPeerToken(peer, reply.response().getVoteToken());
     // Ratis ignores the vote of a member whose last entry shows an empty log. VoteGuard has made
     // that vote safe, and without it one intact member could never refill two empty ones.
@@ -137,7 +136,9 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
       throws IOException {
     RaftRequest.Builder header = peers.createRequest(RaftRequest.Kind.START_LEADER_ELECTION);
     return StartLeaderElectionReplyProto.parseFrom(
-        peers.callPeer(getReceiver(request.getServerRequest()), header, request).payload());
+        peers
+            .callPeer(getReceiver(request.getServerRequest()), header, request, WRITE_TIMEOUT)
+            .payload());
   }
 
   private byte[] callFollower(NodeId peer, RaftRequest.Kind kind, MessageLite message)
@@ -145,7 +146,8 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     FollowerLink link = getLink(peer);
     long bootIdAtSend = link.getAnnouncedBootId();
     try {
-      PeerClient.PeerReply reply = peers.callPeer(peer, peers.createRequest(kind), message);
+      PeerClient.PeerReply reply =
+          peers.callPeer(peer, peers.createRequest(kind), message, WRITE_TIMEOUT);
       link.acceptReply(reply.response(), bootIdAtSend);
       return reply.payload();
     } catch (InterruptedIOException interruption) {

@@ -53,8 +53,9 @@ final class ReachSurvey {
     open = !open;
     if (open) {
       number++;
+      minPause = Comparators.min(minPause.multipliedBy(needed ? 2 : 1), FIRST_ROUTINE_PAUSE);
     } else {
-      minPause = Comparators.min(minPause.multipliedBy(2), FIRST_ROUTINE_PAUSE);
+
       result = members.stream().filter(MemberReport::hasReachedNodes).toList();
       foundDifference =
           result.stream()

@@ -44,12 +44,12 @@ public final class VoteGuard {
   }
 
   /** Sets the minimum entry. Each value is a valid bound, so the lowest one stays. */
-  synchronized void lowerMinimumEntry(TermIndex entry) {
+  public synchronized void lowerMinimumEntry(TermIndex entry) {
     minimumEntry = minimumEntry == null ? entry : Comparators.min(minimumEntry, entry);
   }
 
   /** Returns whether a log that ends at {@code lastEntry} is complete enough to lead. */
-  synchronized boolean reachesMinimumEntry(TermIndex lastEntry) {
+  public synchronized boolean reachesMinimumEntry(TermIndex lastEntry) {
     return minimumEntry != null && lastEntry.compareTo(minimumEntry) >= 0;
   }
 
@@ -59,7 +59,7 @@ public final class VoteGuard {
   }
 
   /** Returns whether Ratis may consider {@code request}, which carried {@code token}. */
-  synchronized boolean admitsCandidate(RequestVoteRequestProto request, long token) {
+  public synchronized boolean admitsCandidate(RequestVoteRequestProto request, long token) {
     return reachesMinimumEntry(TermIndex.valueOf(request.getCandidateLastEntry()))
         && (request.getPreVote() || token == ownToken);
   }
@@ -70,7 +70,7 @@ public final class VoteGuard {
    *
    * @return the departure of {@code peer}, unless another boot has asked for it first
    */
-  synchronized Optional<RaftDeparture> recordPeerStart(NodeId peer, long bootId) {
+  public synchronized Optional<RaftDeparture> recordPeerStart(NodeId peer, long bootId) {
     if (!Objects.equals(peerBootIds.put(peer, bootId), bootId)) {
       ownToken = random.nextLong();
     }
@@ -83,7 +83,7 @@ public final class VoteGuard {
   }
 
   /** Stores the departure in {@code request}, unless a restart has overtaken it. */
-  synchronized void recordDeparture(RaftRequest request) {
+  public synchronized void recordDeparture(RaftRequest request) {
     if (request.getVoteToken() != ownToken) {
       throw new RpcException(
           ErrorCode.FAILED_PRECONDITION,
@@ -94,16 +94,18 @@ public final class VoteGuard {
     successorBootIds.remove(peer);
   }
 
-  synchronized long getOwnToken() {
+  /** Returns the token that a request for this member's vote must carry. */
+  public synchronized long getOwnToken() {
     return ownToken;
   }
 
-  synchronized void recordPeerToken(NodeId peer, long token) {
+  /** Records a token from any message of {@code peer}. */
+  public synchronized void recordPeerToken(NodeId peer, long token) {
     peerTokens.put(peer, token);
   }
 
   /** Returns the token of {@code peer} as it was known at the first call for {@code term}. */
-  synchronized long getElectionToken(NodeId peer, long term) {
+  public synchronized long getElectionToken(NodeId peer, long term) {
     if (term > electionTerm) {
       electionTerm = term;
       electionTokens = Map.copyOf(peerTokens);

@@ -1,0 +1,64 @@
+package io.epochlog.simulation.raft;
+
+import io.epochlog.fake.FakeCluster;
+import io.epochlog.simulation.model.World;
+import java.time.Duration;
+import java.util.List;
+
+/** One seed: faults that test the voting rules, a recovery, and then one lasting degradation. */
+public final class RaftSimulation {
+  /** Seeds from this one on simulate only the coordinators' group. */
+  public static final long FIRST_SEED = 9_000_000_000L;
+
+  /** Longer than the backoff of a member that was flapping. */
+  private static final Duration SETTLING_DURATION = Duration.ofSeconds(25);
+
+  private static final Duration RESTART_DURATION = Duration.ofSeconds(4);
+  private static final Duration MAX_COMMIT_AGE = Duration.ofMillis(500);
+
+  private final RaftGroupModel group;
+
+  private RaftSimulation(World world) {
+    group = new RaftGroupModel(world, world.getDraws().drawElement(List.of(3, 3, 5)));
+  }
+
+  /** Runs the seed of {@code world}, which records any violation. */
+  public static void runSeed(World world) {
+    new RaftSimulation(world).runPhases();
+  }
+
+  private void runPhases() {
+    group.hosts.forEach(RaftHost::startIfStopped);
+    requireCommitsAfter(Duration.ofSeconds(2), "the start");
+    new VotingFaults(group).injectFaults();
+    DegradedLeadership degradation = new DegradedLeadership(group);
+    requireCommitsAfter(
+        SETTLING_DURATION.plus(group.world.getDraws().drawMillis(1, 5000)), "the faults");
+    if (group.world.getDraws().drawChance(0.1)) {
+      restartBareMajority();
+    } else {
+      degradation.checkOneFault();
+    }
+  }
+
+  private void restartBareMajority() {
+    group.hosts.stream()
+        .skip(group.getMajorityCount())
+        .forEach(host -> host.getProcess().node.losePower());
+    for (RaftHost host : group.hosts.subList(0, group.getMajorityCount())) {
+      host.getProcess().leaveGroup();
+      group.world.getCluster().runUntil(host.getProcess()::isStopped, RESTART_DURATION);
+      host.startIfStopped();
+      requireCommitsAfter(RESTART_DURATION, "the clean restart of " + host.id);
+    }
+  }
+
+  private void requireCommitsAfter(Duration duration, String event) {
+    FakeCluster cluster = group.world.getCluster();
+    cluster.runUntil(() -> group.world.getViolation() != null, duration);
+    if (cluster.getNanoTime() - group.getLastCommitNanos() > MAX_COMMIT_AGE.toNanos()) {
+      group.world.recordViolation(
+          "GroupRecovers: no commit %d ms after %s".formatted(duration.toMillis(), event));
+    }
+  }
+}
