@@ -67,7 +67,7 @@ public final class GroupMonitor {
   private final long electionTimeoutNanos;
   private final ImmutableMap<NodeId, PeerSession> sessions;
   private final ProbeCounter searchingNodes = new ProbeCounter(Duration.ofMillis(500));
-  private final ProbeCounter reachedNodes = new ProbeCounter(Duration.ofMillis(500));
+  private final ProbeCounter reachedNodes = new ProbeCounter(Duration.ofMillis(100));
   private @Nullable LeaderMonitor leaderMonitor;
   private MemberReport ownReport = MemberReport.getDefaultInstance();
   private MemberReport broadcastReport = MemberReport.getDefaultInstance();
@@ -219,7 +219,7 @@ public final class GroupMonitor {
     if (monitor.checkMembers(members)) {
       updateState();
     }
-    surveyNumber = monitor.getSurveyNumber();
+    surveyNumber = ownReport.getSurveyNumber();
     monitor.recordOwnDelay(ownReport.getDiskDelay());
     monitor.recordOwnDelay(ownReport.getCpuDelay());
     for (PeerSession session : sessions.values()) {
@@ -261,6 +261,12 @@ public final class GroupMonitor {
             .findFirst();
     fastSampling = leader.isPresent() && leader.get().getFastSampling();
     if (leader.isPresent()) {
+      long number = leader.get().getSurveyNumber();
+      if (number != 0
+          && number != lastLeaderReport.getSurveyNumber()
+          && lastLeaderReport.hasState()) {
+        surveyStartActiveNanos = sampler.getActiveNanos();
+      }
       lastLeaderReport = leader.get();
       if (leaderMonitor == null
           && lastLeaderReport.getCpuDelay().getSustainedMs() >= LeadershipPolicy.MIN_DELAY_MILLIS) {
@@ -318,9 +324,6 @@ public final class GroupMonitor {
             .setNetworkDelay(summarizeLinks())
             .setSearchingNodes(searchingNodes.countNodes(activeNanos));
     // No probe expires during a survey, and a member that joins during one takes no part in it.
-    if (lastLeaderReport.hasState() && !lastLeaderReport.getSurveying()) {
-      surveyStartActiveNanos = activeNanos;
-    }
     if (surveyStartActiveNanos >= 0) {
       report.setReachedNodes(reachedNodes.countNodes(surveyStartActiveNanos));
     }
@@ -421,6 +424,7 @@ public final class GroupMonitor {
   private boolean needsBroadcast() {
     return !ownReport.getNomineeId().equals(broadcastReport.getNomineeId())
         || ownReport.getState().getLeader() != broadcastReport.getState().getLeader()
+        || ownReport.getSurveyNumber() != broadcastReport.getSurveyNumber()
         || ownReport.hasMove() != broadcastReport.hasMove();
   }
 

@@ -49,7 +49,7 @@ final class LeaderMonitor {
     survey = new ReachSurvey(sampler.getActiveNanos(), random.nextLong(Long.MAX_VALUE / 2));
   }
 
-  /** Returns whether a move is in progress. The first of {@code members} is this leader. */
+  /** Returns whether this leader's report, the first of {@code members}, needs to be renewed. */
   boolean checkMembers(List<MemberReport> members) {
     MemberReport leader = members.getFirst();
     long nowNanos = sampler.getRunningNanos();
@@ -69,7 +69,7 @@ final class LeaderMonitor {
       nextEvidenceNanos = nowNanos + EVIDENCE_INTERVAL_NANOS;
       updateEvidence(members);
     }
-    return move != null;
+    return move != null || survey.getOpenNumber() != leader.getSurveyNumber();
   }
 
   private void updateEvidence(List<MemberReport> members) {
@@ -114,10 +114,6 @@ final class LeaderMonitor {
     }
   }
 
-  long getSurveyNumber() {
-    return survey.getOpenNumber();
-  }
-
   Optional<String> findEvidence(NodeId member) {
     return Optional.ofNullable(evidenceByMemberId.get(member.value()));
   }
@@ -125,7 +121,7 @@ final class LeaderMonitor {
   void describeLeader(MemberReport.Builder report) {
     report
         .addAllDegradedIds(evidenceByMemberId.keySet())
-        .setSurveying(survey.getOpenNumber() != 0)
+        .setSurveyNumber(survey.getOpenNumber())
         .setFastSampling(sampler.getRunningNanos() < fastSamplingEndNanos);
     if (move != null) {
       report.setMove(move);

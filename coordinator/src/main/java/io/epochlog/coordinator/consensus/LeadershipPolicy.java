@@ -158,7 +158,9 @@ final class LeadershipPolicy {
             : findFasterMember(
                     sustained,
                     listSuccessors(followers).filter(follower -> !follower.getUnstable()))
-                .map(move -> move.setDelayMs(sustained.millis()).build());
+                .map(
+                    move ->
+                        move.setDelayMs(sustained.resource().getDelay(leader).getPeakMs()).build());
     lastUnstalledNanos = urgentMove.isEmpty() ? nowNanos : lastUnstalledNanos;
     lastUndelayedNanos = plannedMove.isEmpty() ? nowNanos : lastUndelayedNanos;
     if (nowNanos - lastUnstalledNanos >= STALL_CONFIRMATION.toNanos()) {

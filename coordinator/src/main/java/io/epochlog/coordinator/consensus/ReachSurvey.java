@@ -19,14 +19,17 @@ final class ReachSurvey {
 
   private static final Duration FIRST_ROUTINE_PAUSE = Duration.ofSeconds(5);
 
-  /** Lets the nodes find a new leader. It doubles with each survey that they search through. */
-  private static final Duration MIN_PAUSE = Duration.ofMillis(500);
+  /** Lets the nodes find a new leader. */
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(500);
 
   private long number;
   private boolean open;
   private boolean foundDifference;
   private long lastChangeNanos;
-  private Duration minPause = MIN_PAUSE;
+
+  /** Doubles with each survey that nodes search through. */
+  private Duration minPause = FIRST_PAUSE;
+
   private List<MemberReport> result = List.of();
 
   /** {@code firstNumber} is random, so that nodes do not mistake a survey for an earlier one. */
@@ -42,7 +45,9 @@ final class ReachSurvey {
             .anyMatch(
                 member ->
                     !member.getState().getLeader() && LeadershipPolicy.needsSurvey(member, result));
-    minPause = needed ? minPause : MIN_PAUSE;
+    if (!needed && !result.isEmpty()) {
+      minPause = Duration.ZERO;
+    }
     Duration routinePause =
         result.isEmpty() ? FIRST_ROUTINE_PAUSE : ROUTINE_PAUSE.dividedBy(foundDifference ? 3 : 1);
     Duration pause = needed ? minPause : routinePause;
@@ -53,7 +58,10 @@ final class ReachSurvey {
     open = !open;
     if (open) {
       number++;
-      minPause = Comparators.min(minPause.multipliedBy(needed ? 2 : 1), FIRST_ROUTINE_PAUSE);
+      minPause =
+          needed
+              ? Comparators.min(minPause.multipliedBy(2).plusMillis(100), FIRST_ROUTINE_PAUSE)
+              : Duration.ZERO;
     } else {
 
       result = members.stream().filter(MemberReport::hasReachedNodes).toList();

@@ -154,7 +154,11 @@ final class MemberProcess implements GroupJoiner.Member, CpuMeter {
             .setRaft(RaftRequest.newBuilder().setKind(kind).setSenderId(host.id.value()))
             .build();
     endpoint
-        .call(getAddress(peer), request, group.encodeMessage(message), CALL_TIMEOUT)
+        .call(
+            getAddress(peer),
+            request,
+            group.encodeMessage(message),
+            kind == RaftRequest.Kind.REQUEST_VOTE ? monitor.getVoteTimeout() : CALL_TIMEOUT)
         .whenComplete(
             (reply, failure) -> {
               Optional<T> result =
