@@ -112,6 +112,7 @@ final class MemberProcess implements GroupJoiner.Member, CpuMeter {
   /** Starts an election although there may be a leader, as a late transfer would. */
   void startElection() {
     if (isParticipating()) {
+      raft.stepDown(host.disk.term);
       raft.startElection(host.disk.term);
     }
   }

@@ -30,6 +30,11 @@ public final class RaftSimulation {
   private void runPhases() {
     group.hosts.forEach(RaftHost::startIfStopped);
     requireCommitsAfter(Duration.ofSeconds(2), "the start");
+    if (group.hosts.size() == 3) {
+      new RestartRaces(group).restartTwiceAfterDeparture();
+    } else {
+      new RestartRaces(group).restartDuringElection();
+    }
     new VotingFaults(group).injectFaults();
     DegradedLeadership degradation = new DegradedLeadership(group);
     requireCommitsAfter(
