@@ -124,6 +124,12 @@ public final class SinkDriver implements AutoCloseable {
     return this;
   }
 
+  /** Writes the added rows, and starts the next epoch in the same transaction. */
+  public void startNextEpoch() throws SinkException {
+    writeRows();
+    epoch++;
+  }
+
   /** Writes the added rows, commits, and starts the next epoch. */
   public void commitRows() throws SinkException {
     writeRows();

@@ -19,6 +19,11 @@ public interface Sink {
     return MemoryDemand.DEFAULT;
   }
 
+  /** Returns a rule if the connections implement {@link SinkConnection#writeChanges}. */
+  default Optional<CombiningRule> getCombiningRule() {
+    return Optional.empty();
+  }
+
   /** Returns whether the result is right only if all rows of a key are in one vnode. */
   default boolean requiresKeyOrder() {
     return false;

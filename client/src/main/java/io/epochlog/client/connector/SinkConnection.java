@@ -54,6 +54,18 @@ public interface SinkConnection extends AutoCloseable {
   void writeRows(RowBatch rows) throws SinkException;
 
   /**
+   * Adds changes to the open transaction, and opens one if there is none. It is called only if the
+   * sink has a {@link Sink#getCombiningRule rule}. A transaction has either changes or rows, and
+   * the changes of a vnode arrive in log order.
+   *
+   * @return false if the table refuses a change. The whole transaction is then rolled back, the
+   *     connection stays usable, and the reader passes the original rows to {@link #writeRows}.
+   */
+  default boolean writeChanges(ChangeBatch changes) throws SinkException {
+    return false;
+  }
+
+  /**
    * Commits the written rows durably, together with {@code updates}, or neither.
    *
    * @param updates one for each vnode that got rows, in ascending vnode order

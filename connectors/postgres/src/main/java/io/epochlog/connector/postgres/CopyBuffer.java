@@ -15,8 +15,8 @@ final class CopyBuffer {
   private static final short NUMERIC_NEGATIVE = 0x4000;
   private static final int[] POWERS_OF_TEN = {1, 10, 100, 1_000, 10_000};
 
-  /** Enough for the 309 decimal digits of the largest float64. */
-  private final short[] numericDigits = new short[80];
+  /** Enough for the largest float64, and for a sum that includes the smallest. */
+  private final short[] numericDigits = new short[96];
 
   private ByteBuffer bytes = ByteBuffer.allocate(INITIAL_CAPACITY_BYTES);
 

@@ -7,6 +7,7 @@ import io.epochlog.connector.sql.ColumnMapping;
 import io.epochlog.connector.sql.RowBuffer;
 import io.epochlog.connector.sql.TableName;
 import io.epochlog.core.row.ColumnVector;
+import java.math.BigDecimal;
 import java.sql.SQLDataException;
 import java.sql.SQLException;
 import java.util.List;
@@ -78,12 +79,10 @@ final class CopyWriter {
       for (; index < rowIndexes.length; index++) {
         int row = rowIndexes[index];
         int rowOffset = buffer.getSize();
-        encodeRow(vectors, row);
+        encodeRow(rows, vectors, row);
         if (hasControlColumns) {
           buffer.beginField(Integer.BYTES).putInt(row);
           buffer.putBoolean(rows.isRetraction(row));
-          buffer.putBoolean(
-              index + 1 < rowIndexes.length && rows.isSuperseded(row, rowIndexes[index + 1]));
         }
         if (buffer.getSize() > maxBytes && index > startIndex) {
           buffer.truncate(rowOffset);
@@ -103,11 +102,17 @@ final class CopyWriter {
     return index;
   }
 
-  private void encodeRow(ColumnVector[] vectors, int row) throws SQLException {
+  private void encodeRow(RowBuffer rows, ColumnVector[] vectors, int row) throws SQLException {
     buffer.putFieldCount(
         encoders.length + (hasControlColumns ? StagingTable.CONTROL_COLUMNS.size() : 0));
     for (int index = 0; index < encoders.length; index++) {
-      encoders[index].encodeField(vectors[index], row, buffer);
+      BigDecimal wideSum =
+          rows.isCombined() ? rows.findWideSum(columns.get(index).bufferIndex(), row) : null;
+      if (wideSum == null) {
+        encoders[index].encodeField(vectors[index], row, buffer);
+      } else {
+        encoders[index].encodeWideSum(wideSum, buffer);
+      }
     }
   }
 

@@ -92,6 +92,20 @@ final class FieldEncoder {
     }
   }
 
+  /** Encodes a sum, for which the target is numeric or an integer. */
+  void encodeWideSum(BigDecimal sum, CopyBuffer output) throws SQLException {
+    try {
+      switch (format) {
+        case INT16 -> output.beginField(2).putShort(sum.shortValueExact());
+        case INT32 -> output.beginField(4).putInt(sum.intValueExact());
+        case INT64 -> output.beginField(8).putLong(sum.longValueExact());
+        default -> encodeDecimal(sum, output);
+      }
+    } catch (ArithmeticException e) {
+      throw createConversionError();
+    }
+  }
+
   private WireFormat selectFormat() throws SinkException {
     Kind kind = sourceType.kind();
     boolean isNumber =
@@ -207,7 +221,10 @@ final class FieldEncoder {
       output.putNumeric(values.getLong(row), sourceType.scale());
       return;
     }
-    BigDecimal value = getDecimal(values, row);
+    encodeDecimal(getDecimal(values, row), output);
+  }
+
+  private void encodeDecimal(BigDecimal value, CopyBuffer output) throws SQLException {
     if (value.scale() > targetType.getScale()
         && value.signum() != 0
         && value.stripTrailingZeros().scale() > targetType.getScale()) {

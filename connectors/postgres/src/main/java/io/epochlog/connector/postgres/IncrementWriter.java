@@ -1,7 +1,6 @@
 package io.epochlog.connector.postgres;
 
 import static io.epochlog.connector.postgres.StagingTable.IS_RETRACTION;
-import static io.epochlog.connector.postgres.StagingTable.IS_SUPERSEDED;
 import static io.epochlog.connector.postgres.StagingTable.ROW_INDEX;
 import static java.util.stream.Collectors.joining;
 
@@ -23,8 +22,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stages rows, reduces them to one delta per key, and adds those to the target. Superseded rows are
- * summed too, but they are not sorted by log position.
+ * Stages rows, reduces them to one delta per key, and adds those to the target. Combined changes
+ * need no reduction, unless a key is in several vnodes or the table treats different keys as equal.
  */
 final class IncrementWriter implements RowWriter {
   private static final String OUT_OF_RANGE_STATE = "22003";
@@ -39,6 +38,7 @@ final class IncrementWriter implements RowWriter {
   private final BooleanSupplier isPlainTable;
   private final Merge generalMerge;
   private @Nullable Merge directMerge;
+  private @Nullable Merge unreducedMerge;
 
   /** The SQL for a staging table without retractions, and for one with them. */
   private record Merge(String insertionsSql, String changesSql) {
@@ -66,7 +66,11 @@ final class IncrementWriter implements RowWriter {
     }
     staging = target.createStagingTable("epochlog_staging", columns);
     generalMerge = new Merge(this::buildIncrementSql);
-    directMerge = new Merge(this::buildDirectIncrementSql);
+    directMerge =
+        new Merge(hasRetractions -> buildDirectIncrementSql(buildDeltaQuery(hasRetractions)));
+    String changesQuery =
+        "SELECT %s FROM %s".formatted(ColumnMapping.joinNames(columns), staging.getName());
+    unreducedMerge = new Merge(_ -> buildDirectIncrementSql(changesQuery));
     // On the empty staging table, this fails the claim if a privilege is missing.
     Statements.executeSql(connection, generalMerge.changesSql());
   }
@@ -83,20 +87,32 @@ final class IncrementWriter implements RowWriter {
 
   @Override
   public void writeRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
-    if (directMerge == null || !isPlainTable.getAsBoolean()) {
-      mergeRows(generalMerge, rows, rowIndexes);
+    // A faster merge that fails where a slower one succeeds is likely to fail again.
+    if (rows.isCombined() && tryMergeRows(unreducedMerge, rows, rowIndexes)) {
       return;
     }
+    if (!tryMergeRows(directMerge, rows, rowIndexes)) {
+      mergeRows(generalMerge, rows, rowIndexes);
+      directMerge = null;
+    }
+    unreducedMerge = rows.isCombined() ? null : unreducedMerge;
+  }
+
+  /** Returns false, with no effect, if {@code merge} does not apply or the table refuses it. */
+  private boolean tryMergeRows(@Nullable Merge merge, RowBuffer rows, int[] rowIndexes)
+      throws SQLException {
+    if (merge == null || !isPlainTable.getAsBoolean()) {
+      return false;
+    }
     try {
-      mergeRows(directMerge, rows, rowIndexes);
+      mergeRows(merge, rows, rowIndexes);
+      return true;
     } catch (SQLException e) {
       if (!PostgresSession.hasRowErrorState(e)) {
         throw e;
       }
       Statements.executeSql(connection, "ROLLBACK TO " + SqlSession.ROWS_SAVEPOINT);
-      mergeRows(generalMerge, rows, rowIndexes);
-      // The table has refused a delta and accepted its sum, and is likely to do so again.
-      directMerge = null;
+      return false;
     }
   }
 
@@ -129,12 +145,12 @@ final class IncrementWriter implements RowWriter {
    * against the delta, so it can fail where {@link #buildIncrementSql} succeeds. If it succeeds on
    * a plain table, the result is the same.
    */
-  private String buildDirectIncrementSql(boolean hasRetractions) {
+  private String buildDirectIncrementSql(String deltaQuery) {
     return "INSERT INTO %1$s AS target (%2$s) %3$s ORDER BY %4$s ON CONFLICT (%4$s) DO UPDATE SET %5$s"
         .formatted(
             target.name(),
             ColumnMapping.joinNames(columns),
-            buildDeltaQuery(hasRetractions),
+            deltaQuery,
             ColumnMapping.joinNames(keyColumns),
             buildAssignments("excluded"));
   }
@@ -191,7 +207,7 @@ final class IncrementWriter implements RowWriter {
                   .formatted(name, IS_RETRACTION)
               : "sum(" + name + ")";
     } else {
-      String filter = "%s IS NOT NULL AND NOT %s".formatted(name, IS_SUPERSEDED);
+      String filter = name + " IS NOT NULL";
       if (hasRetractions && !isMetadata(column)) {
         filter += " AND NOT " + IS_RETRACTION;
       }

@@ -77,6 +77,7 @@ final class PostgresSession implements SqlSession {
   private @Nullable Connection connection;
   private @Nullable TransactionPrologue prologue;
   private @Nullable TableGuard guard;
+  private boolean mergesKeys;
   private boolean hasWrittenRows;
 
   /** Whether lock_timeout ends a deadlock before the server looks for one. */
@@ -185,6 +186,7 @@ final class PostgresSession implements SqlSession {
         sqlOptions.mode() == WriteMode.UPSERT
             ? new UpsertWriter(target, sqlOptions, guard)
             : new IncrementWriter(target, sqlOptions, prologue::isPlainTable);
+    mergesKeys = sqlOptions.mergesKeys(target.listInexactKeyColumns());
     if (!sqlOptions.needsKeyTable(target.listInexactKeyColumns())) {
       return writer;
     }
@@ -202,6 +204,11 @@ final class PostgresSession implements SqlSession {
   @Override
   public StoreIdentity identifyStore(TableName table, TableName progressTable) throws SQLException {
     return requireNonNull(server).identifyStore(table, progressTable);
+  }
+
+  @Override
+  public boolean mergesKeys() {
+    return mergesKeys;
   }
 
   @Override

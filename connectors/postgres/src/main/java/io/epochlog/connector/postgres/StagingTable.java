@@ -20,10 +20,7 @@ final class StagingTable {
 
   static final String IS_RETRACTION = "epochlog_retraction";
 
-  /** See {@link RowBuffer#isSuperseded}. */
-  static final String IS_SUPERSEDED = "epochlog_superseded";
-
-  static final List<String> CONTROL_COLUMNS = List.of(ROW_INDEX, IS_RETRACTION, IS_SUPERSEDED);
+  static final List<String> CONTROL_COLUMNS = List.of(ROW_INDEX, IS_RETRACTION);
 
   /** TRUNCATE replaces the table's files, which costs more than scanning this many dead rows. */
   private static final int MAX_DEAD_ROW_COUNT = 4096;
@@ -53,8 +50,8 @@ final class StagingTable {
     }
     Statements.executeSql(
         connection,
-        "CREATE TABLE %s (%s, %s integer, %s boolean, %s boolean)"
-            .formatted(this.name, definitions, ROW_INDEX, IS_RETRACTION, IS_SUPERSEDED));
+        "CREATE TABLE %s (%s, %s integer, %s boolean)"
+            .formatted(this.name, definitions, ROW_INDEX, IS_RETRACTION));
   }
 
   TableName getName() {

@@ -1,7 +1,6 @@
 package io.epochlog.connector.postgres;
 
 import static io.epochlog.connector.postgres.StagingTable.IS_RETRACTION;
-import static io.epochlog.connector.postgres.StagingTable.IS_SUPERSEDED;
 import static io.epochlog.connector.postgres.StagingTable.ROW_INDEX;
 
 import io.epochlog.client.connector.SinkException;
@@ -19,7 +18,7 @@ import java.util.List;
 /**
  * Stages rows, deletes each retracted key, and upserts each key's last row. A key that is inserted
  * again is deleted too, so that the table's other columns end up the same wherever the batch
- * boundaries fall. Superseded rows are staged, so that the server checks them, but not sorted.
+ * boundaries fall.
  */
 final class UpsertWriter implements RowWriter {
   private final Connection connection;
@@ -139,14 +138,13 @@ final class UpsertWriter implements RowWriter {
 
   private String buildLastRowsQuery() {
     return """
-        SELECT %1$s FROM (SELECT DISTINCT ON (%2$s) * FROM %3$s WHERE NOT %4$s
-          ORDER BY %2$s, %5$s DESC) change WHERE NOT %6$s
+        SELECT %1$s FROM (SELECT DISTINCT ON (%2$s) * FROM %3$s
+          ORDER BY %2$s, %4$s DESC) change WHERE NOT %5$s
         """
         .formatted(
             ColumnMapping.joinNames(target.columns()),
             ColumnMapping.joinNames(target.keyColumns()),
             staging.getName(),
-            IS_SUPERSEDED,
             ROW_INDEX,
             IS_RETRACTION);
   }

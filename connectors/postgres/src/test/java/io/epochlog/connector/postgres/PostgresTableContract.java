@@ -352,7 +352,7 @@ abstract class PostgresTableContract extends SqlUpsertContract {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"xmin", "ctid", "tableoid", "epochlog_superseded"})
+  @ValueSource(strings = {"xmin", "ctid", "tableoid", "epochlog_retraction"})
   void refusesReservedColumnNameUnlessItIsMapped(String name) throws Exception {
     openDriver(SCHEMA, UPSERT).addRow(0, 1, "a").commitRows();
     Schema wider = createSchema("id int64", "name string", name + " int32");
@@ -394,7 +394,7 @@ abstract class PostgresTableContract extends SqlUpsertContract {
   }
 
   @ParameterizedTest
-  @CsvSource({"append,1597", "upsert,1593", "increment,1593"})
+  @CsvSource({"append,1597", "upsert,1594", "increment,1594"})
   void limitsColumnCount(String mode, int maxColumnCount) throws Exception {
     assertColumnLimit(mode, maxColumnCount);
   }

@@ -1,15 +1,21 @@
 package io.epochlog.connector.sql;
 
+import static java.util.Objects.requireNonNull;
+
+import io.epochlog.client.connector.ChangeBatch;
 import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Rows of any number of epochs that await one bulk write, with their log positions as columns. */
 public final class RowBuffer {
@@ -35,11 +41,21 @@ public final class RowBuffer {
 
   private RowBatch rows;
   private RowBatch metadata = new RowBatch(METADATA_SCHEMA);
-  private final int[] keyIndexes;
+  private @Nullable ChangeBatch changes;
+
+  /** Whether the operations are only metadata, because retractions have been subtracted. */
+  private boolean hasNetSums;
 
   RowBuffer(Schema schema) {
     rows = new RowBatch(schema);
-    keyIndexes = schema.getKeyIndexes();
+  }
+
+  /** Creates a buffer that holds {@code changes}, without a copy. */
+  RowBuffer(ChangeBatch changes, WriteMode mode) {
+    this.changes = changes;
+    rows = changes.getRows();
+    hasNetSums = mode == WriteMode.INCREMENT;
+    appendMetadata(changes::getEpoch);
   }
 
   /** Returns the value of the column {@code _op} for {@code operation}. */
@@ -58,26 +74,24 @@ public final class RowBuffer {
   /** Returns whether {@code row} withdraws an earlier row. */
   public boolean isRetraction(int row) {
     Operation operation = rows.getOperation(row);
-    return operation == Operation.DELETE || operation == Operation.UPDATE_BEFORE;
+    return !hasNetSums && (operation == Operation.DELETE || operation == Operation.UPDATE_BEFORE);
   }
 
-  /**
-   * Returns whether {@code nextRow}, which follows {@code row}, has the same vnode and key, is no
-   * retraction, and has a value in each column where {@code row} has one.
-   */
-  public boolean isSuperseded(int row, int nextRow) {
-    if (rows.getVnode(row) != rows.getVnode(nextRow)
-        || isRetraction(nextRow)
-        || !hasEqualKey(row, nextRow)) {
-      return false;
-    }
-    for (int index = 0; index < rows.getSchema().getColumnCount(); index++) {
-      ColumnVector column = rows.getColumn(index);
-      if (column.isNull(nextRow) && !column.isNull(row)) {
-        return false;
-      }
-    }
-    return true;
+  /** Returns whether the rows are combined changes, in which a key rarely repeats. */
+  public boolean isCombined() {
+    return changes != null;
+  }
+
+  /** Returns whether {@link #findWideSum} replaces any value of a column. */
+  public boolean hasWideSums(int bufferIndex) {
+    return changes != null
+        && bufferIndex < rows.getSchema().getColumnCount()
+        && changes.hasWideSums(bufferIndex);
+  }
+
+  /** See {@link ChangeBatch#findWideSum}. */
+  public @Nullable BigDecimal findWideSum(int bufferIndex, int row) {
+    return hasWideSums(bufferIndex) ? requireNonNull(changes).findWideSum(bufferIndex, row) : null;
   }
 
   RowBatch getRows() {
@@ -94,23 +108,28 @@ public final class RowBuffer {
 
   void appendRows(RowBatch batch) {
     rows.appendRows(batch);
-    int firstRow = metadata.reserveRows(batch.getRowCount());
+    long epoch = batch.getEpoch().value();
+    appendMetadata(_ -> epoch);
+  }
+
+  private void appendMetadata(IntToLongFunction epochGetter) {
     int endRow = rows.getRowCount();
-    Arrays.fill(
-        metadata.getColumn(EPOCH_INDEX).getLane(0), firstRow, endRow, batch.getEpoch().value());
+    int firstRow = metadata.reserveRows(endRow - metadata.getRowCount());
+    long[] epochs = metadata.getColumn(EPOCH_INDEX).getLane(0);
     long[] sequences = metadata.getColumn(SEQUENCE_INDEX).getLane(0);
-    System.arraycopy(batch.getSequences(), 0, sequences, firstRow, batch.getRowCount());
+    System.arraycopy(rows.getSequences(), firstRow, sequences, firstRow, endRow - firstRow);
     long[] vnodes = metadata.getColumn(VNODE_INDEX).getLane(0);
     ColumnVector operations = metadata.getColumn(OPERATION_INDEX);
     int[] offsets = operations.getOffsets();
     for (int row = firstRow; row < endRow; row++) {
+      epochs[row] = epochGetter.applyAsLong(row);
       vnodes[row] = rows.getVnode(row);
       byte[] name = OPERATION_NAMES[rows.getOperation(row).ordinal()];
       System.arraycopy(
           name, 0, operations.reserveData(row, name.length), offsets[row], name.length);
       offsets[row + 1] = offsets[row] + name.length;
     }
-    metadata.commitRows(batch.getRowCount());
+    metadata.commitRows(endRow - firstRow);
   }
 
   long getAllocatedBytes() {
@@ -125,34 +144,5 @@ public final class RowBuffer {
     }
     rows.clear();
     metadata.clear();
-  }
-
-  private boolean hasEqualKey(int firstRow, int secondRow) {
-    for (int index : keyIndexes) {
-      if (!hasEqualValue(index, firstRow, secondRow)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** Compares two values that are not null. */
-  private boolean hasEqualValue(int index, int firstRow, int secondRow) {
-    ColumnVector column = rows.getColumn(index);
-    ColumnType type = rows.getSchema().getColumn(index).type();
-    if (type.isVariableWidth()) {
-      byte[] data = column.getData();
-      int[] offsets = column.getOffsets();
-      return Arrays.equals(
-          data,
-          offsets[firstRow],
-          offsets[firstRow + 1],
-          data,
-          offsets[secondRow],
-          offsets[secondRow + 1]);
-    }
-    long[] firstLane = column.getLane(0);
-    long[] lastLane = column.getLane(type.getLaneCount() - 1);
-    return firstLane[firstRow] == firstLane[secondRow] && lastLane[firstRow] == lastLane[secondRow];
   }
 }

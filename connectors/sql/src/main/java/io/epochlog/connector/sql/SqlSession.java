@@ -44,6 +44,12 @@ public interface SqlSession {
   RowWriter createRowWriter(SinkTables tables, List<ColumnMapping> columns)
       throws SQLException, SinkException;
 
+  /**
+   * Returns whether the table of {@link #createRowWriter} treats different keys of the log as
+   * equal.
+   */
+  boolean mergesKeys();
+
   /** Implements {@link SinkConnection#setRecordedStore}. */
   default void setRecordedStore(StoreIdentity store) {}
 

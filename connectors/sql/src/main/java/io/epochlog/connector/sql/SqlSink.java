@@ -1,11 +1,15 @@
 package io.epochlog.connector.sql;
 
+import io.epochlog.client.connector.CombiningRule;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.MemoryDemand;
 import io.epochlog.client.connector.Sink;
 import java.util.EnumSet;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** A sink whose properties follow from its {@link SqlSinkOptions}. */
 public interface SqlSink extends Sink {
@@ -38,6 +42,24 @@ public interface SqlSink extends Sink {
       requirements.add(InputRequirement.KEY_ORDER);
     }
     return requirements;
+  }
+
+  @Override
+  default Optional<CombiningRule> getCombiningRule() {
+    SqlSinkOptions options = getSqlOptions();
+    if (options.mode() == WriteMode.APPEND || !options.combinesRows()) {
+      return Optional.empty();
+    }
+    KeyOrderOptions order = options.keyOrder();
+    return Optional.of(
+        options.mode() == WriteMode.UPSERT
+            ? new CombiningRule.Upsert(
+                order.hasVersion() ? OptionalInt.of(order.versionIndex()) : OptionalInt.empty())
+            : new CombiningRule.Increment(
+                IntStream.range(0, options.schema().getColumnCount())
+                    .filter(options::isSummed)
+                    .boxed()
+                    .collect(Collectors.toSet())));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.epochlog.connector.sql;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochlog.client.connector.ChangeBatch;
 import io.epochlog.client.connector.MemoryDemand;
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.SinkClaim;
@@ -125,6 +126,29 @@ public final class SqlSinkConnection implements SinkConnection {
   }
 
   @Override
+  public boolean writeChanges(ChangeBatch changes) throws SinkException {
+    if (session.mergesKeys() && options.hasLatestValueColumn()) {
+      // The changes of two spellings do not show which has the later value of such a column.
+      return false;
+    }
+    try {
+      // The changes take the memory of the buffer.
+      buffer.clear(0);
+      if (!isInTransaction()) {
+        beginTransaction(List.of());
+      }
+      if (requireNonNull(target).writeChanges(new RowBuffer(changes, options.mode()))) {
+        return true;
+      }
+      requireNonNull(connection).rollback();
+      connection.setAutoCommit(true);
+      return false;
+    } catch (SQLException | SinkException e) {
+      throw closeAfterError(e);
+    }
+  }
+
+  @Override
   public void commitRows(List<ProgressUpdate> updates) throws SinkException {
     if (updates.isEmpty() && buffer.getRows().isEmpty()) {
       return;
@@ -188,7 +212,9 @@ public final class SqlSinkConnection implements SinkConnection {
         new SinkTables(claim.sinkId(), table, progressTable, deadLetterTable, hasCommittedRows);
     target = new TargetTable(session, opened, options, tables, deadLetters);
     if (options.mode() == WriteMode.UPSERT) {
-      updatePairer = new UpdatePairer(target, new HeldRowTable(opened, options.schema()));
+      updatePairer =
+          new UpdatePairer(
+              target, new HeldRowTable(opened, options.schema()), session.mergesKeys());
     }
     return store;
   }

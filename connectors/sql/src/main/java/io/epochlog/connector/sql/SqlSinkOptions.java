@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param deadLetterTable null if a rejected row stops the sink
  * @param bufferBytes how many bytes of rows a connection collects before it sends them
  * @param verifiesWrites whether a row that a trigger, rule or policy has skipped is rejected
+ * @param combinesRows whether the reader may combine the rows of a key
  */
 public record SqlSinkOptions(
     Schema schema,
@@ -27,6 +28,7 @@ public record SqlSinkOptions(
     ColumnNames columnNames,
     KeyOrderOptions keyOrder,
     boolean verifiesWrites,
+    boolean combinesRows,
     int shardCount) {
   private static final long DEFAULT_BUFFER_BYTES = 4 << 20;
   private static final long MAX_BUFFER_BYTES = 256 << 20;
@@ -44,6 +46,7 @@ public record SqlSinkOptions(
             ColumnNames.parse(options),
             KeyOrderOptions.parse(options, schema),
             options.getBoolean("verify_writes", true),
+            options.getBoolean("combine", true),
             shardCount);
     parsed.validateOptions();
     return parsed;
@@ -84,7 +87,7 @@ public record SqlSinkOptions(
    * @throws SinkException if such values could reach different shards
    */
   public boolean needsKeyTable(List<ColumnMapping> inexactKeyColumns) throws SinkException {
-    boolean mergesKeys = !inexactKeyColumns.isEmpty() && !keyOrder.hasNormalizedKeys();
+    boolean mergesKeys = mergesKeys(inexactKeyColumns);
     if (mergesKeys && shardCount > 1) {
       throw new SinkException(
           SinkException.Kind.REJECTED,
@@ -95,6 +98,21 @@ public record SqlSinkOptions(
           null);
     }
     return mode == WriteMode.UPSERT && (mergesKeys || keyOrder.hasVersion());
+  }
+
+  /**
+   * Returns whether a table with {@code inexactKeyColumns} treats different keys of the log as
+   * equal.
+   */
+  public boolean mergesKeys(List<ColumnMapping> inexactKeyColumns) {
+    return !inexactKeyColumns.isEmpty() && !keyOrder.hasNormalizedKeys();
+  }
+
+  /** Returns whether mode increment keeps the latest value of any column. */
+  boolean hasLatestValueColumn() {
+    return mode == WriteMode.INCREMENT
+        && IntStream.range(0, schema.getColumnCount())
+            .anyMatch(index -> !isKey(index) && !isSummed(index));
   }
 
   /** Throws if the schema has more than {@code maxColumnCount} columns. */

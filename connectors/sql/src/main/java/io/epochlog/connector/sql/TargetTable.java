@@ -90,6 +90,19 @@ final class TargetTable {
     }
   }
 
+  /** Writes combined changes, and returns false as soon as the table refuses one. */
+  boolean writeChanges(RowBuffer changes) throws SQLException {
+    int[] rowIndexes = IntStream.range(0, changes.getRows().getRowCount()).toArray();
+    for (int start = 0; start < rowIndexes.length; ) {
+      Write write = writePrefix(changes, rowIndexes, start);
+      if (write.rowError() != null) {
+        return false;
+      }
+      start += write.rowIndexes().length;
+    }
+    return true;
+  }
+
   /** Attempts as many rows from {@code start} as the database takes within its timeout. */
   private Write writePrefix(RowBuffer rows, int[] rowIndexes, int start) throws SQLException {
     while (true) {

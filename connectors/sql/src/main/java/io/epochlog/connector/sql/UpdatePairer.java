@@ -24,6 +24,9 @@ final class UpdatePairer {
   private final TargetTable target;
   private final HeldRowTable heldRows;
 
+  /** Whether any row may have the table key of an open row, so that none may pass it. */
+  private final boolean mergesKeys;
+
   /** The number of the next buffer. Those from {@link #firstHeldNumber} may have held rows. */
   private int bufferNumber;
 
@@ -32,7 +35,8 @@ final class UpdatePairer {
   /** The last buffer with held rows that no later row may pass. */
   private int lastBlockingNumber = -1;
 
-  UpdatePairer(TargetTable target, HeldRowTable heldRows) {
+  UpdatePairer(TargetTable target, HeldRowTable heldRows, boolean mergesKeys) {
+    this.mergesKeys = mergesKeys;
     this.target = target;
     this.heldRows = heldRows;
   }
@@ -110,7 +114,8 @@ final class UpdatePairer {
     BitSet closedRows = (BitSet) remainingRows.clone();
     openRowsByKey.values().forEach(closedRows::clear);
     int[] heldIndexes = Ints.toArray(openRowsByKey.values());
-    if (lastBlockingNumber >= firstHeldNumber
+    if (mergesKeys
+        || lastBlockingNumber >= firstHeldNumber
         || target.tryWriteRows(buffer, closedRows.stream().toArray()).isPresent()) {
       heldIndexes = remainingRows.stream().toArray();
       lastBlockingNumber = bufferNumber;

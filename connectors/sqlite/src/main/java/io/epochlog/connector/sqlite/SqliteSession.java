@@ -51,6 +51,7 @@ final class SqliteSession implements SqlSession {
   private @Nullable SqliteTable targetTable;
   private @Nullable TableMarkers markers;
   private @Nullable SqliteRowWriter rowWriter;
+  private boolean mergesKeys;
   private List<TableColumn> targetColumns = List.of();
   private long describedSchemaVersion = Long.MIN_VALUE;
 
@@ -175,6 +176,7 @@ final class SqliteSession implements SqlSession {
             .mapToObj(keyColumns::get)
             .filter(column -> column.source().type().isVariableWidth())
             .toList();
+    mergesKeys = options.mergesKeys(inexactColumns);
     if (!options.needsKeyTable(inexactColumns)) {
       return writer;
     }
@@ -184,6 +186,11 @@ final class SqliteSession implements SqlSession {
         writer,
         new SqliteKeyTable(opened, catalog, tables.getKeyTable(), keyColumns, collations),
         options);
+  }
+
+  @Override
+  public boolean mergesKeys() {
+    return mergesKeys;
   }
 
   @Override

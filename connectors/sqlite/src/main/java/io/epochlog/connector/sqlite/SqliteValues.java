@@ -77,6 +77,11 @@ final class SqliteValues {
     if (values.isNull(row)) {
       return null;
     }
+    BigDecimal wideSum = rows.findWideSum(column.bufferIndex(), row);
+    if (wideSum != null) {
+      // It only reaches ExactAddFunction.
+      return wideSum.toPlainString();
+    }
     return switch (column.source().type().kind()) {
       case BOOLEAN, INT8, INT16, INT32, INT64 -> convertInteger(values.getLong(row));
       case FLOAT32 -> convertFloat(values.getFloat(row));

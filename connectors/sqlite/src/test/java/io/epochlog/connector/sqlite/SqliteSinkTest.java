@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
+import io.epochlog.client.connector.ChangeBatch;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.Sink;
@@ -325,6 +326,14 @@ final class SqliteSinkTest extends SqlUpsertContract {
     executeSql("CREATE UNIQUE INDEX ids ON events (id " + indexClause + ")");
     executeSql("CREATE UNIQUE INDEX exact_ids ON events (id COLLATE BINARY)");
     assertOrdersEqualKeys("string", first, second);
+  }
+
+  @Test
+  void refusesCombinedLatestValuesOfInexactKeys() throws Exception {
+    executeSql("CREATE TABLE events (id text COLLATE NOCASE PRIMARY KEY, hits integer, name text)");
+    Schema schema = createSchema("id string", "hits int64", "name string");
+    SinkDriver driver = openDriver(schema, Map.of("mode", "increment"));
+    assertThat(driver.getConnection().writeChanges(new ChangeBatch(schema))).isFalse();
   }
 
   @Test

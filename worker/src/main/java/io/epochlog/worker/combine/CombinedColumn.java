@@ -1,0 +1,22 @@
+package io.epochlog.worker.combine;
+
+import io.epochlog.client.connector.ChangeBatch;
+import io.epochlog.core.row.ColumnVector;
+
+/**
+ * One column outside the key, for all entries of a {@link ChangeTable}. An entry starts as null.
+ */
+sealed interface CombinedColumn permits SumColumn, LatestValueColumn {
+  void growCapacity(int entryCapacity);
+
+  /**
+   * Applies each of rows {@code [fromRow, toRow)} to its element of {@code entries}, unless that is
+   * -1.
+   */
+  void addValues(ColumnVector values, byte[] operationCodes, int[] entries, int fromRow, int toRow);
+
+  /** Writes an entry to a reserved row. */
+  void copyValue(int entry, ChangeBatch output, int columnIndex, int row);
+
+  long getAllocatedBytes();
+}

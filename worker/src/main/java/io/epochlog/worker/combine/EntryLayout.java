@@ -1,0 +1,41 @@
+package io.epochlog.worker.combine;
+
+import io.epochlog.core.row.RowBatch;
+
+/** Decides which entry of a {@link ChangeTable} takes each row. */
+sealed interface EntryLayout permits EntryLayout.OnePerKey, UpsertLayout {
+  /** Replaces the key numbers in {@code entries} with entries, and records the rows' positions. */
+  void assignEntries(RowBatch rows, int[] entries, int fromRow, int toRow);
+
+  /** Returns the number of the key of {@code entry}, or -1 if the entry is free. */
+  int getKey(int entry);
+
+  int getFreeEntryCount();
+
+  /** Gives each key the entry of its own number. */
+  record OnePerKey(EntryPositions positions) implements EntryLayout {
+    @Override
+    public void assignEntries(RowBatch rows, int[] entries, int fromRow, int toRow) {
+      long epoch = rows.getEpoch().value();
+      for (int row = fromRow; row < toRow; row++) {
+        int entry = entries[row];
+        if (entry == positions.getEntryCount()) {
+          positions.addEntry();
+        } else {
+          positions.recordRepeat(entry, rows.getSequence(row));
+        }
+        positions.setPosition(entry, rows.getOperationCodes()[row], epoch, rows.getSequence(row));
+      }
+    }
+
+    @Override
+    public int getKey(int entry) {
+      return entry;
+    }
+
+    @Override
+    public int getFreeEntryCount() {
+      return 0;
+    }
+  }
+}

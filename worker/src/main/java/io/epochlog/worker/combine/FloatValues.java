@@ -1,0 +1,46 @@
+package io.epochlog.worker.combine;
+
+import io.epochlog.core.row.ColumnVector;
+import io.epochlog.core.schema.ColumnType;
+import java.math.BigDecimal;
+
+/** Reads the values of float32 and float64 columns. */
+final class FloatValues {
+  private FloatValues() {}
+
+  static boolean isFloat(ColumnType type) {
+    return type.kind() == ColumnType.Kind.FLOAT32 || type.kind() == ColumnType.Kind.FLOAT64;
+  }
+
+  static double getDouble(ColumnVector values, int row) {
+    return isFloat32(values) ? values.getFloat(row) : values.getDouble(row);
+  }
+
+  /** Requires a finite value. */
+  static BigDecimal getShortestDecimal(ColumnVector values, int row) {
+    return isFloat32(values)
+        ? new BigDecimal(Float.toString(values.getFloat(row)))
+        : BigDecimal.valueOf(values.getDouble(row));
+  }
+
+  /**
+   * Returns whether every sink adds the same number for the value. The shortest decimal form of a
+   * large float is another integer than the float, and a table's column type decides which counts.
+   */
+  static boolean isSummable(ColumnVector values, int row) {
+    double value = getDouble(values, row);
+    return Math.abs(value) <= (isFloat32(values) ? 0x1p24 : 0x1p53)
+        || (Double.isFinite(value)
+            && getShortestDecimal(values, row).compareTo(new BigDecimal(value)) == 0);
+  }
+
+  /** Returns false for negative zero and NaN, which equal keys with other bits. */
+  static boolean isCanonicalKey(ColumnVector values, int row) {
+    double value = getDouble(values, row);
+    return !Double.isNaN(value) && Double.compare(value, -0.0) != 0;
+  }
+
+  private static boolean isFloat32(ColumnVector values) {
+    return values.getDefinition().type().kind() == ColumnType.Kind.FLOAT32;
+  }
+}

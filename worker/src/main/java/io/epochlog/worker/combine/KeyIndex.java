@@ -1,0 +1,139 @@
+package io.epochlog.worker.combine;
+
+import com.google.common.primitives.Ints;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.Schema;
+import java.util.Arrays;
+
+/**
+ * Numbers the distinct keys of {@link KeyedRows} from 0. It is a hash table with linear probing.
+ */
+final class KeyIndex {
+  static final int NUMBER_BITS = 24;
+  static final int NUMBER_MASK = (1 << NUMBER_BITS) - 1;
+
+  /** The words of every key, or 0 if a column has a variable width. */
+  private final int fixedWordCount;
+
+  /** 0 if free; otherwise the key's number plus 1, and above that the low bits of its hash. */
+  private int[] slots = new int[8];
+
+  private long[] words = new long[0];
+
+  /** Where each key starts in {@link #words}, unless all have one size. */
+  private int[] offsets = new int[1];
+
+  private int keyCount;
+
+  KeyIndex(Schema schema) {
+    int[] laneCounts =
+        Arrays.stream(schema.getKeyIndexes())
+            .map(index -> schema.getColumn(index).type().getLaneCount())
+            .toArray();
+    fixedWordCount = Ints.contains(laneCounts, 0) ? 0 : Arrays.stream(laneCounts).sum();
+  }
+
+  /**
+   * Returns a capacity for {@code size} elements. Small arrays grow fast, and large ones waste
+   * little.
+   */
+  static int computeCapacity(int size) {
+    return size + Math.max(size / 8, Math.min(size, 256));
+  }
+
+  int getKeyCount() {
+    return keyCount;
+  }
+
+  /**
+   * Sets {@code keys.entries} of rows {@code [fromRow, toRow)} to their key numbers, and adds new
+   * keys.
+   */
+  void numberKeys(KeyedRows keys, int fromRow, int toRow) {
+    for (int row = fromRow; row < toRow; row++) {
+      keys.entries[row] =
+          findOrAddKey(keys.words, keys.offsets[row], keys.offsets[row + 1], keys.hashes[row]);
+    }
+  }
+
+  /** Writes a key to the columns at {@code keyIndexes} of a reserved row. */
+  void copyKey(int key, int[] keyIndexes, RowBatch output, int row) {
+    int position = getOffset(key);
+    for (int index : keyIndexes) {
+      position = KeyedRows.decodeValue(words, position, output.getColumn(index), row);
+    }
+  }
+
+  long getAllocatedBytes() {
+    return (long) Integer.BYTES * (slots.length + offsets.length)
+        + (long) Long.BYTES * words.length;
+  }
+
+  private int findOrAddKey(long[] source, int start, int end, long hash) {
+    int tag = (int) hash << NUMBER_BITS;
+    int slot = getFirstSlot(hash);
+    for (int stored = slots[slot]; stored != 0; stored = slots[slot]) {
+      int key = (stored & NUMBER_MASK) - 1;
+      if ((stored & ~NUMBER_MASK) == tag && isEqual(key, source, start, end)) {
+        return key;
+      }
+      slot = getNextSlot(slot);
+    }
+    slots[slot] = tag | (keyCount + 1);
+    appendKey(source, start, end);
+    return keyCount - 1;
+  }
+
+  /** No encoded key is a prefix of another, so a difference comes before the end of either. */
+  private boolean isEqual(int key, long[] source, int start, int end) {
+    int position = getOffset(key);
+    for (int index = start; index < end; index++) {
+      if (words[position++] != source[index]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void appendKey(long[] source, int start, int end) {
+    int offset = getOffset(keyCount++);
+    int endOffset = offset + end - start;
+    if (endOffset > words.length) {
+      words = Arrays.copyOf(words, computeCapacity(endOffset));
+    }
+    System.arraycopy(source, start, words, offset, end - start);
+    if (fixedWordCount == 0) {
+      if (keyCount == offsets.length) {
+        offsets = Arrays.copyOf(offsets, computeCapacity(keyCount + 1));
+      }
+      offsets[keyCount] = endOffset;
+    }
+    if (4 * keyCount > 3 * slots.length) {
+      rebuildSlots();
+    }
+  }
+
+  private void rebuildSlots() {
+    slots = new int[2 * slots.length];
+    for (int key = 0; key < keyCount; key++) {
+      long hash = KeyedRows.computeHash(words, getOffset(key), getOffset(key + 1));
+      int slot = getFirstSlot(hash);
+      while (slots[slot] != 0) {
+        slot = getNextSlot(slot);
+      }
+      slots[slot] = ((int) hash << NUMBER_BITS) | (key + 1);
+    }
+  }
+
+  private int getFirstSlot(long hash) {
+    return (int) (hash >>> Integer.SIZE) & (slots.length - 1);
+  }
+
+  private int getNextSlot(int slot) {
+    return (slot + 1) & (slots.length - 1);
+  }
+
+  private int getOffset(int key) {
+    return fixedWordCount > 0 ? key * fixedWordCount : offsets[key];
+  }
+}

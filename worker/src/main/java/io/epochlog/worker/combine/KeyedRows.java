@@ -1,0 +1,156 @@
+package io.epochlog.worker.combine;
+
+import io.epochlog.core.row.ColumnVector;
+import io.epochlog.core.row.KeyHasher;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.Schema;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.function.IntFunction;
+
+/**
+ * A batch of rows with their encoded keys, and the scratch arrays with which tables process it. A
+ * key is a sequence of 64-bit words: for each column its lanes, or its length and then its bytes.
+ */
+public final class KeyedRows {
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private final int[] keyIndexes;
+
+  /** The key of a row is {@code words[offsets[row], offsets[row + 1])}. */
+  long[] words = new long[0];
+
+  int[] offsets = new int[1];
+  long[] hashes = new long[0];
+
+  /** For each row, the table entry that takes its values, or -1. */
+  int[] entries = new int[0];
+
+  /** Creates the scratch arrays for batches of {@code schema}. */
+  public KeyedRows(Schema schema) {
+    keyIndexes = schema.getKeyIndexes();
+  }
+
+  /**
+   * Adds each run of one vnode's rows to its table, and returns how the tables have grown.
+   *
+   * @param tableFinder returns the table for the run that starts at a row
+   */
+  public TableSize addRows(RowBatch rows, IntFunction<ChangeTable> tableFinder) {
+    encodeKeys(rows);
+    TableSize growth = TableSize.ZERO;
+    int[] vnodes = rows.getVnodes();
+    for (int fromRow = 0, toRow = 0; fromRow < rows.getRowCount(); fromRow = toRow) {
+      while (toRow < rows.getRowCount() && vnodes[toRow] == vnodes[fromRow]) {
+        toRow++;
+      }
+      ChangeTable table = tableFinder.apply(fromRow);
+      TableSize previousSize = table.getSize();
+      table.addRows(rows, this, fromRow, toRow);
+      growth = growth.addSize(table.getSize()).subtractSize(previousSize);
+    }
+    return growth;
+  }
+
+  private void encodeKeys(RowBatch rows) {
+    int rowCount = rows.getRowCount();
+    computeOffsets(rows);
+    int[] positions = entries;
+    System.arraycopy(offsets, 0, positions, 0, rowCount);
+    for (int index : keyIndexes) {
+      ColumnVector column = rows.getColumn(index);
+      for (int lane = 0; lane < column.getLaneCount(); lane++) {
+        long[] values = column.getLane(lane);
+        for (int row = 0; row < rowCount; row++) {
+          words[positions[row]++] = values[row];
+        }
+      }
+      for (int row = 0; column.getLaneCount() == 0 && row < rowCount; row++) {
+        positions[row] = encodeBytes(column, row, positions[row]);
+      }
+    }
+    for (int row = 0; row < rowCount; row++) {
+      hashes[row] = computeHash(words, offsets[row], offsets[row + 1]);
+    }
+  }
+
+  /** The seed makes it independent of the hash that all keys of a vnode have in common. */
+  static long computeHash(long[] words, int start, int end) {
+    long hash = 0x2545F4914F6CDD1DL;
+    for (int index = start; index < end; index++) {
+      hash = KeyHasher.mixBits(hash ^ words[index]);
+    }
+    return hash;
+  }
+
+  /** Writes the value at {@code start} to a reserved row, and returns the index after it. */
+  static int decodeValue(long[] words, int start, ColumnVector output, int row) {
+    for (int lane = 0; lane < output.getLaneCount(); lane++) {
+      output.getLane(lane)[row] = words[start + lane];
+    }
+    if (output.getLaneCount() > 0) {
+      return start + output.getLaneCount();
+    }
+    int length = (int) words[start];
+    byte[] data = output.reserveData(row, length);
+    int offset = output.getOffsets()[row];
+    for (int index = 0; index < length; index++) {
+      data[offset + index] =
+          (byte) (words[start + 1 + index / Long.BYTES] >>> (index % Long.BYTES * Byte.SIZE));
+    }
+    output.getOffsets()[row + 1] = offset + length;
+    return start + countWords(length);
+  }
+
+  private static int countWords(int byteCount) {
+    return 1 + Math.ceilDiv(byteCount, Long.BYTES);
+  }
+
+  private void computeOffsets(RowBatch rows) {
+    int rowCount = rows.getRowCount();
+    if (entries.length < rowCount) {
+      entries = new int[rowCount + rowCount / 4];
+      hashes = new long[entries.length];
+      offsets = new int[entries.length + 1];
+    }
+    Arrays.fill(offsets, 0, rowCount + 1, 0);
+    int laneCount = 0;
+    for (int index : keyIndexes) {
+      ColumnVector column = rows.getColumn(index);
+      laneCount += column.getLaneCount();
+      for (int row = 0; column.getLaneCount() == 0 && row < rowCount; row++) {
+        offsets[row + 1] += countWords(column.getLength(row));
+      }
+    }
+    for (int row = 0; row < rowCount; row++) {
+      offsets[row + 1] += offsets[row] + laneCount;
+    }
+    int wordCount = offsets[rowCount];
+    // The second case frees what a batch of large keys needed.
+    if (words.length < wordCount || words.length > 4 * (wordCount + entries.length)) {
+      words = new long[wordCount + wordCount / 4];
+    }
+  }
+
+  private int encodeBytes(ColumnVector column, int row, int start) {
+    byte[] data = column.getData();
+    int offset = column.getOffsets()[row];
+    int endOffset = column.getOffsets()[row + 1];
+    int position = start;
+    words[position++] = column.getLength(row);
+    for (; offset + Long.BYTES <= endOffset; offset += Long.BYTES) {
+      words[position++] = (long) LONG_VIEW.get(data, offset);
+    }
+    if (offset < endOffset) {
+      long word = 0;
+      for (int index = endOffset - 1; index >= offset; index--) {
+        word = (word << Byte.SIZE) | (data[index] & 0xFF);
+      }
+      words[position++] = word;
+    }
+    return position;
+  }
+}
