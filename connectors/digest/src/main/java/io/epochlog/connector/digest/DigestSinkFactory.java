@@ -6,6 +6,7 @@ import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
+import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.SinkFactory;
 import io.epochlog.core.schema.Schema;
 import java.util.Set;
@@ -66,6 +67,11 @@ public final class DigestSinkFactory implements SinkFactory {
     @Override
     public int getMaxConnections() {
       return maxConnections;
+    }
+
+    @Override
+    public void checkAccess(int shardIndex) throws SinkException {
+      store.checkAccess(shardIndex);
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
+import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.SinkFactory;
 import io.epochlog.connector.sql.CommittedSinks;
 import io.epochlog.connector.sql.SqlSink;
@@ -11,6 +12,7 @@ import io.epochlog.connector.sql.SqlSinkConnection;
 import io.epochlog.connector.sql.SqlSinkOptions;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.schema.Schema;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
 
@@ -68,6 +70,15 @@ public final class PostgresSinkFactory implements SinkFactory {
     @Override
     public boolean isTargetEmpty() {
       return EmptyTableCheck.areShardsEmpty(options);
+    }
+
+    @Override
+    public void checkAccess(int shardIndex) throws SinkException {
+      try {
+        PostgresConnections.openCheckConnection(options.urls().get(shardIndex), options).close();
+      } catch (SQLException e) {
+        throw new SinkException(SinkException.Kind.RETRYABLE, String.valueOf(e.getMessage()), e);
+      }
     }
 
     @Override

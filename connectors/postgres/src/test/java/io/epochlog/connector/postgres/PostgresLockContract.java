@@ -118,6 +118,12 @@ abstract class PostgresLockContract extends PostgresTableContract {
     assertThat(queryText("SELECT score FROM events WHERE id = 2")).containsExactly("5");
   }
 
+  @Test
+  void checksAccessByLoggingIn() throws Exception {
+    createSink(SCHEMA).checkAccess(0);
+    assertFailure(RETRYABLE, () -> createSink(SCHEMA, Map.of("user", "unknown")).checkAccess(0));
+  }
+
   private SinkDriver openLane(Sink sink, long generation, int startVnode, int endVnode)
       throws SinkException {
     SinkDriver driver =

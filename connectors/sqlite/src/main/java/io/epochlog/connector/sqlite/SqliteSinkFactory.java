@@ -166,6 +166,16 @@ public final class SqliteSinkFactory implements SinkFactory {
     }
 
     @Override
+    public void checkAccess(int shardIndex) throws SinkException {
+      try (Connection connection = openExistingFile(files.get(shardIndex))) {
+        SqliteTable.readColumns(connection, options.table());
+      } catch (SQLException e) {
+        throw new SinkException(
+            SinkException.Kind.RETRYABLE, files.get(shardIndex) + ": " + e.getMessage(), e);
+      }
+    }
+
+    @Override
     public SinkConnection createConnection(SinkClaim claim) {
       SqliteSession session =
           new SqliteSession(files.get(claim.shardIndex()), options, lockTimeout);

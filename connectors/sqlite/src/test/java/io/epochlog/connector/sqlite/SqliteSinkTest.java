@@ -109,6 +109,13 @@ final class SqliteSinkTest extends SqlUpsertContract {
   }
 
   @Test
+  void checksAccessWithoutCreatingTheFile() throws Exception {
+    assertFailure(RETRYABLE, () -> createSink(SCHEMA).checkAccess(0));
+    openDriver(1);
+    createSink(SCHEMA).checkAccess(0);
+  }
+
+  @Test
   void failsCommitToDeletedFile() throws Exception {
     SinkDriver driver = openDriver(1).addRow(0, 1, "a").writeRows();
     Files.delete(directory.resolve("events.db"));
