@@ -10,6 +10,7 @@ import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.simulation.invariant.BacklogStaysWithinCap;
 import io.epochlog.simulation.invariant.BarriersFollowTheirRows;
+import io.epochlog.simulation.invariant.ChangesMatchTheirRows;
 import io.epochlog.simulation.invariant.CheckpointsIgnoreSinks;
 import io.epochlog.simulation.invariant.CheckpointsMatchSource;
 import io.epochlog.simulation.invariant.CommitsMatchEngineCheckpoints;
@@ -74,6 +75,7 @@ final class Simulation {
             new CommitsMatchEngineCheckpoints(world),
             new SavedRowsAreDurable(world),
             new SinksSeeOnlySavedRows(world),
+            new ChangesMatchTheirRows(world),
             output,
             new BarriersFollowTheirRows(world, output),
             new ReclamationFollowsCommit(world, output),

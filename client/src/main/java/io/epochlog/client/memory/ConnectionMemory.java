@@ -53,6 +53,10 @@ public final class ConnectionMemory {
     return computeTargetBytes(limitBytes) - LANE_OVERHEAD_BYTES;
   }
 
+  public long getFreeBytes() {
+    return limitBytes - usedBytes;
+  }
+
   /** Queues a request. {@code onGranted} runs in a later task, unless the lease is closed first. */
   public Lease requestLease(String sinkId, MemoryDemand demand, Runnable onGranted) {
     Lease lease = new Lease(sinkId, demand, onGranted);

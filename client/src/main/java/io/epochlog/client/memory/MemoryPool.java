@@ -33,6 +33,10 @@ public final class MemoryPool {
     this.nanoClock = nanoClock;
   }
 
+  public synchronized long getFreeBytes() {
+    return limitBytes - usedBytes;
+  }
+
   /** Opens an account, which lowers the share of the others. */
   public synchronized Account openAccount() {
     accountCount++;

@@ -96,11 +96,13 @@ public final class LogLocator {
         OrderBarriers.getLastReadableEpoch(log, state) > poll.getAfterEpoch(),
         () -> {
           List<PlannedLane> lanes = sink.listPollingLanes(poll);
+          long lastReadableEpoch = OrderBarriers.getLastReadableEpoch(log, state);
           PollLogResponse.Builder response =
               locateBlobs(
-                  Lists.transform(lanes, PlannedLane::vnodes),
-                  new Epoch(poll.getAfterEpoch()),
-                  Math.max(poll.getAfterEpoch(), OrderBarriers.getLastReadableEpoch(log, state)));
+                      Lists.transform(lanes, PlannedLane::vnodes),
+                      new Epoch(poll.getAfterEpoch()),
+                      Math.max(poll.getAfterEpoch(), lastReadableEpoch))
+                  .setLastReadableEpoch(lastReadableEpoch);
           lanes.forEach(
               lane ->
                   response.putGenerationsByFirstVnode(lane.vnodes().start(), lane.generation()));

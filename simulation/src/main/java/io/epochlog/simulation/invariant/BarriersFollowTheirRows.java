@@ -1,8 +1,10 @@
 package io.epochlog.simulation.invariant;
 
+import com.google.common.collect.Multimaps;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.core.id.Epoch;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.ExternalCheckpoint;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.simulation.model.SimulatedSink;
@@ -45,6 +47,20 @@ public final class BarriersFollowTheirRows extends Invariant {
   @Override
   public void observeSinkCommit(
       SimulatedSink sink, SinkClaim claim, List<SourceRow> rows, Epoch barrier) {
+    if (!sink.combinesRows()) {
+      checkCommit(sink, claim.vnodes(), rows, barrier);
+      return;
+    }
+    // Each vnode of such a transaction has a barrier of its own.
+    Multimaps.asMap(Multimaps.index(rows, SourceRow::vnode))
+        .forEach(
+            (vnode, vnodeRows) ->
+                checkCommit(
+                    sink, new VnodeRange(vnode, vnode + 1), vnodeRows, sink.getStoredEpoch(vnode)));
+  }
+
+  private void checkCommit(
+      SimulatedSink sink, VnodeRange vnodes, List<SourceRow> rows, Epoch barrier) {
     long lastEpoch = 0;
     for (SourceRow row : rows) {
       long epoch = sink.getJob().getSavedRows().getPosition(row).epoch();
@@ -62,9 +78,9 @@ public final class BarriersFollowTheirRows extends Invariant {
     Set<Integer> updatedVnodes = rows.stream().map(SourceRow::vnode).collect(Collectors.toSet());
     int lastVnode =
         sink.isCoordinated()
-            ? claim.vnodes().end()
+            ? vnodes.end()
             : updatedVnodes.stream().max(Integer::compare).orElse(-1);
-    for (int vnode = claim.vnodes().start(); vnode < claim.vnodes().end(); vnode++) {
+    for (int vnode = vnodes.start(); vnode < vnodes.end(); vnode++) {
       // A store that compares only the updated vnodes commits although it has lost rows of others.
       require(
           updatedVnodes.contains(vnode)

@@ -1,5 +1,6 @@
 package io.epochlog.simulation.model;
 
+import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.CommandResult;
@@ -26,6 +27,10 @@ public interface Observer {
 
   /** A reader passes rows to an open transaction. */
   default void observeSinkWrite(SimulatedSink sink, RowBatch rows) {}
+
+  /** A reader asks a sink to commit {@code changes} with {@code updates}. */
+  default void observeChanges(
+      SimulatedSink sink, List<SinkChange> changes, List<ProgressUpdate> updates) {}
 
   /** A sink's primary is about to hold {@code rows}. */
   default void observeBeforeSinkCommit(SimulatedSink sink, List<SourceRow> rows) {}

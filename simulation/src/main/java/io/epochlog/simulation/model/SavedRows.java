@@ -1,5 +1,6 @@
 package io.epochlog.simulation.model;
 
+import io.epochlog.client.connector.ProgressUpdate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,14 @@ public final class SavedRows {
   /** Returns the position of a row, or null if it is not saved. */
   public @Nullable Position findPosition(long rowId) {
     return positionsByRowId.get((int) rowId);
+  }
+
+  /** Returns the saved rows that {@code update} declares to be committed. */
+  public List<SourceRow> listRows(ProgressUpdate update) {
+    return rowsByVnode.get(update.progress().vnode()).stream()
+        .limit(update.progress().nextSequence())
+        .skip(update.expectedSequence())
+        .toList();
   }
 
   public int getRowCount() {

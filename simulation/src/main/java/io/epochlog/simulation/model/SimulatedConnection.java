@@ -1,5 +1,6 @@
 package io.epochlog.simulation.model;
 
+import io.epochlog.client.connector.ChangeBatch;
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
@@ -16,11 +17,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection to a {@link SimulatedSink}, with the faults of a network between them. */
 final class SimulatedConnection implements SinkConnection {
+  /** The chance that a constraint accepts each row of a change, and refuses the change. */
+  private static final double REFUSAL_PROBABILITY = 0.05;
+
   private final World world;
   private final Draws draws;
   private final SimulatedSink sink;
   private final SinkClaim claim;
   private final SimulatedStore server;
+  private final List<SinkChange> writtenChanges = new ArrayList<>();
   private List<Long> commitCounts = List.of();
   private List<SourceRow> writtenRows = new ArrayList<>();
   private @Nullable Runnable unblockCall;
@@ -78,7 +83,30 @@ final class SimulatedConnection implements SinkConnection {
   }
 
   @Override
+  public boolean writeChanges(ChangeBatch changes) throws SinkException {
+    injectCallFaults();
+    if (sink.getMode() == SimulatedSink.Mode.REJECTING || draws.drawChance(REFUSAL_PROBABILITY)) {
+      world.recordCoverage(Coverage.CHANGE_REFUSED);
+      writtenChanges.clear();
+      if (draws.drawChance(0.2)) {
+        throw breakConnection(SinkException.Kind.REJECTED);
+      }
+      return false;
+    }
+    for (int row = 0; row < changes.getRows().getRowCount(); row++) {
+      writtenChanges.add(SinkChange.readChange(changes, row));
+    }
+    return true;
+  }
+
+  @Override
   public void commitRows(List<ProgressUpdate> updates) throws SinkException {
+    if (!writtenChanges.isEmpty()) {
+      world.notifyObservers(
+          observer -> observer.observeChanges(sink, List.copyOf(writtenChanges), updates));
+      writtenChanges.clear();
+      updates.forEach(update -> writtenRows.addAll(sink.getJob().getSavedRows().listRows(update)));
+    }
     SimulatedSink.Transaction transaction =
         new SimulatedSink.Transaction(
             server, claim, commitCounts, takeWrittenRows(), List.copyOf(updates));

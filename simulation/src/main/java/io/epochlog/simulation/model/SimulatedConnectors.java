@@ -1,5 +1,6 @@
 package io.epochlog.simulation.model;
 
+import io.epochlog.client.connector.CombiningRule;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.CoordinatedConnection;
 import io.epochlog.client.connector.CoordinatedSink;
@@ -12,6 +13,8 @@ import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.core.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /** The connectors of one run of a worker. */
 public final class SimulatedConnectors implements SourceFactory, SinkFactory {
@@ -56,6 +59,13 @@ public final class SimulatedConnectors implements SourceFactory, SinkFactory {
       };
     }
     return new Sink() {
+      @Override
+      public Optional<CombiningRule> getCombiningRule() {
+        return sink.combinesRows()
+            ? Optional.of(new CombiningRule.Increment(Set.of(SourceRow.AMOUNT_COLUMN)))
+            : Optional.empty();
+      }
+
       @Override
       public int getShardCount() {
         return sink.getShardCount();

@@ -94,7 +94,10 @@ public final class SimulatedJob {
             .setRetentionMs(draws.drawChance(0.2) ? 0 : draws.drawMagnitude(200, 10_000));
     spec.getSchemaBuilder()
         .addColumns(ColumnMessage.newBuilder().setName("id").setType("int64"))
-        .addColumns(ColumnMessage.newBuilder().setName("padding").setType("bytes"));
+        .addColumns(ColumnMessage.newBuilder().setName("padding").setType("bytes"))
+        .addColumns(ColumnMessage.newBuilder().setName("key").setType("int64"))
+        .addColumns(ColumnMessage.newBuilder().setName("amount").setType("int64"))
+        .addKey("key");
     spec.getSourceBuilder()
         .setConnector(createConnector())
         .setRowsPerSecond(draws.drawChance(0.1) ? draws.drawInt(100, 1000) : 0);

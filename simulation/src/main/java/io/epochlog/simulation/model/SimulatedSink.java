@@ -1,5 +1,7 @@
 package io.epochlog.simulation.model;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
@@ -94,6 +96,11 @@ public final class SimulatedSink {
     return id.hashCode() % 4 == 0;
   }
 
+  /** Returns true for another quarter of the ids. */
+  public boolean combinesRows() {
+    return Math.floorMod(id.hashCode(), 4) == 1;
+  }
+
   public Mode getMode() {
     return mode;
   }
@@ -112,6 +119,11 @@ public final class SimulatedSink {
     return stored == null
         ? OptionalLong.empty()
         : OptionalLong.of(stored.progress().nextSequence());
+  }
+
+  /** Returns the epoch of the stored progress of {@code vnode}, which must have been claimed. */
+  public Epoch getStoredEpoch(int vnode) {
+    return requireNonNull(replicas.getPrimary().progressByVnode.get(vnode)).progress().epoch();
   }
 
   /** Returns the sequence that follows the primary's rows of {@code vnode}, or 0 without rows. */

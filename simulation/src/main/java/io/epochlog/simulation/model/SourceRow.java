@@ -1,5 +1,6 @@
 package io.epochlog.simulation.model;
 
+import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.row.RowBuilder;
@@ -20,6 +21,8 @@ public record SourceRow(
     int id, int previousId, int position, int vnode, int paddingBytes, int columnCount) {
   public static final int NONE = -1;
 
+  public static final int KEY_COLUMN = 2;
+  public static final int AMOUNT_COLUMN = 3;
   private static final int PADDING_COLUMN = 1;
 
   /** Returns whether {@code row} of {@code rows} has this row's vnode, operation and values. */
@@ -27,10 +30,12 @@ public record SourceRow(
     boolean matches =
         rows.getVnode(row) == vnode
             && rows.getOperation(row) == getOperation()
+            && rows.getColumn(KEY_COLUMN).getLong(row) == getKey()
+            && rows.getColumn(AMOUNT_COLUMN).getLong(row) == getAmount()
             && rows.getSchema().getColumnCount() >= columnCount
             && Arrays.equals(
                 (byte @Nullable []) rows.getColumn(PADDING_COLUMN).getObject(row), createPadding());
-    for (int column = PADDING_COLUMN + 1; column < rows.getSchema().getColumnCount(); column++) {
+    for (int column = AMOUNT_COLUMN + 1; column < rows.getSchema().getColumnCount(); column++) {
       matches &=
           column < columnCount
               ? rows.getColumn(column).getLong(row) == id + column
@@ -41,13 +46,24 @@ public record SourceRow(
 
   void appendTo(RowBatch rows) {
     RowBuilder builder = rows.beginRow().setLong(0, id).setBytes(PADDING_COLUMN, createPadding());
-    for (int column = PADDING_COLUMN + 1; column < columnCount; column++) {
+    builder.setLong(KEY_COLUMN, getKey()).setLong(AMOUNT_COLUMN, getAmount());
+    for (int column = AMOUNT_COLUMN + 1; column < columnCount; column++) {
       builder.setLong(column, (long) id + column);
     }
     builder.endRow(getOperation(), vnode);
   }
 
-  private Operation getOperation() {
+  /** Returns one of a few keys, except in every fourth vnode, whose keys never repeat. */
+  public long getKey() {
+    return vnode % 4 == 3 ? id : Math.floorMod(KeyHasher.mixBits(id), 2 + 3 * vnode);
+  }
+
+  /** Returns random bits, so that a sum identifies its rows. */
+  public long getAmount() {
+    return KeyHasher.mixBits(id) >> 24;
+  }
+
+  public Operation getOperation() {
     return Operation.fromCode((byte) (id % 4));
   }
 

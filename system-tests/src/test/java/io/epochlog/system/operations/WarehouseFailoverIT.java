@@ -95,12 +95,12 @@ class WarehouseFailoverIT {
     }
   }
 
-  private static String getUrl(PostgresServer primary, PostgresServer standby) {
+  static String getUrl(PostgresServer primary, PostgresServer standby) {
     return "jdbc:postgresql://127.0.0.1:%d,127.0.0.1:%d/postgres"
         .formatted(primary.getPort(), standby.getPort());
   }
 
-  private static void stopReplication(PostgresServer standby) throws SQLException {
+  static void stopReplication(PostgresServer standby) throws SQLException {
     standby.executeSql("ALTER SYSTEM SET primary_conninfo = ''");
     standby.executeSql("SELECT pg_reload_conf()");
     try (Connection connection = standby.openConnection()) {

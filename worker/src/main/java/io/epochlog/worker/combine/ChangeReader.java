@@ -26,6 +26,10 @@ public final class ChangeReader {
     remainingCount = tables.stream().mapToLong(ChangeTable::getChangeCount).sum();
   }
 
+  public long getRemainingCount() {
+    return remainingCount;
+  }
+
   /** Returns whether any change is unread. */
   public boolean hasChanges() {
     return remainingCount > 0;

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * of which it gets {@link #attachSink}, {@link #stopDelivery} and {@link #detachSink}. Confined to
  * the reader loop.
  */
-sealed interface Committer permits TransactionalCommitter, CoordinatedCommitter {
+sealed interface Committer
+    permits TransactionalCommitter, CombiningCommitter, CoordinatedCommitter {
   /** Receives the outcome of a committer's calls. */
   interface Listener {
     /** The sink holds every row below {@code points}. */
@@ -76,6 +77,9 @@ sealed interface Committer permits TransactionalCommitter, CoordinatedCommitter 
 
   /** Frees what was read for the connection, which is idle. */
   void detachSink();
+
+  /** Frees what outlives connections. The lane gets no further one. */
+  default void closeCommitter() {}
 
   /**
    * Returns the sequences that the sink has committed, if they can be compared with its progress

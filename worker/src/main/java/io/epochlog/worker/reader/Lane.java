@@ -17,6 +17,7 @@ import io.epochlog.worker.reader.stream.LaneClient;
 import io.epochlog.worker.reader.stream.ReaderContext;
 import io.epochlog.worker.reader.stream.ReaderOptions;
 import io.epochlog.worker.reader.stream.StreamRange;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** The identity of a lane, and its access to the log. */
@@ -52,6 +53,10 @@ record Lane(
 
   ReaderOptions getOptions() {
     return context.options();
+  }
+
+  Duration getCommitInterval() {
+    return Duration.ofMillis(assignment.getSink().getCommitIntervalMs());
   }
 
   String getSinkId() {

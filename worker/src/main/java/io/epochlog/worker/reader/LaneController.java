@@ -2,6 +2,7 @@ package io.epochlog.worker.reader;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.epochlog.client.connector.CombiningRule;
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.core.runtime.GuardedLoop;
@@ -13,11 +14,13 @@ import io.epochlog.rpc.proto.ReportLaneRequest;
 import io.epochlog.rpc.proto.ReportLaneResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.TruncationPoints;
+import io.epochlog.worker.reader.backlog.CombinerPool;
 import io.epochlog.worker.reader.stream.LaneFailure;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -96,10 +99,11 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
   private final LaneSink sink;
   private final LaneReporter reporter;
   private final RowRateLimiter rateLimiter;
-  private final Committer committer;
+  private final CombinerPool combiners;
   private final Backoff backoff;
   private final Backoff stoppedBackoff;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private Committer committer;
   private Directive directive = Directive.WAIT;
   private State state = new Disconnected();
   private @Nullable ShownFailure shownFailure;
@@ -118,7 +122,8 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
   private long retentionTimeMillis;
   private long confirmedTimeMillis;
 
-  LaneController(Lane lane, LaneSink sink, LaneReporter reporter) {
+  LaneController(Lane lane, LaneSink sink, LaneReporter reporter, CombinerPool combiners) {
+    this.combiners = combiners;
     this.lane = lane;
     this.sink = sink;
     this.reporter = reporter;
@@ -127,7 +132,7 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
     committer =
         lane.assignment().getSink().getCoordinated()
             ? new CoordinatedCommitter(lane, rateLimiter, this)
-            : new TransactionalCommitter(lane, rateLimiter, this);
+            : new TransactionalCommitter(lane, lane.getCommitInterval(), rateLimiter, this);
     backoff = lane.context().createBackoff();
     Duration stoppedDelay = lane.getOptions().stoppedRetryDelay();
     stoppedBackoff = new Backoff(stoppedDelay, stoppedDelay, lane.context().random());
@@ -143,6 +148,7 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
   void closeLane() {
     directive = Directive.TERMINATE;
     reporter.removeMember(this);
+    committer.closeCommitter();
     if (state instanceof Connected connected && connected.caller().isBusy()) {
       connected.caller().abortTask();
     }
@@ -195,7 +201,7 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
     acknowledgedEpochSum = response.getTruncatedEpochSum();
     rateLimiter.setRowsPerSecond(response.getRowsPerSecond());
     if (state instanceof Delivering
-        && committer instanceof TransactionalCommitter
+        && !(committer instanceof CoordinatedCommitter)
         && !response.getClaimRecorded()) {
       disconnectSink();
     } else if (state instanceof AwaitingVerdict awaiting
@@ -258,6 +264,7 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
   }
 
   private void advanceState() {
+    selectCommitter();
     boolean shouldRun = directive == Directive.RUN && loop.getNanoTime() - retryNanos >= 0;
     if (!shouldRun
         || (state instanceof Delivering delivering
@@ -267,6 +274,9 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
     }
     switch (state) {
       case Disconnected _ when shouldRun -> connectSink();
+      case Disconnected _
+          when directive == Directive.PAUSE && !sink.isCreated() && shownFailure == null ->
+          createSink();
       case Disconnected _ when directive == Directive.TERMINATE -> termination.complete(null);
       case Delivering delivering when !delivering.caller().isBusy() -> confirmProgress(delivering);
       case Draining(SinkCaller caller) when !caller.isBusy() -> closeConnection(caller);
@@ -286,6 +296,25 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
           _ -> {},
           _ -> delays.scheduleRetry(loop, () -> reportStartPhase(delays)));
     }
+  }
+
+  /**
+   * Whether a sink combines rows is known once it has been created, which precedes its first claim.
+   */
+  private void selectCommitter() {
+    Optional<CombiningRule> rule = sink.findCombiningRule();
+    if (rule.isPresent()
+        && committer instanceof TransactionalCommitter
+        && directive != Directive.TERMINATE) {
+      committer = new CombiningCommitter(lane, rule.get(), combiners, rateLimiter, this);
+    }
+  }
+
+  /** A lane that starts paused may combine rows too. */
+  private void createSink() {
+    SinkCaller caller = new SinkCaller(lane, sink);
+    state = new Draining(caller);
+    handleCall(caller, caller.createSink(), _ -> {});
   }
 
   private void connectSink() {
@@ -332,7 +361,7 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
       return;
     }
     state = new Delivering(accepted.caller(), accepted.store().identity());
-    if (committer instanceof TransactionalCommitter) {
+    if (!(committer instanceof CoordinatedCommitter)) {
       confirmedTimeMillis = accepted.retentionTimeMillis();
     }
     if (shownFailure != null && shownFailure.source() != Source.ROWS) {

@@ -1,6 +1,7 @@
 package io.epochlog.worker.reader;
 
 import com.google.common.collect.Lists;
+import io.epochlog.client.connector.CombiningRule;
 import io.epochlog.client.connector.MemoryDemand;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
@@ -36,6 +37,7 @@ final class LaneSink {
   private final ConnectorThreads threads;
   private final SinkTimeouts timeouts;
   private volatile @Nullable Sink sink;
+  private volatile Optional<CombiningRule> combiningRule = Optional.empty();
   private volatile boolean claimRecorded;
   private volatile StoreIdentityMessage recordedStore;
   private long minLeaseBytes;
@@ -68,6 +70,15 @@ final class LaneSink {
     return minLeaseBytes;
   }
 
+  boolean isCreated() {
+    return sink != null;
+  }
+
+  /** Returns the sink's rule, once the sink is created. */
+  Optional<CombiningRule> findCombiningRule() {
+    return combiningRule;
+  }
+
   void recordDemand(MemoryDemand demand) {
     minLeaseBytes = ConnectionMemory.computeMinLeaseBytes(demand);
   }
@@ -86,6 +97,7 @@ final class LaneSink {
     Sink current = sink;
     if (current == null) {
       current = sinkCreator.get();
+      combiningRule = Objects.requireNonNull(current.getCombiningRule());
       sink = current;
     }
     return current;

@@ -17,6 +17,7 @@ import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.WorkerIdentity;
+import io.epochlog.worker.reader.backlog.CombinerPool;
 import io.epochlog.worker.reader.stream.LaneClient;
 import io.epochlog.worker.reader.stream.ReadMemory;
 import io.epochlog.worker.reader.stream.ReaderContext;
@@ -46,6 +47,7 @@ public final class ReaderHost {
   private final ConnectorRegistry connectors;
   private final ReaderContext context;
   private final ConnectorThreads threads;
+  private final CombinerPool combiners;
   private final Map<LaneId, LaneController> lanesById = new LinkedHashMap<>();
   private final Map<String, SinkClients> clientsBySinkId = new HashMap<>();
 
@@ -77,6 +79,7 @@ public final class ReaderHost {
             options,
             runtime.createRandom());
     threads = new ConnectorThreads(loop);
+    combiners = new CombinerPool(context, runtime);
   }
 
   /**
@@ -104,7 +107,8 @@ public final class ReaderHost {
         new LaneController(
             lane,
             new LaneSink(lane, () -> sinkCreator.apply(lane), runtime, threads),
-            clients.reporter());
+            clients.reporter(),
+            combiners);
     controller.startLane();
     return controller;
   }

@@ -1,5 +1,6 @@
 package io.epochlog.worker.reader;
 
+import io.epochlog.client.connector.ChangeBatch;
 import io.epochlog.client.connector.CoordinatedConnection;
 import io.epochlog.client.connector.MemoryDemand;
 import io.epochlog.client.connector.ProgressUpdate;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SinkCaller {
   private static final int CHECKS_PER_TIMEOUT = 4;
+
+  /** A batch of changes takes the place of the sink's buffer, and leaves room for its encoding. */
+  private static final int LEASE_BYTES_PER_CHANGE_BYTE = 3;
 
   /** A blocking call to a coordinated sink. */
   interface CoordinatedCall<T> {
@@ -74,14 +79,19 @@ final class SinkCaller {
     this.lease = new LaneLease(lane, sink);
   }
 
-  /** Creates the sink if necessary, and completes once the connection has its memory. */
-  CompletableFuture<Void> reserveMemory() {
+  /** Creates the sink if necessary, and returns what a connection needs. */
+  CompletableFuture<MemoryDemand> createSink() {
     Optional<String> refusal = sink.findRefusal();
     if (refusal.isPresent()) {
       return CompletableFuture.failedFuture(
           LaneFailure.createRetrying("this worker does not call the sink: " + refusal.get()));
     }
-    return runTask("request to start", timeouts.getCallTimeoutNanos(), this::readMemoryDemand)
+    return runTask("request to start", timeouts.getCallTimeoutNanos(), this::readMemoryDemand);
+  }
+
+  /** Creates the sink if necessary, and completes once the connection has its memory. */
+  CompletableFuture<Void> reserveMemory() {
+    return createSink()
         .thenCompose(
             demand ->
                 aborted
@@ -133,6 +143,20 @@ final class SinkCaller {
             executor.setUsingSharedMemory(false);
           }
         });
+  }
+
+  /**
+   * Adds changes to the open transaction, and returns whether the sink has accepted them.
+   *
+   * @param producer runs on the connection's thread, and is given the most bytes to produce
+   */
+  CompletableFuture<Boolean> writeChanges(LongFunction<ChangeBatch> producer) {
+    lease.raiseLimit();
+    return runTransactionTask(
+        "write",
+        () ->
+            Objects.requireNonNull(connection)
+                .writeChanges(producer.apply(lease.getLimitBytes() / LEASE_BYTES_PER_CHANGE_BYTE)));
   }
 
   CompletableFuture<?> commitRows(List<ProgressUpdate> updates) {

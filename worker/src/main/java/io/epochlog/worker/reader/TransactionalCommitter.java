@@ -80,23 +80,27 @@ final class TransactionalCommitter implements Committer {
   private State state = new Detached();
   private @Nullable ScheduledTask timer;
 
-  TransactionalCommitter(Lane lane, RowRateLimiter rateLimiter, Listener listener) {
+  TransactionalCommitter(
+      Lane lane, Duration commitInterval, RowRateLimiter rateLimiter, Listener listener) {
     this.lane = lane;
     this.rateLimiter = rateLimiter;
     this.listener = listener;
     loop = lane.getLoop();
-    Duration commitInterval = Duration.ofMillis(lane.assignment().getSink().getCommitIntervalMs());
+
     policy = new CommitPolicy(lane.getOptions(), rateLimiter, commitInterval, loop.getNanoTime());
   }
 
   @Override
   public void attachSink(
       SinkCaller sink, TruncationPoints truncation, List<VnodeProgress> progress) {
+    attachSink(sink, new StreamRange(truncation, progress, Long.MAX_VALUE, false));
+  }
+
+  /** Delivers only {@code range}, and reports the progress of only its vnodes. */
+  void attachSink(SinkCaller sink, StreamRange range) {
     checkState(state instanceof Detached, "%s gets a connection in state %s", lane.name(), state);
-    EpochStream stream =
-        lane.openStream(
-            new StreamRange(truncation, progress, Long.MAX_VALUE, false), this::advanceState);
-    long[] sequences = progress.stream().mapToLong(VnodeProgress::nextSequence).toArray();
+    EpochStream stream = lane.openStream(range, this::advanceState);
+    long[] sequences = range.held().stream().mapToLong(VnodeProgress::nextSequence).toArray();
     state = new Idle(new Session(sink, stream, sequences, new ProgressMeter(loop)), false);
   }
 
@@ -158,6 +162,15 @@ final class TransactionalCommitter implements Committer {
       case Committing(Session session, Transaction open) -> describeProgress(session, open);
       case Stopped _, Detached _ -> LaneProgress.getDefaultInstance();
     };
+  }
+
+  boolean hasStream() {
+    return !(state instanceof Detached);
+  }
+
+  /** Returns whether every row of the attached range is committed. */
+  boolean isComplete() {
+    return state instanceof Idle(Session session, _) && session.stream().isComplete();
   }
 
   private LaneProgress describeProgress(Session session, @Nullable Transaction open) {

@@ -38,7 +38,7 @@ final class ScriptedLog {
           List.of(
               new Column("sequence", ColumnType.parse("int64")),
               new Column("padding", ColumnType.parse("bytes"))),
-          List.of());
+          List.of("padding"));
 
   static final class Blob {
     final BlobLocation.Builder location = BlobLocation.newBuilder();
@@ -56,6 +56,9 @@ final class ScriptedLog {
   boolean absoluteSequences = true;
   boolean zeroPadding;
   boolean copiesIndexes;
+
+  /** If positive, the padding, which is the key, has this many values. */
+  int keyCount;
 
   /** If positive, a blob ends after this many frames, also inside a cut. */
   int framesPerBlob;
@@ -146,7 +149,7 @@ final class ScriptedLog {
     for (int vnode = 0; vnode < vnodes.end(); vnode++) {
       for (int row = 0; row < rowsPerVnode; row++) {
         if (!zeroPadding) {
-          random.nextBytes(padding);
+          (keyCount > 0 ? new Random(random.nextInt(keyCount)) : random).nextBytes(padding);
         }
         rows.beginRow()
             .setLong(0, nextSequences[vnode] + row)

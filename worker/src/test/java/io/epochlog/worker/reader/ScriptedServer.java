@@ -36,6 +36,7 @@ final class ScriptedServer {
   final Set<Long> unlistedBlobIds = new HashSet<>();
   final ReportLaneResponse.Builder laneResponse = ReportLaneResponse.newBuilder();
   String replicaAddress = ADDRESS;
+  long orderBarrierEpoch = Long.MAX_VALUE;
   long firstTailEpoch;
   long firstCurrentEpoch;
   long remainingBudgetBytes = Long.MAX_VALUE;
@@ -136,7 +137,7 @@ final class ScriptedServer {
   private CompletableFuture<Reply> pollLog(long afterEpoch) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     loop.schedule(
-        Duration.ofMillis(log.headEpoch > afterEpoch ? 0 : 50),
+        Duration.ofMillis(Math.min(log.headEpoch, orderBarrierEpoch) > afterEpoch ? 0 : 50),
         () ->
             reply.complete(
                 new Reply(Response.newBuilder().setPollLog(listBlobs(afterEpoch)).build())));
@@ -144,10 +145,12 @@ final class ScriptedServer {
   }
 
   private PollLogResponse listBlobs(long afterEpoch) {
+    long lastReadableEpoch = Math.min(log.headEpoch, orderBarrierEpoch);
     PollLogResponse.Builder response =
         PollLogResponse.newBuilder()
             .setHeadEpoch(log.headEpoch)
-            .setThroughEpoch(Math.min(log.headEpoch, afterEpoch + maxEpochsPerPoll))
+            .setLastReadableEpoch(lastReadableEpoch)
+            .setThroughEpoch(Math.min(lastReadableEpoch, afterEpoch + maxEpochsPerPoll))
             .setFirstTailEpoch(firstTailEpoch)
             .setFirstCurrentEpoch(firstCurrentEpoch);
     Replica replica = Replica.newBuilder().setNodeId("blob-1").setAddress(replicaAddress).build();

@@ -1,5 +1,7 @@
 package io.epochlog.worker.reader;
 
+import io.epochlog.client.connector.ChangeBatch;
+import io.epochlog.client.connector.CombiningRule;
 import io.epochlog.client.connector.MemoryDemand;
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.Sink;
@@ -16,8 +18,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** A transactional sink that records rows out of order as violations, and fails on request. */
 final class ScriptedSink implements Sink {
@@ -39,6 +44,10 @@ final class ScriptedSink implements Sink {
   long committedRowCount;
   long peakBatchBytes;
   int writeCount;
+  boolean combining;
+  boolean refusingChanges;
+  Duration changeDuration = Duration.ZERO;
+  long writtenChangeCount;
   boolean canReadProgress = true;
   int claimCount;
   int commitCount;
@@ -63,6 +72,11 @@ final class ScriptedSink implements Sink {
   @Override
   public MemoryDemand getMemoryDemand() {
     return demand;
+  }
+
+  @Override
+  public Optional<CombiningRule> getCombiningRule() {
+    return combining ? Optional.of(new CombiningRule.Increment(Set.of(0))) : Optional.empty();
   }
 
   void failHungCalls() {
@@ -91,6 +105,7 @@ final class ScriptedSink implements Sink {
     private final VnodeRange vnodes;
     private final Map<Integer, Long> writtenSequences = new HashMap<>();
     private long writtenRowCount;
+    private long writtenSum;
     private long lastEpoch;
     private Runnable unblock = () -> {};
     private boolean aborted;
@@ -143,9 +158,23 @@ final class ScriptedSink implements Sink {
           violations.add("vnode " + vnode + ", epoch " + epoch + ": expected " + expected);
         }
         writtenSequences.put(vnode, expected + 1);
+        writtenSum += expected;
       }
       lastEpoch = epoch;
       writtenRowCount += rows.getRowCount();
+    }
+
+    @Override
+    public boolean writeChanges(ChangeBatch changes) throws SinkException {
+      checkAvailable();
+      RowBatch rows = changes.getRows();
+      for (int row = 0; row < rows.getRowCount() && !refusingChanges; row++) {
+        writtenSequences.put(rows.getVnode(row), rows.getSequence(row) + 1);
+        writtenSum += rows.getColumn(0).getLong(row);
+        writtenChangeCount++;
+      }
+      cluster.delayCurrentTask(changeDuration.multipliedBy(rows.getRowCount()));
+      return !refusingChanges;
     }
 
     @Override
@@ -158,8 +187,9 @@ final class ScriptedSink implements Sink {
           violations.add("wrong expected sequence in " + update);
         }
         updatedSequences.put(next.vnode(), next.nextSequence());
+        writtenSum -= LongStream.range(update.expectedSequence(), next.nextSequence()).sum();
       }
-      if (!updatedSequences.equals(writtenSequences)) {
+      if (!updatedSequences.equals(writtenSequences) || writtenSum != 0) {
         violations.add("wrote " + writtenSequences + " and committed " + updatedSequences);
       }
       commitCount++;

@@ -35,11 +35,7 @@ final class EpochPlanner {
     this.sinkProgress = range.held();
     this.highestSinkEpoch =
         sinkProgress.stream().mapToLong(progress -> progress.epoch().value()).max().orElse(0);
-    for (VnodeProgress progress : sinkProgress) {
-      if (progress.nextSequence() < position.getNextSequence(progress.vnode())) {
-        throw createBehindFailure(progress);
-      }
-    }
+    range.checkHeldRows();
     checkSinkNotAhead();
   }
 
@@ -174,15 +170,5 @@ final class EpochPlanner {
                 + " at sequence %d; restore the sink's rows and progress from one backup")
             .formatted(
                 progress.vnode(), progress.nextSequence(), progress.epoch().value(), logSequence));
-  }
-
-  /** The coordinator has not recorded these commits yet. It reviews the next claim against them. */
-  private LaneFailure createBehindFailure(VnodeProgress progress) {
-    return LaneFailure.createRetrying(
-        "the sink has lost commits: vnode %d is at sequence %d; expected %d"
-            .formatted(
-                progress.vnode(),
-                progress.nextSequence(),
-                position.getNextSequence(progress.vnode())));
   }
 }

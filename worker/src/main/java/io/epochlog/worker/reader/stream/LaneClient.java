@@ -2,6 +2,7 @@ package io.epochlog.worker.reader.stream;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.primitives.Longs;
 import io.epochlog.core.id.LogId;
 import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
 import io.epochlog.rpc.proto.LaneId;
@@ -12,6 +13,7 @@ import io.epochlog.rpc.proto.Response;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -33,6 +35,7 @@ public final class LaneClient {
   private final LaneId laneId;
   private final SharedPolls sharedPolls;
   private long headEpoch = Long.MAX_VALUE;
+  private long lastReadableEpoch = -1;
   private long firstTailEpoch;
   private long firstCurrentEpoch;
   private long lastPollNanos;
@@ -53,7 +56,7 @@ public final class LaneClient {
     return LogId.parse(laneId.getLogId());
   }
 
-  String getSinkId() {
+  public String getSinkId() {
     return laneId.getSinkId();
   }
 
@@ -62,6 +65,11 @@ public final class LaneClient {
         .thenApply(
             response -> {
               headEpoch = response.getHeadEpoch();
+              // An earlier release does not send last_readable_epoch.
+              long locatedEpoch =
+                  response.getThroughEpoch() > afterEpoch ? response.getThroughEpoch() : 0;
+              lastReadableEpoch =
+                  Longs.max(lastReadableEpoch, response.getLastReadableEpoch(), locatedEpoch);
               firstTailEpoch = Math.max(firstTailEpoch, response.getFirstTailEpoch());
               firstCurrentEpoch = response.getFirstCurrentEpoch();
               maxHistoricalReadBytes = response.getMaxHistoricalReadBytes();
@@ -77,13 +85,20 @@ public final class LaneClient {
         .thenApply(response -> response.getAcquireReadBudget().getGrantedBytes());
   }
 
+  /**
+   * Returns the highest epoch that any poll has allowed the lane to read, once there was a poll.
+   */
+  public OptionalLong findLastReadableEpoch() {
+    return lastReadableEpoch < 0 ? OptionalLong.empty() : OptionalLong.of(lastReadableEpoch);
+  }
+
   /** Returns whether the last poll showed no committed epoch after {@code epoch}. */
   boolean isHead(long epoch) {
     return epoch >= headEpoch;
   }
 
   /** Returns whether {@code epoch} had left the tail by the last poll. */
-  boolean isHistorical(long epoch) {
+  public boolean isHistorical(long epoch) {
     return epoch < firstTailEpoch;
   }
 

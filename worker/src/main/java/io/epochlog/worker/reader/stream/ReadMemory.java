@@ -43,7 +43,16 @@ public final class ReadMemory {
     return connections;
   }
 
-  /** Counts a lane that has got the lease for a connection. */
+  /**
+   * Returns the heap that combined rows may borrow, because connections and large blocks leave it
+   * idle.
+   */
+  public long getIdleHeapBytes() {
+    return Math.clamp(
+        connections.getFreeBytes() + largeBlocks.getFreeBytes(), 0, 2 * budget.largeBlockBytes());
+  }
+
+  /** Counts a lane that has got the lease for a connection, or that reads without one. */
   public void addLane(String sinkId) {
     laneCount++;
     accountsBySinkId.computeIfAbsent(sinkId, id -> new SinkAccounts()).leaseCount++;

@@ -28,6 +28,22 @@ public record StreamRange(
     return new StreamRange(start, held, lastEpoch, false);
   }
 
+  /**
+   * Throws {@link LaneFailure} if the consumer is behind the start. The coordinator has not
+   * recorded those commits yet, and reviews the next claim against them.
+   */
+  public void checkHeldRows() {
+    for (int index = 0; index < held.size(); index++) {
+      VnodeProgress progress = held.get(index);
+      if (progress.nextSequence() < start.getNextSequences(index)) {
+        throw LaneFailure.createRetrying(
+            "the sink has lost commits: vnode %d is at sequence %d; expected %d"
+                .formatted(
+                    progress.vnode(), progress.nextSequence(), start.getNextSequences(index)));
+      }
+    }
+  }
+
   /** Returns a copy that delivers no rows. */
   public StreamRange withoutRows() {
     return new StreamRange(start, held, lastEpoch, true);
