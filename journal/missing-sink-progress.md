@@ -37,6 +37,6 @@ An audit dropped the target table, loaded an older `.dump` of it, and lost 6,001
 | The order of two objects in `sqlite_schema` | Not built. Tools dump a whole database in different orders. |
 | A trigger whose name holds ids and the sum of the committed sequences, renamed in each commit | Chosen (`TableMarkers`). The ids go into `StoreIdentity`, so the verdicts and `--trust-target` are PostgreSQL's. |
 
-The cost is a schema change in each commit, after which every connection prepares its statements again.
+The cost is a schema change in each commit, after which every connection prepares its statements again. That is once a second for the sink's one connection. I overlooked the digest sink, whose 12 lanes share a file: their CPU time for a nearly empty checkpoint rose from 15 ms to 33-38 ms. It now turns the markers off, since its checker compares every row anyway.
 
 `TRUNCATE` with a data-only restore in PostgreSQL, or `DELETE` and `INSERT` in either database, stays undetected. The rows' `xmin` would tell it from `VACUUM FULL`, but not from pruning: to save some rows, truncate and load them again is the same sequence of statements, and between the two steps of a restore the table is one that was emptied on purpose. Which rows are missing would show only in `_epoch`, which is optional and has no index.

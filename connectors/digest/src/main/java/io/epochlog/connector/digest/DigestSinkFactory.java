@@ -53,7 +53,8 @@ public final class DigestSinkFactory implements SinkFactory {
   }
 
   private static ConnectorOptions buildStoreOptions(ConnectorOptions options) {
-    return options
+    // Markers would make every lane reload the schema after each other lane's commit.
+    return (usesPostgres(options) ? options : options.withOption("table_markers", "false"))
         .withOption("table", options.getString("table", DigestTable.DEFAULT_NAME))
         .withOption("mode", "increment");
   }

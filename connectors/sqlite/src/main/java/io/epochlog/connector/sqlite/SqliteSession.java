@@ -24,6 +24,8 @@ import io.epochlog.core.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLDataException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -45,9 +47,11 @@ final class SqliteSession implements SqlSession {
   private final Path file;
   private final SqlSinkOptions options;
   private final Duration lockTimeout;
+  private final boolean marksTables;
   private volatile boolean aborted;
   private volatile @Nullable Connection connection;
   private @Nullable DatabaseFile openedFile;
+  private @Nullable StatementCache statements;
   private @Nullable SqliteTable targetTable;
   private @Nullable TableMarkers markers;
   private @Nullable SqliteRowWriter rowWriter;
@@ -55,7 +59,8 @@ final class SqliteSession implements SqlSession {
   private List<TableColumn> targetColumns = List.of();
   private long describedSchemaVersion = Long.MIN_VALUE;
 
-  SqliteSession(Path file, SqlSinkOptions options, Duration lockTimeout) {
+  SqliteSession(Path file, SqlSinkOptions options, Duration lockTimeout, boolean marksTables) {
+    this.marksTables = marksTables;
     this.file = file;
     this.options = options;
     this.lockTimeout = lockTimeout;
@@ -95,6 +100,7 @@ final class SqliteSession implements SqlSession {
       opened.close();
       throw e;
     }
+    statements = new StatementCache(opened);
     connection = opened;
     return opened;
   }
@@ -154,7 +160,7 @@ final class SqliteSession implements SqlSession {
       throws SQLException, SinkException {
     Connection opened = requireNonNull(connection);
     targetTable = SqliteTable.readTable(opened, tables.target());
-    markers = new TableMarkers(opened, tables);
+    markers = new TableMarkers(opened, tables, marksTables);
     rowWriter = new SqliteRowWriter(opened, targetTable, columns, options);
     RowWriter writer =
         options.mode() == WriteMode.APPEND
@@ -225,8 +231,10 @@ final class SqliteSession implements SqlSession {
       requireNonNull(rowWriter).prepareStatements();
       targetColumns = describeTable(table);
     }
-    int progressRowCount = progressUpdate.executeUpdate(opened);
-    Statements.executeSql(opened, "SAVEPOINT " + ROWS_SAVEPOINT);
+    PreparedStatement update = requireNonNull(statements).getStatement(progressUpdate.sql());
+    Statements.bindParameters(update, progressUpdate.parameters().toArray());
+    int progressRowCount = update.executeUpdate();
+    statements.getStatement("SAVEPOINT " + ROWS_SAVEPOINT).execute();
     return new TransactionStart(progressRowCount, targetColumns);
   }
 
@@ -237,9 +245,11 @@ final class SqliteSession implements SqlSession {
   }
 
   private long readSchemaVersion() throws SQLException {
-    return Statements.queryRows(
-            requireNonNull(connection), "PRAGMA schema_version", row -> row.getLong(1))
-        .getFirst();
+    try (ResultSet version =
+        requireNonNull(statements).getStatement("PRAGMA schema_version").executeQuery()) {
+      version.next();
+      return version.getLong(1);
+    }
   }
 
   /** Follows each read of the progress, which must not confirm the rows of a replaced file. */

@@ -59,7 +59,10 @@ public final class SqliteSinkFactory implements SinkFactory {
               .formatted(schemaName));
     }
     return new SqliteSink(
-        files, sqlOptions, options.getDuration("lock_timeout", DEFAULT_LOCK_TIMEOUT));
+        files,
+        sqlOptions,
+        options.getDuration("lock_timeout", DEFAULT_LOCK_TIMEOUT),
+        options.getBoolean("table_markers", true));
   }
 
   @Override
@@ -104,7 +107,8 @@ public final class SqliteSinkFactory implements SinkFactory {
     return path;
   }
 
-  private record SqliteSink(List<Path> files, SqlSinkOptions options, Duration lockTimeout)
+  private record SqliteSink(
+      List<Path> files, SqlSinkOptions options, Duration lockTimeout, boolean marksTables)
       implements SqlSink {
     @Override
     public SqlSinkOptions getSqlOptions() {
@@ -178,7 +182,7 @@ public final class SqliteSinkFactory implements SinkFactory {
     @Override
     public SinkConnection createConnection(SinkClaim claim) {
       SqliteSession session =
-          new SqliteSession(files.get(claim.shardIndex()), options, lockTimeout);
+          new SqliteSession(files.get(claim.shardIndex()), options, lockTimeout, marksTables);
       return new SqlSinkConnection(session, options, claim);
     }
   }

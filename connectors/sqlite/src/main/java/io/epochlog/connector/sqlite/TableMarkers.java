@@ -38,12 +38,14 @@ final class TableMarkers {
 
   private final Connection connection;
   private final SinkTables tables;
+  private final boolean enabled;
   private final String prefix;
   private final Pattern targetPattern;
   private final Pattern progressPattern;
   private StoreIdentity identity = StoreIdentity.UNKNOWN;
 
-  TableMarkers(Connection connection, SinkTables tables) {
+  TableMarkers(Connection connection, SinkTables tables, boolean enabled) {
+    this.enabled = enabled;
     this.connection = connection;
     this.tables = tables;
     prefix = tables.getPrivateTable("marker").name() + "_";
@@ -55,6 +57,10 @@ final class TableMarkers {
    * Returns the ids, after storing a new one for each replaced table. Runs between transactions.
    */
   StoreIdentity identifyTables() throws SQLException {
+    if (!enabled) {
+      // They would be stale when the option is turned on again.
+      replaceMarkers(Map.of());
+    }
     Optional<State> state = readState();
     StoreIdentity found = state.map(this::deriveIdentity).orElse(StoreIdentity.UNKNOWN);
     if (state.isPresent() && !state.get().equals(buildState(found, state.get().sequenceSum()))) {
@@ -107,6 +113,9 @@ final class TableMarkers {
 
   /** Returns nothing if the sink has no progress, or its target cannot have a marker. */
   private Optional<State> readState() throws SQLException {
+    if (!enabled) {
+      return Optional.empty();
+    }
     // One statement reads one snapshot. A view or a virtual table has no root page.
     String sql =
         """
@@ -145,9 +154,16 @@ final class TableMarkers {
       return;
     }
     State expected = buildState(ids, stored.get().sequenceSum());
-    Map<String, TableName> missingMarkers = new TreeMap<>();
-    missingMarkers.put(expected.targetMarker(), tables.target());
-    missingMarkers.put(expected.progressMarker(), tables.progress());
+    replaceMarkers(
+        Map.of(
+            expected.targetMarker(),
+            tables.target(),
+            expected.progressMarker(),
+            tables.progress()));
+  }
+
+  private void replaceMarkers(Map<String, TableName> tablesByMarker) throws SQLException {
+    Map<String, TableName> missingMarkers = new TreeMap<>(tablesByMarker);
     String sql = "SELECT name FROM sqlite_schema WHERE name GLOB ?";
     for (String name :
         Statements.queryRows(connection, sql, row -> row.getString(1), prefix + "*")) {
