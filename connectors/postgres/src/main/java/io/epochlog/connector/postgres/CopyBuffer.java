@@ -1,15 +1,22 @@
 package io.epochlog.connector.postgres;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 
 /** Fields in PostgreSQL's binary COPY format: each is a 32-bit length and that many bytes. */
 final class CopyBuffer {
+  static final int NULL_LENGTH = -1;
+
   private static final byte[] SIGNATURE =
       "PGCOPY\n\377\r\n\0".getBytes(StandardCharsets.ISO_8859_1);
-  private static final int INITIAL_CAPACITY_BYTES = 128 << 10;
+  private static final VarHandle SHORT_VIEW = createView(short[].class);
+  private static final VarHandle INT_VIEW = createView(int[].class);
+  private static final VarHandle LONG_VIEW = createView(long[].class);
   private static final int NUMERIC_BASE = 10_000;
   private static final int NUMERIC_BASE_DIGITS = 4;
   private static final short NUMERIC_NEGATIVE = 0x4000;
@@ -18,7 +25,47 @@ final class CopyBuffer {
   /** Enough for the largest float64, and for a sum that includes the smallest. */
   private final short[] numericDigits = new short[96];
 
-  private ByteBuffer bytes = ByteBuffer.allocate(INITIAL_CAPACITY_BYTES);
+  private final int initialCapacityBytes;
+  private ByteBuffer bytes;
+
+  CopyBuffer(int initialCapacityBytes) {
+    this.initialCapacityBytes = initialCapacityBytes;
+    bytes = ByteBuffer.allocate(initialCapacityBytes);
+  }
+
+  /**
+   * Writes a field of 1, 2, 4 or 8 bytes. This and the next methods return the offset after their
+   * bytes.
+   */
+  static int writeField(byte[] output, int offset, int width, long value) {
+    int valueOffset = writeLength(output, offset, width);
+    switch (width) {
+      case Byte.BYTES -> output[valueOffset] = (byte) value;
+      case Short.BYTES -> writeShort(output, valueOffset, (short) value);
+      case Integer.BYTES -> INT_VIEW.set(output, valueOffset, (int) value);
+      default -> writeLong(output, valueOffset, value);
+    }
+    return valueOffset + width;
+  }
+
+  static int writeLength(byte[] output, int offset, int length) {
+    INT_VIEW.set(output, offset, length);
+    return offset + Integer.BYTES;
+  }
+
+  static int writeShort(byte[] output, int offset, short value) {
+    SHORT_VIEW.set(output, offset, value);
+    return offset + Short.BYTES;
+  }
+
+  static int writeLong(byte[] output, int offset, long value) {
+    LONG_VIEW.set(output, offset, value);
+    return offset + Long.BYTES;
+  }
+
+  private static VarHandle createView(Class<?> arrayType) {
+    return MethodHandles.byteArrayViewVarHandle(arrayType, ByteOrder.BIG_ENDIAN);
+  }
 
   byte[] getArray() {
     return bytes.array();
@@ -34,30 +81,26 @@ final class CopyBuffer {
 
   /** Frees the memory that a large row needed, which is outside the connection's limit. */
   void shrinkCapacity() {
-    if (bytes.capacity() > INITIAL_CAPACITY_BYTES) {
-      bytes = ByteBuffer.allocate(INITIAL_CAPACITY_BYTES);
+    if (bytes.capacity() > initialCapacityBytes) {
+      bytes = ByteBuffer.allocate(initialCapacityBytes);
     }
   }
 
-  void truncate(int size) {
-    bytes.position(size);
+  /** Appends bytes that the caller writes to {@link #getArray}. */
+  void skipBytes(int byteCount) {
+    reserveBytes(byteCount).position(getSize() + byteCount);
   }
 
   void putHeader() {
     reserveBytes(SIGNATURE.length + 8).put(SIGNATURE).putInt(0).putInt(0);
   }
 
-  /** Starts a row, or ends the data if {@code fieldCount} is -1. */
-  void putFieldCount(int fieldCount) {
-    reserveBytes(Short.BYTES).putShort((short) fieldCount);
-  }
-
-  void putBoolean(boolean value) {
-    beginField(1).put((byte) (value ? 1 : 0));
+  void putTrailer() {
+    reserveBytes(Short.BYTES).putShort((short) -1);
   }
 
   void putNull() {
-    reserveBytes(Integer.BYTES).putInt(-1);
+    reserveBytes(Integer.BYTES).putInt(NULL_LENGTH);
   }
 
   /** Writes a field's length, and returns the buffer to which the caller writes that many bytes. */
@@ -104,7 +147,7 @@ final class CopyBuffer {
   private ByteBuffer reserveBytes(int byteCount) {
     if (bytes.remaining() < byteCount) {
       bytes =
-          ByteBuffer.allocate(bytes.position() + byteCount + INITIAL_CAPACITY_BYTES)
+          ByteBuffer.allocate(bytes.position() * 5 / 4 + byteCount + initialCapacityBytes)
               .put(bytes.flip());
     }
     return bytes;

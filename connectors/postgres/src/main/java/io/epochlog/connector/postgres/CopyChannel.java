@@ -17,7 +17,8 @@ final class CopyChannel {
 
   private final Connection connection;
   private final AtomicBoolean hasReceivedMessages;
-  private final CopyBuffer buffer = new CopyBuffer();
+  private final CopyBuffer buffer = new CopyBuffer(128 << 10);
+  private final CopyChunk chunk = new CopyChunk();
   private boolean hasCompletedCopy;
 
   /**
@@ -38,6 +39,10 @@ final class CopyChannel {
   /** Returns the buffer that all COPY statements of the connection share. */
   CopyBuffer getBuffer() {
     return buffer;
+  }
+
+  CopyChunk getChunk() {
+    return chunk;
   }
 
   CopyIn startCopy(String sql) throws SQLException {

@@ -6,24 +6,29 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.connector.sql.ColumnMapping;
 import io.epochlog.connector.sql.RowBuffer;
 import io.epochlog.connector.sql.TableName;
-import io.epochlog.core.row.ColumnVector;
-import java.math.BigDecimal;
 import java.sql.SQLDataException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import org.postgresql.copy.CopyIn;
 
-/** Appends rows with binary COPY. The server ingests one chunk while the next is encoded. */
+/** Appends rows with binary COPY. The server ingests one message while the next is encoded. */
 final class CopyWriter {
-  private static final int CHUNK_BYTES = 64 << 10;
+  private static final int MESSAGE_BYTES = 64 << 10;
+
+  /** Each column writes all over a chunk, so that should stay in the first-level cache. */
+  private static final int CHUNK_BYTES = 24 << 10;
+
+  /** Two lengths, the row's index and its retraction flag. */
+  private static final int CONTROL_FIELD_BYTES = 3 * Integer.BYTES + Byte.BYTES;
 
   private final CopyChannel channel;
   private final String copySql;
-  private final List<ColumnMapping> columns;
-  private final FieldEncoder[] encoders;
+
+  private final ColumnEncoder[] encoders;
   private final boolean hasControlColumns;
   private final CopyBuffer buffer;
+  private final CopyChunk chunk;
   private long insertedCount;
 
   CopyWriter(
@@ -35,7 +40,7 @@ final class CopyWriter {
       throws SinkException {
     this.channel = channel;
     this.buffer = channel.getBuffer();
-    this.columns = columns;
+    this.chunk = channel.getChunk();
     this.hasControlColumns = hasControlColumns;
     copySql =
         "COPY %s (%s%s) FROM STDIN (FORMAT binary)"
@@ -43,80 +48,107 @@ final class CopyWriter {
                 table,
                 ColumnMapping.joinNames(columns),
                 hasControlColumns ? ", " + String.join(", ", StagingTable.CONTROL_COLUMNS) : "");
-    encoders = new FieldEncoder[columns.size()];
+    encoders = new ColumnEncoder[columns.size()];
     for (int index = 0; index < encoders.length; index++) {
       encoders[index] =
-          new FieldEncoder(columns.get(index), requireNonNull(types.get(columns.get(index))));
+          new ColumnEncoder(columns.get(index), requireNonNull(types.get(columns.get(index))));
     }
   }
 
   /** Returns the number of rows that the server has inserted, which a trigger can reduce. */
   long copyRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
-    ColumnVector[] vectors =
-        columns.stream()
-            .map(column -> rows.getColumn(column.bufferIndex()))
-            .toArray(ColumnVector[]::new);
     insertedCount = 0;
     try {
       for (int index = 0; index < rowIndexes.length; ) {
-        index = executeCopy(rows, vectors, rowIndexes, index);
+        index = executeCopy(rows, rowIndexes, index);
       }
     } finally {
       buffer.shrinkCapacity();
+      chunk.convertedFields.shrinkCapacity();
     }
     return insertedCount;
   }
 
   /** Runs one COPY of at least one row, and returns the index after its last in rowIndexes. */
-  private int executeCopy(RowBuffer rows, ColumnVector[] vectors, int[] rowIndexes, int startIndex)
-      throws SQLException {
+  private int executeCopy(RowBuffer rows, int[] rowIndexes, int startIndex) throws SQLException {
     int maxBytes = channel.getMaxCopyBytes();
     CopyIn copy = channel.startCopy(copySql);
     buffer.clear();
     buffer.putHeader();
     int index = startIndex;
     try {
-      for (; index < rowIndexes.length; index++) {
-        int row = rowIndexes[index];
-        int rowOffset = buffer.getSize();
-        encodeRow(rows, vectors, row);
-        if (hasControlColumns) {
-          buffer.beginField(Integer.BYTES).putInt(row);
-          buffer.putBoolean(rows.isRetraction(row));
+      do {
+        selectChunk(rows, rowIndexes, index);
+        encodeChunk(rows, maxBytes);
+        index += chunk.rowCount;
+        if (buffer.getSize() >= MESSAGE_BYTES && maxBytes > MESSAGE_BYTES) {
+          sendMessage(copy);
         }
-        if (buffer.getSize() > maxBytes && index > startIndex) {
-          buffer.truncate(rowOffset);
-          break;
-        }
-        if (buffer.getSize() >= CHUNK_BYTES && maxBytes > CHUNK_BYTES) {
-          sendChunk(copy);
-        }
-      }
+      } while (index < rowIndexes.length && maxBytes > MESSAGE_BYTES);
     } catch (SQLDataException e) {
       copy.cancelCopy();
       throw e;
     }
-    buffer.putFieldCount(-1);
-    sendChunk(copy);
+    buffer.putTrailer();
+    sendMessage(copy);
     insertedCount += channel.endCopy(copy);
     return index;
   }
 
-  private void encodeRow(RowBuffer rows, ColumnVector[] vectors, int row) throws SQLException {
-    buffer.putFieldCount(
-        encoders.length + (hasControlColumns ? StagingTable.CONTROL_COLUMNS.size() : 0));
-    for (int index = 0; index < encoders.length; index++) {
-      BigDecimal wideSum =
-          rows.isCombined() ? rows.findWideSum(columns.get(index).bufferIndex(), row) : null;
-      if (wideSum == null) {
-        encoders[index].encodeField(vectors[index], row, buffer);
-      } else {
-        encoders[index].encodeWideSum(wideSum, buffer);
-      }
+  private void selectChunk(RowBuffer rows, int[] rowIndexes, int startIndex) {
+    int maxRowCount = Math.min(CopyChunk.MAX_ROW_COUNT, rowIndexes.length - startIndex);
+    long byteCount = 0;
+    for (chunk.rowCount = 0;
+        chunk.rowCount < maxRowCount && byteCount < CHUNK_BYTES;
+        chunk.rowCount++) {
+      int row = rowIndexes[startIndex + chunk.rowCount];
+      chunk.rows[chunk.rowCount] = row;
+      chunk.offsets[chunk.rowCount] = 0;
+      byteCount += rows.getValueBytes(row) + (long) Integer.BYTES * encoders.length;
     }
   }
 
-  private void sendChunk(CopyIn copy) throws SQLException {
+  /**
+   * Appends the chunk to the buffer, after cutting it to at least one row and else {@code
+   * maxBytes}.
+   */
+  private void encodeChunk(RowBuffer rows, int maxBytes) throws SQLException {
+    int commonBytes = Short.BYTES + (hasControlColumns ? CONTROL_FIELD_BYTES : 0);
+    chunk.convertedFields.clear();
+    for (ColumnEncoder encoder : encoders) {
+      commonBytes += encoder.measureFields(rows, chunk);
+    }
+    int endOffset = buffer.getSize();
+    for (int index = 0; index < chunk.rowCount; index++) {
+      int rowBytes = commonBytes + chunk.offsets[index];
+      if (index > 0 && endOffset + rowBytes > maxBytes) {
+        chunk.rowCount = index;
+        break;
+      }
+      chunk.offsets[index] = endOffset;
+      endOffset += rowBytes;
+    }
+    buffer.skipBytes(endOffset - buffer.getSize());
+    writeChunk(rows, buffer.getArray());
+  }
+
+  private void writeChunk(RowBuffer rows, byte[] output) throws SQLException {
+    short fieldCount =
+        (short) (encoders.length + (hasControlColumns ? StagingTable.CONTROL_COLUMNS.size() : 0));
+    for (int index = 0; index < chunk.rowCount; index++) {
+      chunk.offsets[index] = CopyBuffer.writeShort(output, chunk.offsets[index], fieldCount);
+    }
+    for (ColumnEncoder encoder : encoders) {
+      encoder.writeFields(rows, chunk, output);
+    }
+    for (int index = 0; hasControlColumns && index < chunk.rowCount; index++) {
+      int row = chunk.rows[index];
+      int offset = CopyBuffer.writeField(output, chunk.offsets[index], Integer.BYTES, row);
+      CopyBuffer.writeField(output, offset, Byte.BYTES, rows.isRetraction(row) ? 1 : 0);
+    }
+  }
+
+  private void sendMessage(CopyIn copy) throws SQLException {
     copy.writeToCopy(buffer.getArray(), 0, buffer.getSize());
     buffer.clear();
   }

@@ -5,6 +5,7 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.connector.sql.ColumnMapping;
 import io.epochlog.connector.sql.ColumnNames;
 import io.epochlog.connector.sql.ExactNumbers;
+import io.epochlog.connector.sql.RowBuffer;
 import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.ColumnType.Kind;
@@ -14,9 +15,10 @@ import java.sql.SQLException;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes a log column in the binary format of its target column. The server would round or
+ * Converts a log column to the binary format of its target column. The server would round or
  * truncate some values silently; those are refused here. Pairs of equal types allocate nothing,
  * except for decimals of more than 18 digits, and jsonb.
  */
@@ -26,7 +28,7 @@ final class FieldEncoder {
 
   private static final long EPOCH_MICROS = TimeUnit.DAYS.toMicros(EPOCH_DAYS);
   private static final int MICROSECOND_DIGITS = 6;
-  private static final byte JSONB_VERSION = 1;
+
   private static final Pattern XML_ENCODING_PATTERN =
       Pattern.compile("(?i)<\\?xml\\s[^>]*?encoding\\s*=\\s*[\"'](?!utf-?8[\"'])");
 
@@ -35,6 +37,10 @@ final class FieldEncoder {
   private final PostgresType targetType;
   private final WireFormat format;
   private final boolean isInteger;
+
+  /** Whether the target's value is the low bytes of the source's lane. */
+  private final boolean keepsBits;
+
   private final long timestampUnitMicros;
 
   private enum WireFormat {
@@ -64,45 +70,99 @@ final class FieldEncoder {
           default -> false;
         };
     format = selectFormat();
+    keepsBits =
+        switch (format) {
+          case BOOLEAN, INT16, INT32, INT64 -> isInteger;
+          case FLOAT32 -> sourceType.kind() == Kind.FLOAT32;
+          case FLOAT64 -> sourceType.kind() == Kind.FLOAT64;
+          default -> false;
+        };
     timestampUnitMicros =
         format == WireFormat.TIMESTAMP && targetType.modifier() >= 0
             ? LongMath.pow(10, MICROSECOND_DIGITS - targetType.modifier())
             : 1;
   }
 
-  void encodeField(ColumnVector values, int row, CopyBuffer output) throws SQLException {
-    if (values.isNull(row)) {
-      output.putNull();
+  /** Returns the size of each value that {@link #convertValues} or a uuid column supplies, or 0. */
+  int getFixedWidth() {
+    return switch (format) {
+      case BOOLEAN -> Byte.BYTES;
+      case INT16 -> Short.BYTES;
+      case INT32, FLOAT32, DATE -> Integer.BYTES;
+      case INT64, FLOAT64, TIMESTAMP -> Long.BYTES;
+      case UUID -> sourceType.getFixedWidthBytes();
+      case NUMERIC, TEXT, JSONB, XML, BYTES -> 0;
+    };
+  }
+
+  boolean isJsonb() {
+    return format == WireFormat.JSONB;
+  }
+
+  /** Sets the chunk's values to the bits of a format of up to 8 bytes. */
+  void convertValues(RowBuffer buffer, CopyChunk chunk) throws SQLException {
+    ColumnVector values = buffer.getColumn(column.bufferIndex());
+    if (keepsBits && !buffer.hasWideSums(column.bufferIndex())) {
+      long[] lane = values.getLane(0);
+      long magnitudeBits = 0;
+      for (int index = 0; index < chunk.rowCount; index++) {
+        long value = lane[chunk.rows[index]];
+        magnitudeBits |= value ^ (value >> (Long.SIZE - 1));
+        chunk.values[index] = value;
+      }
+      if (isInteger) {
+        checkRange(magnitudeBits);
+      }
       return;
     }
-    switch (format) {
-      case BOOLEAN -> output.beginField(1).put((byte) values.getLong(row));
-      case INT16 -> output.beginField(2).putShort((short) getInteger(values, row, Short.SIZE));
-      case INT32 -> output.beginField(4).putInt((int) getInteger(values, row, Integer.SIZE));
-      case INT64 -> output.beginField(8).putLong(getInteger(values, row, Long.SIZE));
-      case FLOAT32 -> output.beginField(4).putFloat(getFloat(values, row));
-      case FLOAT64 -> output.beginField(8).putDouble(getDouble(values, row));
-      case NUMERIC -> encodeNumeric(values, row, output);
-      case TEXT, BYTES -> encodeText(values, row, output);
-      case JSONB -> encodeJsonb(values, row, output);
-      case XML -> encodeXml(values, row, output);
-      case UUID -> encodeUuid(values, row, output);
-      case DATE -> output.beginField(4).putInt(getDate(values, row));
-      case TIMESTAMP -> output.beginField(8).putLong(getTimestamp(values, row));
+    for (int index = 0; index < chunk.rowCount; index++) {
+      int row = chunk.rows[index];
+      chunk.values[index] =
+          values.isNull(row)
+              ? 0
+              : switch (format) {
+                case FLOAT32 -> Float.floatToRawIntBits(getFloat(values, row));
+                case FLOAT64 -> Double.doubleToRawLongBits(getDouble(values, row));
+                case DATE -> getDate(values, row);
+                case TIMESTAMP -> getTimestamp(values, row);
+                default -> getInteger(values, row, buffer.findWideSum(column.bufferIndex(), row));
+              };
     }
   }
 
-  /** Encodes a sum, for which the target is numeric or an integer. */
-  void encodeWideSum(BigDecimal sum, CopyBuffer output) throws SQLException {
-    try {
-      switch (format) {
-        case INT16 -> output.beginField(2).putShort(sum.shortValueExact());
-        case INT32 -> output.beginField(4).putInt(sum.intValueExact());
-        case INT64 -> output.beginField(8).putLong(sum.longValueExact());
-        default -> encodeDecimal(sum, output);
+  /** Returns whether the chunk's fields are the bytes of its values, and then also checks those. */
+  boolean canCopyBytes(ColumnVector values, CopyChunk chunk) throws SQLException {
+    if (!sourceType.isVariableWidth() || format == WireFormat.UUID) {
+      return false;
+    }
+    for (int index = 0; index < chunk.rowCount; index++) {
+      int row = chunk.rows[index];
+      if (values.getLength(row) > targetType.getMaxLength()) {
+        return false;
       }
-    } catch (ArithmeticException e) {
-      throw createConversionError();
+      if (format == WireFormat.JSONB && !values.isNull(row)) {
+        checkJson(values, row);
+      } else if (format == WireFormat.XML) {
+        checkXml(values, row);
+      }
+    }
+    return true;
+  }
+
+  /** Appends a field that has no fixed width, and whose bytes cannot be copied. */
+  void convertField(RowBuffer buffer, int row, CopyBuffer output) throws SQLException {
+    ColumnVector values = buffer.getColumn(column.bufferIndex());
+    BigDecimal wideSum = buffer.findWideSum(column.bufferIndex(), row);
+    if (values.isNull(row)) {
+      output.putNull();
+    } else if (wideSum != null) {
+      encodeDecimal(wideSum, output);
+    } else {
+      switch (format) {
+        case NUMERIC -> encodeNumeric(values, row, output);
+        case UUID -> encodeUuid(values, row, output);
+        default -> encodeText(values, row, output);
+      }
     }
   }
 
@@ -154,18 +214,27 @@ final class FieldEncoder {
         null);
   }
 
-  private long getInteger(ColumnVector values, int row, int bitCount) throws SQLException {
+  private long getInteger(ColumnVector values, int row, @Nullable BigDecimal wideSum)
+      throws SQLException {
     long value;
     try {
-      value = isInteger ? values.getLong(row) : getExactDecimal(values, row).longValueExact();
+      if (wideSum != null) {
+        value = wideSum.longValueExact();
+      } else {
+        value = isInteger ? values.getLong(row) : getExactDecimal(values, row).longValueExact();
+      }
     } catch (ArithmeticException e) {
       throw createConversionError();
     }
-    int unusedBits = Long.SIZE - bitCount;
+    checkRange(value);
+    return value;
+  }
+
+  private void checkRange(long value) throws SQLException {
+    int unusedBits = Long.SIZE - Byte.SIZE * getFixedWidth();
     if ((value << unusedBits) >> unusedBits != value) {
       throw createConversionError();
     }
-    return value;
   }
 
   private float getFloat(ColumnVector values, int row) throws SQLException {
@@ -234,11 +303,6 @@ final class FieldEncoder {
   }
 
   private void encodeText(ColumnVector values, int row, CopyBuffer output) throws SQLException {
-    if (sourceType.isVariableWidth() && values.getLength(row) <= targetType.getMaxLength()) {
-      int length = values.getLength(row);
-      output.beginField(length).put(values.getData(), values.getOffsets()[row], length);
-      return;
-    }
     Object value = values.getObject(row);
     String text = value instanceof BigDecimal decimal ? decimal.toPlainString() : "" + value;
     int characterCount = text.codePointCount(0, text.length());
@@ -249,31 +313,25 @@ final class FieldEncoder {
     output.beginField(bytes.length).put(bytes);
   }
 
-  private void encodeJsonb(ColumnVector values, int row, CopyBuffer output) throws SQLException {
+  private void checkJson(ColumnVector values, int row) throws SQLException {
     int offset = values.getOffsets()[row];
     int length = values.getLength(row);
     if (!JsonKeys.hasUniqueKeys(values.getData(), offset, length)) {
       throw column.createConversionError(
           "invalid JSON, or an object with duplicate keys, which only the type json keeps");
     }
-    output.beginField(1 + length).put(JSONB_VERSION).put(values.getData(), offset, length);
   }
 
   /** The server decodes the bytes, which are UTF-8, in the encoding that the document declares. */
-  private void encodeXml(ColumnVector values, int row, CopyBuffer output) throws SQLException {
+  private void checkXml(ColumnVector values, int row) throws SQLException {
     String text = values.getString(row);
     if (text.length() != values.getLength(row) && XML_ENCODING_PATTERN.matcher(text).lookingAt()) {
       throw column.createConversionError(
           "non-ASCII text that declares another encoding than UTF-8");
     }
-    encodeText(values, row, output);
   }
 
   private void encodeUuid(ColumnVector values, int row, CopyBuffer output) throws SQLException {
-    if (sourceType.kind() == Kind.UUID) {
-      output.beginField(16).putLong(values.getLane(0)[row]).putLong(values.getLane(1)[row]);
-      return;
-    }
     try {
       UUID uuid = UUID.fromString(values.getString(row));
       if (!uuid.toString().equalsIgnoreCase(values.getString(row))) {

@@ -94,6 +94,11 @@ public final class RowBuffer {
     return hasWideSums(bufferIndex) ? requireNonNull(changes).findWideSum(bufferIndex, row) : null;
   }
 
+  /** See {@link RowBatch#getValueBytes(int)}. */
+  public long getValueBytes(int row) {
+    return rows.getValueBytes(row);
+  }
+
   RowBatch getRows() {
     return rows;
   }

@@ -1,0 +1,30 @@
+package io.epochlog.connector.postgres;
+
+/** The rows that are being encoded together, and the scratch arrays that their columns share. */
+final class CopyChunk {
+  static final int MAX_ROW_COUNT = 256;
+
+  /** The rows' indexes in their buffer. */
+  final int[] rows = new int[MAX_ROW_COUNT];
+
+  /**
+   * For each row, first the bytes in which its size differs from the others', then the offset of
+   * its next field.
+   */
+  final int[] offsets = new int[MAX_ROW_COUNT];
+
+  /** The values of the column that is being written, if those have a fixed width. */
+  final long[] values = new long[MAX_ROW_COUNT];
+
+  /** The fields whose size is known only after their conversion, column after column. */
+  final CopyBuffer convertedFields = new CopyBuffer(16 << 10);
+
+  int rowCount;
+
+  /** Writes {@link #values} as fields of {@code width} bytes, and advances the offsets. */
+  void writeValues(int width, byte[] output) {
+    for (int index = 0; index < rowCount; index++) {
+      offsets[index] = CopyBuffer.writeField(output, offsets[index], width, values[index]);
+    }
+  }
+}
