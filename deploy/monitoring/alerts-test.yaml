@@ -5,6 +5,20 @@ evaluation_interval: 15s
 tests:
   - interval: 15s
     input_series:
+      - series: 'epochlog_job_source_retention_used_ratio{job="epochlog",instance="c0",job_name="events"}'
+        values: 0.4x20 0.6x60
+    alert_rule_test:
+      - {alertname: EpochlogSourceRetention, eval_time: 5m}
+      - alertname: EpochlogSourceRetention
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: epochlog, job_name: events, severity: page}
+            exp_annotations:
+              summary: Unread records of job events have used half of Kafka's retention.
+              runbook: docs/connectors/kafka.md#lag
+
+  - interval: 15s
+    input_series:
       - series: 'epochlog_coordinator_leader{job="epochlog",instance="c0"}'
         values: 1x20 stale
       - series: 'up{job="epochlog",instance="c0"}'

@@ -95,6 +95,14 @@ groups:
           summary: "Invalid input has stopped a split of job {{ $labels.job_name }}."
           runbook: docs/runbook.md#rejected-row
 
+      - alert: EpochlogSourceRetention
+        expr: max by (job, job_name) (epochlog_job_source_retention_used_ratio) > 0.5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Unread records of job {{ $labels.job_name }} have used half of Kafka's retention."
+          runbook: docs/connectors/kafka.md#lag
+
       - alert: EpochlogSinkStopped
         expr: max by (job, job_name, sink) (epochlog_sink_state{state="stopped"}) == 1
         for: 1m

@@ -22,6 +22,7 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -103,6 +104,37 @@ public final class KafkaTopic implements AutoCloseable {
   public void sendValues(int partition, List<String> values)
       throws ExecutionException, InterruptedException {
     sendRecords(values.stream().map(value -> createRecord(partition, null, value)).toList());
+  }
+
+  /** Returns the committed records of partition 0, up to its first open transaction. */
+  public List<ConsumerRecord<String, String>> readRecords() {
+    TopicPartition partition = new TopicPartition(name, 0);
+    List<ConsumerRecord<String, String>> records = new ArrayList<>();
+    try (KafkaConsumer<String, String> consumer = createConsumer(partition)) {
+      consumer.seekToBeginning(List.of(partition));
+      long end = requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
+      while (consumer.position(partition) < end) {
+        consumer.poll(Duration.ofMillis(100)).forEach(records::add);
+      }
+    }
+    return records;
+  }
+
+  /** Returns by partition the offsets of a consumer group in this topic. */
+  public Map<Integer, Long> fetchGroupOffsets(String group)
+      throws ExecutionException, InterruptedException {
+    Map<Integer, Long> offsets = new HashMap<>();
+    admin
+        .listConsumerGroupOffsets(group)
+        .partitionsToOffsetAndMetadata()
+        .get()
+        .forEach(
+            (partition, offset) -> {
+              if (partition.topic().equals(name)) {
+                offsets.put(partition.partition(), offset.offset());
+              }
+            });
+    return offsets;
   }
 
   /** Raises the partition count. */
@@ -207,12 +239,7 @@ public final class KafkaTopic implements AutoCloseable {
   /** Waits until the cleaner has removed the record at {@code offset} of partition 0. */
   public void waitForRemoval(long offset) {
     TopicPartition partition = new TopicPartition(name, 0);
-    try (KafkaConsumer<String, String> consumer =
-        new KafkaConsumer<>(
-            Map.of("bootstrap.servers", servers, "fetch.max.wait.ms", 10),
-            new StringDeserializer(),
-            new StringDeserializer())) {
-      consumer.assign(List.of(partition));
+    try (KafkaConsumer<String, String> consumer = createConsumer(partition)) {
       await("the removal of offset " + offset)
           .atMost(Duration.ofMinutes(1))
           .until(
@@ -272,6 +299,22 @@ public final class KafkaTopic implements AutoCloseable {
     settings.putIfAbsent("max.request.size", 32 << 20);
     producers.add(new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer()));
     return producers.getLast();
+  }
+
+  private KafkaConsumer<String, String> createConsumer(TopicPartition partition) {
+    KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(
+            Map.of(
+                "bootstrap.servers",
+                servers,
+                "fetch.max.wait.ms",
+                10,
+                "isolation.level",
+                "read_committed"),
+            new StringDeserializer(),
+            new StringDeserializer());
+    consumer.assign(List.of(partition));
+    return consumer;
   }
 
   private void createTopic(int partitionCount) throws ExecutionException, InterruptedException {

@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(JobWriter.class);
 
+  private final WriterContext context;
   private final JobResources resources;
   private final WriterAssignment assignment;
   private final SourceOptions options;
@@ -40,6 +41,7 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
   private final ActorScheduler scheduler;
   private @Nullable CreatedSource source;
   private @Nullable SplitDiscovery discovery;
+  private @Nullable SplitReporter reporter;
   private double rowsPerSecond;
   private String creationError = "";
   private boolean closed;
@@ -49,6 +51,7 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
       JobResources resources,
       WriterAssignment assignment,
       SourceOptions options) {
+    this.context = context;
     this.resources = resources;
     this.assignment = assignment;
     this.options = options;
@@ -173,6 +176,9 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
       scheduler.closeScheduler();
       caller.close();
       evictor.close();
+      if (reporter != null) {
+        reporter.stopReports();
+      }
     }
   }
 
@@ -183,7 +189,14 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
     setRowRate(rowsPerSecond);
     scheduler.startPolling(newSource);
     evictor.scheduleCheck();
-    if (newSource.canAddSplits() && VnodeRanges.fromMessage(assignment.getVnodes()).contains(0)) {
+    boolean ownsFirstVnode = VnodeRanges.fromMessage(assignment.getVnodes()).contains(0);
+    if (ownsFirstVnode && newSource.monitor().isPresent()) {
+      reporter =
+          new SplitReporter(
+              context, resources, newSource.monitor().orElseThrow(), options.discoveryInterval());
+      reporter.startReports();
+    }
+    if (ownsFirstVnode && newSource.canAddSplits()) {
       discovery =
           new SplitDiscovery(
               loop, caller, newSource.connector(), writer, options.discoveryInterval());

@@ -175,6 +175,30 @@ public final class JobCommand extends AdminCommand {
     printText(table.formatRows(""));
   }
 
+  @Command(
+      name = "skip",
+      description = {
+        "Let the source pass records that it rejects.",
+        "Valid records among them are still saved."
+      })
+  void skipRecords(
+      @Parameters(paramLabel = "NAME") String jobName,
+      @Parameters(
+              paramLabel = "RECORD",
+              arity = "1..*",
+              description = "For Kafka, TOPIC:PARTITION:OFFSET or TOPIC:PARTITION:FIRST-LAST.")
+          List<String> records) {
+    ConnectorRegistry connectors = Plugins.loadConnectors();
+    runTransaction(
+        transaction -> {
+          transaction.commitChange(
+              ChangeJobRequest.newBuilder()
+                  .setUpdateJob(transaction.getJob(jobName).createSkipUpdate(connectors, records)));
+          return "Job %s skips rejected records at %s."
+              .formatted(jobName, String.join(", ", records));
+        });
+  }
+
   @Command(name = "list", description = "List the jobs.")
   void listJobs() {
     TextTable table =

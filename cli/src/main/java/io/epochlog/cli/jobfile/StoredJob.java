@@ -1,17 +1,21 @@
 package io.epochlog.cli.jobfile;
 
+import io.epochlog.cli.common.CommandException;
+import io.epochlog.cli.common.ErrorMessages;
 import io.epochlog.client.assignment.JobSources;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.SourceState;
-import io.epochlog.client.connector.Split;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.Schemas;
-import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.JobUpdate;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.TargetRecord;
+import io.epochlog.rpc.proto.UpdateJobRequest;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 
@@ -41,18 +45,30 @@ public record StoredJob(JobRecord record) {
         .containsAll(JobSources.collectRequirements(connectors, schema, sinks));
   }
 
+  /** Returns the update of {@code job skip}. */
+  public JobUpdate createSkipUpdate(ConnectorRegistry connectors, List<String> records) {
+    if (!getSpec().hasSource()) {
+      throw new CommandException(
+          "job " + getSpec().getName() + " has no source that could skip records");
+    }
+    SourceState state = getSourceState();
+    try {
+      ConnectorOptions options =
+          connectors.getSourceFactory(state.options().getType()).skipRecords(state, records);
+      return JobUpdate.newBuilder()
+          .setSettings(UpdateJobRequest.newBuilder().setJobName(getSpec().getName()))
+          .setSource(getSpec().getSource().toBuilder().setConnector(options.toSpec()))
+          .build();
+    } catch (IOException | InvalidOptionException e) {
+      throw new CommandException(ErrorMessages.describeFailure(e), e);
+    }
+  }
+
   /** Returns the source's options and offsets. */
   public SourceState getSourceState() {
     return new SourceState(
         new ConnectorOptions(getSpec().getSource().getConnector()),
-        record.getSplitsList().stream()
-            .map(
-                split ->
-                    new Split(
-                        split.getSplitId(),
-                        VnodeRanges.fromMessage(split.getVnodes()),
-                        split.getOffset()))
-            .toList(),
+        record.getSplitsList().stream().map(JobSources::createSplit).toList(),
         !record.getDropped() && !record.getInputEnded(),
         Schemas.fromMessage(getSpec().getSchema()),
         record.getDrained());

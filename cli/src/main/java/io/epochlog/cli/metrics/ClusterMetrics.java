@@ -163,6 +163,7 @@ final class ClusterMetrics {
           job.getLastCheckpoint().getDueAtMs() / 1e3);
     }
     addDiskUsage(labels, job);
+    SplitMetrics.addSplits(metrics, labels, job.getSplitsList());
     job.getSinksList().forEach(sink -> addSink(labels.add("sink", sink.getName()), sink));
   }
 

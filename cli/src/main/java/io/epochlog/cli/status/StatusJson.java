@@ -7,6 +7,7 @@ import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.SinkStatus;
+import io.epochlog.rpc.proto.SplitStatus;
 import java.io.StringWriter;
 import java.util.List;
 import java.util.function.Consumer;
@@ -109,7 +110,18 @@ public final class StatusJson {
     writeOptionalString("last_error", job.getLastError());
     json.writeBooleanProperty("input_rejected", job.getInputRejected());
     writeStrings("warnings", job.getWarningsList());
+    writeObjects("splits", job.getSplitsList(), this::writeSplit);
     writeObjects("sinks", job.getSinksList(), this::writeSink);
+  }
+
+  private void writeSplit(SplitStatus split) {
+    json.writeStringProperty("name", split.getName());
+    writeOptionalString("worker", split.getWorker());
+    json.writeNumberProperty("offset", split.getOffset());
+    writeOptionalNumber("lag", split.hasLag(), split.getLag().getRecordCount());
+    writeOptionalNumber("lag_ms", split.hasLag(), split.getLag().getAgeMs());
+    writeOptionalNumber(
+        "retention_used_percent", split.hasLag(), (long) (100 * split.getLag().getRetentionUsed()));
   }
 
   private void writeSink(SinkStatus sink) {

@@ -171,6 +171,7 @@ public final class StatusText {
     if (job.getRejectedReports() > 0) {
       facts.addRow("rejected reports", formatCount(job.getRejectedReports()));
     }
+    SplitText.addSplits(facts, job.getSplitsList());
     addProblems(facts, "", job.getWaitingForList(), job.getLastError());
     job.getWarningsList().forEach(warning -> facts.addRow("warning", warning));
     for (SinkStatus sink : job.getSinksList()) {

@@ -4,10 +4,13 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.Source;
+import io.epochlog.client.connector.Split;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.Schemas;
+import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.SplitState;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -25,6 +28,12 @@ public final class JobSources {
         .getSourceFactory(options.getType())
         .createSource(
             options, schema, job.getVnodeCount(), collectRequirements(connectors, schema, sinks));
+  }
+
+  /** Converts a stored split to the form that connectors get. */
+  public static Split createSplit(SplitState state) {
+    return new Split(
+        state.getSplitId(), VnodeRanges.fromMessage(state.getVnodes()), state.getOffset());
   }
 
   /** Returns the union of the requirements of {@code sinks}. */

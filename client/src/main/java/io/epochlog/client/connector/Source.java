@@ -2,6 +2,7 @@ package io.epochlog.client.connector;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /** A replayable input, divided into splits. Thread-safe. */
 public interface Source {
@@ -45,6 +46,11 @@ public interface Source {
    * creates them again from their offsets.
    */
   default void setMemoryAccount(MemoryAccount account) {}
+
+  /** Returns what reports the lag of this source's splits. */
+  default Optional<SourceMonitor> getMonitor() {
+    return Optional.empty();
+  }
 
   /** Creates the reader of one actor. It must not block: input is opened by the first poll. */
   SourceReader createReader(List<Split> splits);

@@ -88,6 +88,18 @@ public interface SourceFactory {
   }
 
   /**
+   * Returns the options under which the job passes {@code records} if it rejects them.
+   *
+   * @param records as the user gave them to {@code job skip}
+   * @throws InvalidOptionException if one does not name unread input
+   */
+  default ConnectorOptions skipRecords(SourceState current, List<String> records)
+      throws IOException {
+    throw new InvalidOptionException(
+        "type", "source type " + getType() + " cannot skip records; correct its input");
+  }
+
+  /**
    * Describes input that has changed since the job read it to its end. No reader runs then, so
    * {@code job wait} asks before it reports success. Its machine may have no access to the input.
    */

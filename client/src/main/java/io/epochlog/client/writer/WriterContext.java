@@ -61,6 +61,10 @@ public final class WriterContext {
     this.blobNodeReporter = new BlobNodeReporter(this);
   }
 
+  public CoordinatorClient getCoordinator() {
+    return coordinator;
+  }
+
   /** Creates a view of the writers' loop whose failures reach this context's handler. */
   public GuardedLoop createGuardedLoop() {
     return new GuardedLoop(endpoint.getLoop(), failureHandler);

@@ -46,6 +46,7 @@ final class JobController implements DiskController.Job {
   private final WriterController writers;
   private final ExternalController externalWriters;
   private final LogLocator locator;
+  private final SplitStatusTable splits;
   private final Map<String, SinkEntry> sinksById = new LinkedHashMap<>();
   private final RateMeter savedRows = new RateMeter();
   private final RateMeter savedBytes = new RateMeter();
@@ -63,6 +64,7 @@ final class JobController implements DiskController.Job {
     this.term = term;
     this.log = log;
     this.workers = workers;
+    splits = new SplitStatusTable(log);
     this.backgroundCommands = backgroundCommands;
     this.readBudget = readBudget;
     LogLocator logLocator = new LogLocator(term, log, blobs.getNodes());
@@ -184,6 +186,10 @@ final class JobController implements DiskController.Job {
             new SinkEntry(
                 new ReaderController(term, log, sink, workers, backgroundCommands, readBudget),
                 new RateMeter()));
+  }
+
+  SplitStatusTable getSplits() {
+    return splits;
   }
 
   LogState getLog() {

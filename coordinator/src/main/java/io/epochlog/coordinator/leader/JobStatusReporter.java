@@ -77,6 +77,7 @@ final class JobStatusReporter {
       status.setSecondsToCap(Math.max(0, Math.round(roomBytes / growth)));
     }
     addWarnings(status);
+    job.getSplits().describeSplits(status);
     log.getSinks().forEach(sink -> status.addSinks(describeSink(sink, detailed)));
     if (detailed) {
       status.addAllNextSequences(log.getSaved().getSequences(log.getAllVnodes()));

@@ -111,6 +111,13 @@ public final class Leader {
       case REPORT_PHASE ->
           reportPhase(request.getReportPhase()).thenApply(response::setReportPhase);
       case ADD_SPLITS -> addSplits(request.getAddSplits());
+      case REPORT_SPLITS ->
+          completedFuture(
+              response.setReportSplits(
+                  cluster
+                      .getJob(request.getReportSplits().getLogId())
+                      .getSplits()
+                      .handleReport(request.getReportSplits())));
       case POLL_LOG -> pollLog(request.getPollLog()).thenApply(response::setPollLog);
       case ACQUIRE_READ_BUDGET ->
           acquireReadBudget(request.getAcquireReadBudget())

@@ -39,6 +39,7 @@ public enum Role {
       case RAFT -> this == COORDINATOR;
       case BLOB_HEARTBEAT -> this == BLOB;
       case POLL_ASSIGNMENTS,
+          REPORT_SPLITS,
           PING_LEADER,
           POLL_LOG,
           ACQUIRE_READ_BUDGET,

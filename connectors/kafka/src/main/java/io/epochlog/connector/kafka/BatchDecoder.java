@@ -1,7 +1,10 @@
 package io.epochlog.connector.kafka;
 
 import io.epochlog.connector.text.JsonObjectParser;
+import java.io.EOFException;
 import java.io.IOException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -11,6 +14,7 @@ import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +43,7 @@ final class BatchDecoder implements AutoCloseable {
   private long nextOffset;
   private int batchEpoch;
   private long batchEnd;
+  private double storedBytesPerOffset;
   private @Nullable RecordStream records;
   private boolean hasHeader;
   private List<RecordChunk.Entry> entries = new ArrayList<>();
@@ -84,7 +89,7 @@ final class BatchDecoder implements AutoCloseable {
     } catch (GapPolicy.GapException e) {
       position = e.getPosition();
       stopCause = e.getMessage();
-    } catch (IOException | KafkaException | IllegalArgumentException e) {
+    } catch (IOException | KafkaException | IllegalArgumentException | BufferUnderflowException e) {
       // A decompressor's message may quote its input.
       stopCause =
           "the record batch is corrupt (%s); repair the broker's replica"
@@ -92,7 +97,8 @@ final class BatchDecoder implements AutoCloseable {
     }
     finished |= stopCause != null;
     RecordChunk chunk =
-        new RecordChunk(start, entries, Arrays.copyOf(data, dataBytes), getPosition());
+        new RecordChunk(
+            start, entries, Arrays.copyOf(data, dataBytes), getPosition(), storedBytesPerOffset);
     entries = new ArrayList<>();
     dataBytes = 0;
     if (data.length > chunkBytes) {
@@ -137,6 +143,7 @@ final class BatchDecoder implements AutoCloseable {
     batch.ensureValid();
     batchEpoch = batch.partitionLeaderEpoch();
     batchEnd = batch.nextOffset();
+    storedBytesPerOffset = batch.sizeInBytes() / (double) (batchEnd - batch.baseOffset());
     if (transactions.admitBatch(batch)) {
       records = new RecordStream(batch, buffers);
     } else {
@@ -167,29 +174,42 @@ final class BatchDecoder implements AutoCloseable {
     if (entries.isEmpty() && data.length < Math.max(chunkBytes, recordBytes)) {
       data = new byte[Math.max(chunkBytes, recordBytes)];
     }
-    RecordChunk.Content content = RecordChunk.Content.OMITTED;
-    int start = dataBytes;
-    int end = dataBytes;
-    if (!omitted) {
-      end += Math.max(0, record.readField(data, end));
-      int valueLength = record.readField(data, end);
-      content = valueLength < 0 ? RecordChunk.Content.TOMBSTONE_KEY : RecordChunk.Content.VALUE;
-      start = valueLength < 0 ? start : end;
-      end += Math.max(0, valueLength);
-    }
     entries.add(
-        new RecordChunk.Entry(
-            nextOffset,
-            batchEpoch,
-            position.missingCount(),
-            record.getTimestampMillis(),
-            content,
-            dataBytes,
-            start,
-            end));
-    dataBytes = end;
+        omitted
+            ? new RecordChunk.Entry(
+                nextOffset,
+                batchEpoch,
+                position.missingCount(),
+                record.getTimestampMillis(),
+                0,
+                -1,
+                0,
+                -1,
+                -1)
+            : readEntry(record));
     nextOffset++;
     return true;
+  }
+
+  private RecordChunk.Entry readEntry(RecordStream record) throws IOException {
+    ByteBuffer fields = record.readFields(data, dataBytes);
+    int keyLength = ByteUtils.readVarint(fields);
+    int keyStart = fields.position();
+    int valueLength = ByteUtils.readVarint(fields.position(keyStart + Math.max(0, keyLength)));
+    if (valueLength > fields.remaining()) {
+      throw new EOFException("the value exceeds its record");
+    }
+    dataBytes = fields.limit();
+    return new RecordChunk.Entry(
+        nextOffset,
+        batchEpoch,
+        position.missingCount(),
+        record.getTimestampMillis(),
+        keyStart,
+        keyLength,
+        fields.position(),
+        valueLength,
+        dataBytes);
   }
 
   private PartitionPosition getPosition() {

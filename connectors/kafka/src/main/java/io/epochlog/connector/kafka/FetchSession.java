@@ -163,6 +163,7 @@ final class FetchSession implements AutoCloseable {
   private long getResponseShareBytes() {
     return account.getShareBytes()
         / options.consumerCount()
+        / options.topicCount()
         / Math.clamp(leaderCount, 1, cursors.size());
   }
 

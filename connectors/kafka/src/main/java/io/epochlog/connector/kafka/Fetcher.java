@@ -32,7 +32,8 @@ final class Fetcher {
   Fetcher(TopicGuard guard) {
     this.guard = guard;
     options = guard.options();
-    maxBufferedBytes = Math.ceilDiv(options.bufferBytes(), options.consumerCount());
+    maxBufferedBytes =
+        Math.ceilDiv(options.bufferBytes(), options.consumerCount() * options.topicCount());
   }
 
   void setMemoryAccount(MemoryAccount newAccount) {

@@ -9,10 +9,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.OffsetSpec;
 
 /**
  * Searches the records that precede a job for a key that is in two partitions. It uses the schema's
@@ -37,7 +37,7 @@ final class HistoryCheck {
   private final long minRecordCount;
   private final List<PartitionerModel> models = new ArrayList<>();
 
-  HistoryCheck(
+  private HistoryCheck(
       KafkaOptions options,
       Schema schema,
       List<Long> starts,
@@ -50,23 +50,32 @@ final class HistoryCheck {
     this.minRecordCount = minRecordCount;
   }
 
-  /** Describes two records that have one key and different partitions. */
-  Optional<String> findMovedKey() throws IOException {
-    try (KeyLocations keys = new KeyLocations(KeyLocations.MAX_MEMORY_KEY_COUNT)) {
-      if (options.checksHistory()) {
-        scanKeys(keys);
-      } else {
-        TopicScan.sampleRecords(options, starts, ends, createVisitor(keys, Long.MAX_VALUE));
-      }
-      return keys.findConflict()
-          .map(
-              conflict ->
-                  "%s has a key that is also in another partition (partition %d, offset %d)"
-                      .formatted(
-                          options.describePosition(
-                              conflict.second().partition(), conflict.second().offset()),
-                          conflict.first().partition(),
-                          conflict.first().offset()));
+  /** Creates a check of the records that existed at the submission and still do. */
+  static HistoryCheck createCheck(KafkaOptions options, Schema schema, long minRecordCount)
+      throws IOException {
+    List<Long> submittedEnds = options.baseline().endOffsets();
+    List<Long> starts = new ArrayList<>();
+    List<Long> ends = new ArrayList<>();
+    for (long firstOffset :
+        TopicAdmin.runQuery(
+            options, admin -> admin.fetchOffsets(submittedEnds.size(), OffsetSpec.earliest()))) {
+      int partition = starts.size();
+      starts.add(Math.max(firstOffset, options.getStartPosition(partition).offset()));
+      ends.add(Math.min(submittedEnds.get(partition), options.getEndOffset(partition)));
+    }
+    return new HistoryCheck(options, schema, starts, ends, minRecordCount);
+  }
+
+  /**
+   * Adds the records to {@code keys}, in which this topic's partitions count from {@code
+   * firstIndex}.
+   */
+  void addKeys(KeyLocations keys, int firstIndex) throws IOException {
+    if (options.checksHistory()) {
+      scanKeys(keys, firstIndex);
+    } else {
+      TopicScan.sampleRecords(
+          options, starts, ends, createVisitor(keys, firstIndex, Long.MAX_VALUE));
     }
   }
 
@@ -75,7 +84,7 @@ final class HistoryCheck {
     return mergeModels().findFormerCount();
   }
 
-  private void scanKeys(KeyLocations keys) throws IOException {
+  private void scanKeys(KeyLocations keys, int firstIndex) throws IOException {
     List<PartitionPosition> positions = TopicScan.createPositions(starts);
     LongSummaryStatistics counts =
         IntStream.range(0, ends.size())
@@ -92,26 +101,32 @@ final class HistoryCheck {
             return false;
           });
       long endMillis = LongMath.saturatedAdd(youngestStartMillis.get(), ADOPTION_MILLIS);
-      TopicScan.scanInParallel(options, positions, ends, () -> createVisitor(keys, endMillis));
+      TopicScan.scanInParallel(
+          options, positions, ends, () -> createVisitor(keys, firstIndex, endMillis));
       if (keys.hasConflict() || mergeModels().fitsPresentCount()) {
         return;
       }
     }
-    TopicScan.scanInParallel(options, positions, ends, () -> createVisitor(keys, Long.MAX_VALUE));
+    TopicScan.scanInParallel(
+        options, positions, ends, () -> createVisitor(keys, firstIndex, Long.MAX_VALUE));
   }
 
-  private TopicScan.RecordVisitor createVisitor(KeyLocations keys, long endMillis) {
+  private TopicScan.RecordVisitor createVisitor(KeyLocations keys, int firstIndex, long endMillis) {
     RecordKeys hasher = new RecordKeys(options, schema);
     PartitionerModel model = new PartitionerModel(ends.size());
     models.add(model);
     return (partition, chunk, index) -> {
       RecordChunk.Entry entry = chunk.getEntry(index);
       model.addRecord(
-          partition, Arrays.copyOfRange(chunk.getData(), entry.keyStart(), entry.getKeyEnd()));
+          partition,
+          Arrays.copyOfRange(
+              chunk.getData(),
+              entry.keyStart(),
+              entry.keyStart() + Math.max(0, entry.keyLength())));
       try {
         hasher
             .hashKey(partition, chunk, index)
-            .ifPresent(hash -> keys.addRecord(hash, partition, entry.offset()));
+            .ifPresent(hash -> keys.addRecord(hash, firstIndex + partition, entry.offset()));
       } catch (InputException _) {
         // The job stops at this record or skips it.
       }

@@ -18,7 +18,7 @@ final class KafkaErrors {
         .formatted(options.topic(), options.client().servers(), describeCause(options, failure));
   }
 
-  private static String describeCause(KafkaOptions options, Throwable failure) {
+  static String describeCause(KafkaOptions options, Throwable failure) {
     for (Throwable cause : Throwables.getCausalChain(failure)) {
       if (isJaasFailure(cause)) {
         return "sasl.jaas.config is missing or malformed; expected: MODULE required username=\"NAME\" password=\"SECRET\";";

@@ -5,7 +5,6 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.Split;
-import io.epochlog.connector.text.TimeOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -20,7 +19,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 
 /**
- * The options of a Kafka source; see docs/connectors/kafka.md.
+ * The options of one topic of a Kafka source; see docs/connectors/kafka.md.
  *
  * @param topicId empty until the job is submitted
  * @param startMillis the time to start at, {@link #START_EARLIEST} or {@link #START_LATEST}
@@ -32,6 +31,8 @@ import org.apache.kafka.clients.admin.OffsetSpec;
  *     another partition count; empty once the job has passed them
  * @param checksHistory whether a submission reads more than a sample of the existing records
  * @param deleteRetentionMillis used if the brokers do not reveal {@code delete.retention.ms}
+ * @param consumerGroup gets the checkpointed offsets, unless it is empty
+ * @param topicCount the topics that share the job's memory
  */
 record KafkaOptions(
     ClientSettings client,
@@ -44,7 +45,7 @@ record KafkaOptions(
     List<Long> endOffsets,
     Tombstones tombstones,
     Path correctionsDirectory,
-    TimeOptions times,
+    RecordFormat format,
     int consumerCount,
     long bufferBytes,
     Duration timeout,
@@ -54,8 +55,13 @@ record KafkaOptions(
     List<Long> barrierOffsets,
     boolean checksHistory,
     long deleteRetentionMillis,
-    TopicBaseline baseline) {
+    TopicBaseline baseline,
+    SkippedRecords skippedRecords,
+    DeadLetterOptions deadLetters,
+    String consumerGroup,
+    int topicCount) {
   static final String PARTITIONS = "partitions";
+  static final String TOPIC_COUNT = "topic_count";
   static final String TOPIC_ID = "topic_id";
   static final String START_OFFSETS = "start_offsets";
   static final String START_EPOCHS = "start_epochs";
@@ -113,11 +119,8 @@ record KafkaOptions(
         options.getEnum("end", End.NEVER),
         parseOffsets(options, END_OFFSETS),
         options.getEnum("tombstones", Tombstones.ERROR),
-        options
-            .getBaseDirectory()
-            .resolve(options.getString(CORRECTIONS_DIRECTORY, DEFAULT_CORRECTIONS_ROOT))
-            .normalize(),
-        TimeOptions.parse(options),
+        parseCorrectionsDirectory(options),
+        RecordFormat.parse(options),
         (int) options.getLong("consumers", 2, 1, 64),
         Math.max(1, options.getByteSize("buffer_size", 16 << 20)),
         timeout,
@@ -131,7 +134,18 @@ record KafkaOptions(
         options
             .getDuration("delete_retention", Duration.ofMillis(CleanupConfig.UNKNOWN_RETENTION))
             .toMillis(),
-        TopicBaseline.parse(options));
+        TopicBaseline.parse(options),
+        SkippedRecords.parse(options),
+        DeadLetterOptions.parse(options),
+        options.getString("consumer_group", ""),
+        (int) options.getLong(TOPIC_COUNT, 1));
+  }
+
+  static Path parseCorrectionsDirectory(ConnectorOptions options) {
+    return options
+        .getBaseDirectory()
+        .resolve(options.getString(CORRECTIONS_DIRECTORY, DEFAULT_CORRECTIONS_ROOT))
+        .normalize();
   }
 
   boolean isBounded() {
@@ -163,7 +177,9 @@ record KafkaOptions(
   /** Returns where {@code split} resumes. An offset in a topic that was deleted does not count. */
   PartitionPosition getPosition(Split split) {
     PartitionPosition saved =
-        split.offset().isEmpty() ? null : PartitionPosition.decode(split.offset());
+        split.offset().isEmpty()
+            ? null
+            : PartitionPosition.decode(PendingLetters.getPositionBytes(split.offset()));
     return saved == null || saved.lossCount() < baseline.recreationLossCount()
         ? getStartPosition(Integer.parseInt(split.id()))
         : saved;
@@ -188,8 +204,14 @@ record KafkaOptions(
 
   /** Returns the advice for records that are gone, which ends with what to {@code reload}. */
   String describeAcceptance(String reload) {
-    return "to continue, set accept_loss: %d in the source and run job update, then %s"
-        .formatted(baseline.configuredLossCount() + 1, reload);
+    return "to continue, set %s in the source and run job update, then %s"
+        .formatted(
+            formatSetting(TopicBaseline.ACCEPT_LOSS, baseline.configuredLossCount() + 1), reload);
+  }
+
+  /** Returns the line of a job file that sets {@code key} for this topic. */
+  String formatSetting(String key, int value) {
+    return topicCount == 1 ? key + ": " + value : "%s: {%s: %d}".formatted(key, topic, value);
   }
 
   /**

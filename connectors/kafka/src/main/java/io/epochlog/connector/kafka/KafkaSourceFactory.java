@@ -1,5 +1,8 @@
 package io.epochlog.connector.kafka;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.InvalidOptionException;
@@ -9,7 +12,11 @@ import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.SourceUpdate;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -23,9 +30,17 @@ public final class KafkaSourceFactory implements SourceFactory {
     return "kafka";
   }
 
-  /** Fixes the topic's id and the start and end offsets, so that no restart can change them. */
   @Override
   public ConnectorOptions resolveOptions(ConnectorOptions options) throws IOException {
+    return TopicSet.parse(options)
+        .resolveOptions(
+            DeadLetterOptions.resolveId(
+                resolveCorrectionsDirectory(options).withOption(DeadLetterOptions.ID)),
+            (_, topic) -> resolveTopic(topic));
+  }
+
+  /** Fixes the topic's id and the start and end offsets, so that no restart can change them. */
+  private static ConnectorOptions resolveTopic(ConnectorOptions options) throws IOException {
     KafkaOptions parsed = KafkaOptions.parse(options);
     parsed.client().rejectEmbeddedSecrets();
     return TopicAdmin.runQuery(
@@ -62,22 +77,119 @@ public final class KafkaSourceFactory implements SourceFactory {
           } else if (!ends.equals(startOffsets) && partitionCount > 1) {
             resolved = resolved.withOption(ORDER_BARRIER_KEY, KafkaOptions.formatNumbers(ends));
           }
-          return resolveCorrectionsDirectory(resolved);
+          return resolved;
         });
   }
 
   @Override
   public SourceUpdate resolveUpdate(SourceState current, ConnectorOptions requested)
       throws IOException {
-    return new UpdateResolver(current, requested).resolveUpdate();
+    TopicSet storedTopics = TopicSet.parse(current.options());
+    TopicSet topics = TopicSet.parse(requested);
+    storedTopics.checkUpdate(topics);
+    Map<String, SourceUpdate> updates = new LinkedHashMap<>();
+    ConnectorOptions merged =
+        topics.resolveOptions(
+            keepSharedOptions(current.options(), requested),
+            (topic, options) -> {
+              SourceUpdate update =
+                  storedTopics.names().contains(topic)
+                      ? new UpdateResolver(topics.selectState(current, topic), options)
+                          .resolveUpdate()
+                      : addTopic(options);
+              updates.put(topic, update);
+              return update.options();
+            });
+    List<String> splitIds = new ArrayList<>();
+    updates.forEach(
+        (topic, update) ->
+            update.addedSplitIds().forEach(id -> splitIds.add(topics.formatSplitId(topic, id))));
+    return new SourceUpdate(
+        merged,
+        splitIds,
+        updates.values().stream()
+            .map(SourceUpdate::pendingWork)
+            .filter(work -> !work.isEmpty())
+            .findFirst()
+            .orElse(""),
+        updates.values().stream().anyMatch(SourceUpdate::orderBarrier));
+  }
+
+  /**
+   * Each of {@code records} is {@code TOPIC:PARTITION:OFFSET} or {@code
+   * TOPIC:PARTITION:FIRST-LAST}.
+   */
+  @Override
+  public ConnectorOptions skipRecords(SourceState current, List<String> records)
+      throws IOException {
+    TopicSet topics = TopicSet.parse(current.options());
+    ListMultimap<String, String> rangesByTopic = ArrayListMultimap.create();
+    for (String record : records) {
+      List<String> parts = Splitter.on(':').limit(2).splitToList(record);
+      if (parts.size() < 2 || !topics.names().contains(parts.getFirst())) {
+        throw new InvalidOptionException(
+            SkippedRecords.KEY,
+            "expected TOPIC:PARTITION:OFFSET with a topic among %s, but got \"%s\""
+                .formatted(topics.names(), record));
+      }
+      rangesByTopic.put(parts.getFirst(), parts.getLast());
+    }
+    return topics.resolveOptions(
+        current.options(),
+        (topic, options) ->
+            rangesByTopic.containsKey(topic)
+                ? SkippedRecords.addRanges(
+                    topics.selectState(current, topic), rangesByTopic.get(topic))
+                : options);
   }
 
   @Override
   public Optional<String> findReplayedInput(
       SourceState other, ConnectorOptions options, List<String> splitIds) {
+    TopicSet otherTopics = TopicSet.parse(other.options());
+    TopicSet topics = TopicSet.parse(options);
+    return topics.names().stream()
+        .filter(otherTopics.names()::contains)
+        .flatMap(
+            topic ->
+                findReplayedOffsets(
+                    otherTopics.selectState(other, topic),
+                    topics.selectOptions(options, topic),
+                    topics.selectIds(splitIds, topic))
+                    .stream())
+        .findFirst();
+  }
+
+  private static SourceUpdate addTopic(ConnectorOptions options) throws IOException {
+    ConnectorOptions resolved = resolveTopic(options);
+    KafkaOptions parsed = KafkaOptions.parse(resolved);
+    return new SourceUpdate(
+        resolved,
+        TopicSource.listSplitIds(parsed.startOffsets().size()),
+        parsed.stage().isOpen()
+            ? "the records of topic " + parsed.topic() + " are released in stages"
+            : "",
+        /* orderBarrier= */ false);
+  }
+
+  /** The generated corrections directory stays where it is, even if the job file has moved. */
+  private static ConnectorOptions keepSharedOptions(
+      ConnectorOptions stored, ConnectorOptions requested) {
+    String key = KafkaOptions.CORRECTIONS_DIRECTORY;
+    ConnectorOptions kept = requested.withDefaults(stored, List.of(key, DeadLetterOptions.ID));
+    Path directory = KafkaOptions.parseCorrectionsDirectory(stored);
+    if (requested.findString(key).isEmpty()
+        && !KafkaOptions.parseCorrectionsDirectory(kept).equals(directory)) {
+      kept = kept.withOption(key, directory.toString());
+    }
+    return DeadLetterOptions.resolveId(kept);
+  }
+
+  private static Optional<String> findReplayedOffsets(
+      SourceState other, ConnectorOptions options, List<String> splitIds) {
     KafkaOptions previous = KafkaOptions.parse(other.options());
     KafkaOptions next = KafkaOptions.parse(options);
-    if (!previous.topic().equals(next.topic()) || !previous.topicId().equals(next.topicId())) {
+    if (!previous.topicId().equals(next.topicId())) {
       return Optional.empty();
     }
     List<Integer> partitions = splitIds.stream().map(Integer::valueOf).toList();
@@ -117,7 +229,7 @@ public final class KafkaSourceFactory implements SourceFactory {
   @Override
   public Source createSource(
       ConnectorOptions options, Schema schema, int vnodeCount, Set<InputRequirement> requirements) {
-    return new KafkaSource(KafkaOptions.parse(options), schema, requirements);
+    return new KafkaSource(options, schema, requirements);
   }
 
   static void checkDeclaredPartitions(KafkaOptions options, int partitionCount) {

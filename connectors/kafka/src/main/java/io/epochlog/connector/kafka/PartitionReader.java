@@ -22,21 +22,27 @@ final class PartitionReader {
           "keys may move between partitions in the next records, so the sinks must catch up first; job update waits for them and continues",
           /* inputRejected= */ true);
 
-  /** Bounds the time of a poll among skipped tombstones. */
-  private static final int MAX_RECORDS_PER_POLL = 1 << 20;
+  /** Bounds the time of a poll among records that yield no row. */
+  private static final int MAX_RECORDS_PER_POLL = 1 << 14;
 
   private final KafkaOptions options;
   private final Split split;
   private final int partition;
   private final Fetcher fetcher;
-  private final RecordConverter converter;
+  private final String splitId;
+  private final RecordHandler handler;
+  private final PendingLetters letters;
   private final long endOffset;
 
   /** The end offset, or the end of the stage if that comes first. */
   private final long limitOffset;
 
   private PartitionPosition position;
-  private ByteString encodedPosition;
+
+  /** Null after a change. */
+  private @Nullable ByteString encodedOffset;
+
+  private @Nullable SplitError decoderError;
   private @Nullable ChunkQueue queue;
   private int recordIndex;
   private @Nullable SplitError rejection;
@@ -44,33 +50,48 @@ final class PartitionReader {
   private long rejectedOffset;
 
   PartitionReader(
-      TopicGuard guard, Split split, int partition, Fetcher fetcher, RecordConverter converter) {
+      TopicGuard guard,
+      Split split,
+      String splitId,
+      Fetcher fetcher,
+      RecordHandler handler,
+      PendingLetters letters) {
     options = guard.options();
     this.split = split;
-    this.partition = partition;
+    this.splitId = splitId;
+    partition = Integer.parseInt(split.id());
     this.fetcher = fetcher;
-    this.converter = converter;
+    this.handler = handler;
+    this.letters = letters;
     endOffset = guard.getEndOffset(partition);
-    encodedPosition = split.offset();
+    encodedOffset = split.offset();
     position = options.getPosition(split);
     limitOffset = Math.min(endOffset, options.stage().getEndOffset(partition));
   }
 
   String getSplitId() {
-    return split.id();
+    return splitId;
   }
 
   ByteString getOffset() {
-    return encodedPosition;
+    if (encodedOffset == null) {
+      encodedOffset = letters.encodeOffset(position);
+    }
+    return encodedOffset;
   }
 
   boolean isFinished() {
-    return position.offset() >= endOffset;
+    return position.offset() >= endOffset && letters.isEmpty();
   }
 
   @Nullable SplitError getError() {
+    SplitError delay =
+        decoderError != null ? decoderError : letters.getError(position.offset() >= endOffset);
+    if (delay != null) {
+      return delay;
+    }
     if (position.offset() >= limitOffset) {
-      return isFinished() ? null : STAGE_END;
+      return position.offset() >= endOffset ? null : STAGE_END;
     }
     SplitError fetchError = queue == null ? null : queue.getError();
     return rejection == null || (fetchError != null && fetchError.inputRejected())
@@ -80,6 +101,9 @@ final class PartitionReader {
 
   /** Appends rows until {@code output} reaches a limit or no fetched record is left. */
   void readRows(RowBatch output, int rowCountLimit, long valueBytesLimit, Runnable inputListener) {
+    if (letters.removePublishedOffsets()) {
+      encodedOffset = null;
+    }
     if (queue == null && position.offset() < limitOffset && (rejection == null || isRetryDue())) {
       queue = fetcher.openQueue(partition, position, inputListener);
       recordIndex = 0;
@@ -87,7 +111,8 @@ final class PartitionReader {
     int recordCount = 0;
     while (queue != null && recordCount < MAX_RECORDS_PER_POLL) {
       RecordChunk chunk = queue.peekChunk();
-      if (chunk == null || !convertRecords(chunk, output, rowCountLimit, valueBytesLimit)) {
+      if (chunk == null
+          || !convertRecords(chunk, output, rowCountLimit, valueBytesLimit, inputListener)) {
         return;
       }
       recordCount += chunk.getRecordCount() + 1;
@@ -98,6 +123,9 @@ final class PartitionReader {
           end.offset() <= limitOffset
               ? end
               : position.withOffset(limitOffset, end.leaderEpoch(), position.missingCount()));
+    }
+    if (queue != null) {
+      inputListener.run();
     }
   }
 
@@ -110,30 +138,67 @@ final class PartitionReader {
 
   /** Returns whether the rest of the chunk lies at or beyond the limit, or there is none. */
   private boolean convertRecords(
-      RecordChunk chunk, RowBatch output, int rowCountLimit, long valueBytesLimit) {
+      RecordChunk chunk,
+      RowBatch output,
+      int rowCountLimit,
+      long valueBytesLimit,
+      Runnable inputListener) {
     int firstIndex = recordIndex;
-    SplitError error = null;
+    decoderError = null;
     try {
       while (hasRecord(chunk)
           && output.getRowCount() < rowCountLimit
-          && output.getValueBytes() < valueBytesLimit) {
-        converter.appendCorrectedRow(partition, chunk, recordIndex, output, split.vnodes());
+          && output.getValueBytes() < valueBytesLimit
+          && convertRecord(chunk, output)) {
         recordIndex++;
       }
-    } catch (InputException e) {
-      rejectedOffset = chunk.getEntry(recordIndex).offset();
-      String location = options.describePosition(partition, rejectedOffset);
-      error = new SplitError(location + ": " + e.getMessage(), /* inputRejected= */ true);
+    } catch (DecoderUnavailableException e) {
+      if (e.getMessage() != null) {
+        decoderError =
+            new SplitError(
+                describeRecord(chunk) + ": " + e.getMessage(), /* inputRejected= */ false);
+      }
+      e.runAtRetry(inputListener);
     }
     if (recordIndex > firstIndex) {
       moveTo(chunk.getPositionAfter(recordIndex));
     }
-    if (error != null) {
-      rejection = error;
-      rejectionNanos = System.nanoTime();
-      closeQueue();
-    }
     return queue != null && !hasRecord(chunk);
+  }
+
+  /** Returns whether the reader passes the next record. */
+  private boolean convertRecord(RecordChunk chunk, RowBatch output) {
+    try {
+      handler.appendRow(partition, chunk, recordIndex, output, split.vnodes());
+      return true;
+    } catch (InputException e) {
+      rejectedOffset = chunk.getEntry(recordIndex).offset();
+      if (!options.deadLetters().isEnabled()) {
+        String choices =
+            RecordCorrection.locateFiles(options, partition, rejectedOffset).describeChoices();
+        rejection =
+            new SplitError(
+                "%s: %s; to continue, run epochlog job skip JOB %s:%d:%d, or set dead_letter_topic, or %s"
+                    .formatted(
+                        describeRecord(chunk),
+                        e.getMessage(),
+                        options.topic(),
+                        partition,
+                        rejectedOffset,
+                        choices),
+                /* inputRejected= */ true);
+        rejectionNanos = System.nanoTime();
+        closeQueue();
+      } else if (!letters.isFull()) {
+        letters.addOffset(rejectedOffset);
+        return true;
+      }
+      return false;
+    }
+  }
+
+  private String describeRecord(RecordChunk chunk) {
+    return options.describePosition(partition, chunk.getEntry(recordIndex).offset());
   }
 
   private boolean isRetryDue() {
@@ -153,11 +218,11 @@ final class PartitionReader {
   }
 
   private void moveTo(PartitionPosition next) {
-    if (next.offset() != position.offset()) {
+    if (next.offset() > rejectedOffset || next.offset() < position.offset()) {
       rejection = null;
     }
     position = next;
-    encodedPosition = next.encode();
+    encodedOffset = null;
     if (next.offset() >= limitOffset) {
       closeQueue();
     }

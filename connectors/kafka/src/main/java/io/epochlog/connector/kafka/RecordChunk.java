@@ -1,6 +1,13 @@
 package io.epochlog.connector.kafka;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /** Consecutive records of one partition, decompressed. It does not change once it is queued. */
 final class RecordChunk {
@@ -9,26 +16,25 @@ final class RecordChunk {
 
   private static final int OVERHEAD_BYTES = 256;
 
-  /** What a record's content is. */
-  enum Content {
-    VALUE,
-    TOMBSTONE_KEY,
-    /** None, because the record is too large to be decompressed. */
-    OMITTED
-  }
-
-  /** One record, whose content is {@code data[start, end)}. A value follows its key. */
+  /**
+   * One record. Its key, value and headers lie in the chunk's data before {@code end}.
+   *
+   * @param keyLength negative if the key is null
+   * @param valueLength negative for a tombstone
+   */
   record Entry(
       long offset,
       int leaderEpoch,
       long missingCount,
       long timestampMillis,
-      Content content,
       int keyStart,
-      int start,
+      int keyLength,
+      int valueStart,
+      int valueLength,
       int end) {
-    int getKeyEnd() {
-      return content == Content.VALUE ? start : end;
+    /** Returns whether the record has no content, because it is too large to be decompressed. */
+    boolean isOmitted() {
+      return end < 0;
     }
   }
 
@@ -36,8 +42,15 @@ final class RecordChunk {
   private final List<Entry> entries;
   private final byte[] data;
   private final PartitionPosition end;
+  private final double storedBytesPerOffset;
 
-  RecordChunk(PartitionPosition start, List<Entry> entries, byte[] data, PartitionPosition end) {
+  RecordChunk(
+      PartitionPosition start,
+      List<Entry> entries,
+      byte[] data,
+      PartitionPosition end,
+      double storedBytesPerOffset) {
+    this.storedBytesPerOffset = storedBytesPerOffset;
     this.start = start;
     this.entries = entries;
     this.data = data;
@@ -46,7 +59,7 @@ final class RecordChunk {
 
   /** Returns a chunk that only moves its reader to {@code position}. */
   static RecordChunk createEmpty(PartitionPosition position) {
-    return new RecordChunk(position, List.of(), new byte[0], position);
+    return new RecordChunk(position, List.of(), new byte[0], position, 0);
   }
 
   int getRecordCount() {
@@ -55,6 +68,27 @@ final class RecordChunk {
 
   Entry getEntry(int index) {
     return entries.get(index);
+  }
+
+  /** Returns copies of a record's headers, in their order. */
+  List<Header> getHeaders(int index) {
+    Entry entry = entries.get(index);
+    List<Header> headers = new ArrayList<>();
+    int headersStart = entry.valueStart() + Math.max(0, entry.valueLength());
+    if (headersStart < entry.end()) {
+      ByteBuffer fields = ByteBuffer.wrap(data, headersStart, entry.end() - headersStart);
+      for (int count = ByteUtils.readVarint(fields); count > 0; count--) {
+        byte[] name = Utils.getNullableArray(fields, ByteUtils.readVarint(fields));
+        byte[] value = Utils.getNullableArray(fields, ByteUtils.readVarint(fields));
+        headers.add(new RecordHeader(new String(name, StandardCharsets.UTF_8), value));
+      }
+    }
+    return headers;
+  }
+
+  /** Returns the size on the broker of the last batch, divided by its offsets. */
+  double getStoredBytesPerOffset() {
+    return storedBytesPerOffset;
   }
 
   byte[] getData() {

@@ -13,12 +13,9 @@ import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.Schema;
 import java.util.Arrays;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Converts records to rows. Not thread-safe. */
 final class RecordConverter {
-  private static final Logger LOG = LoggerFactory.getLogger(RecordConverter.class);
 
   /** A parser keeps the buffers of its largest record, and a worker has one for each actor. */
   private static final int MAX_RETAINED_TEXT_BYTES = 32 << 10;
@@ -36,7 +33,7 @@ final class RecordConverter {
   RecordConverter(Schema schema, KafkaOptions options) {
     this.schema = schema;
     this.options = options;
-    keyValues = new ValueParser(schema, options.times());
+    keyValues = new ValueParser(schema, options.format().times());
     objects = createObjectParser();
   }
 
@@ -44,14 +41,11 @@ final class RecordConverter {
    * Appends the row of record {@code index}, unless it is a tombstone to skip.
    *
    * @throws InputException if the record does not fit the schema
+   * @throws DecoderUnavailableException if that cannot be decided now
    */
-  void appendRow(RecordChunk chunk, int index, RowBatch output, VnodeRange vnodes) {
+  void appendRow(int partition, RecordChunk chunk, int index, RowBatch output, VnodeRange vnodes) {
     RecordChunk.Entry entry = chunk.getEntry(index);
-    if (entry.content() == RecordChunk.Content.OMITTED) {
-      throw new InputException(
-          "the record exceeds the limit of " + JsonObjectParser.MAX_TEXT_BYTES + " bytes");
-    }
-    boolean tombstone = entry.content() == RecordChunk.Content.TOMBSTONE_KEY;
+    boolean tombstone = entry.valueLength() < 0;
     if (tombstone && options.tombstones() == KafkaOptions.Tombstones.SKIP) {
       return;
     }
@@ -59,39 +53,22 @@ final class RecordConverter {
       throw new InputException(
           "the record has no value; set tombstones to skip or delete, and run job update");
     }
-    appendText(chunk.getData(), entry.start(), entry.end(), tombstone, output, vnodes);
+    int start = tombstone ? entry.keyStart() : entry.valueStart();
+    int length = tombstone ? Math.max(0, entry.keyLength()) : entry.valueLength();
+    appendText(chunk.getData(), start, start + length, tombstone, output, vnodes);
   }
 
   /**
-   * Like {@link #appendRow}, but applies an operator's correction. Only a rejected record is
-   * corrected, so a stray file cannot change or drop a valid one.
+   * Appends the row of an operator's JSON object, which replaces the value of record {@code index}.
    */
-  void appendCorrectedRow(
-      int partition, RecordChunk chunk, int index, RowBatch output, VnodeRange vnodes) {
-    try {
-      appendRow(chunk, index, output, vnodes);
-    } catch (InputException e) {
-      long offset = chunk.getEntry(index).offset();
-      RecordCorrection correction = RecordCorrection.locateFiles(options, partition, offset);
-      String location = options.describePosition(partition, offset);
-      if (correction.hasReplacement()) {
-        appendReplacement(correction, output, vnodes);
-        LOG.warn("{}: replaced the record with {}", location, correction.replacementFile());
-      } else if (correction.isSkipped()) {
-        LOG.warn("{}: skipped the record because {} exists", location, correction.skipFile());
-      } else {
-        throw new InputException(e.getMessage() + "; " + correction.describeChoices());
-      }
-    }
-  }
-
-  private void appendReplacement(RecordCorrection correction, RowBatch output, VnodeRange vnodes) {
-    try {
-      byte[] value = correction.readReplacement();
-      appendText(value, 0, value.length, /* tombstone= */ false, output, vnodes);
-    } catch (InputException e) {
-      throw new InputException(correction.replacementFile() + ": " + e.getMessage());
-    }
+  void appendReplacement(
+      int partition,
+      RecordChunk chunk,
+      int index,
+      byte[] json,
+      RowBatch output,
+      VnodeRange vnodes) {
+    appendText(json, 0, json.length, /* tombstone= */ false, output, vnodes);
   }
 
   private void appendText(
@@ -162,6 +139,7 @@ final class RecordConverter {
   }
 
   private JsonObjectParser createObjectParser() {
-    return new JsonObjectParser(schema, options.times(), "a record holds one whole JSON object");
+    return new JsonObjectParser(
+        schema, options.format().times(), "a record holds one whole JSON object");
   }
 }

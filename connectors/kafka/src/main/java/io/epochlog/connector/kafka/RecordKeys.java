@@ -10,12 +10,12 @@ import java.util.OptionalLong;
 final class RecordKeys {
   private static final VnodeRange VNODES = new VnodeRange(0, 1);
 
-  private final RecordConverter converter;
+  private final RecordHandler handler;
   private final KeyHasher hasher;
   private final RowBatch row;
 
   RecordKeys(KafkaOptions options, Schema schema) {
-    converter = new RecordConverter(schema, options);
+    handler = new RecordHandler(schema, options);
     hasher = new KeyHasher(schema);
     row = new RowBatch(schema);
   }
@@ -27,7 +27,13 @@ final class RecordKeys {
    */
   OptionalLong hashKey(int partition, RecordChunk chunk, int index) {
     row.clear();
-    converter.appendCorrectedRow(partition, chunk, index, row, VNODES);
-    return row.isEmpty() ? OptionalLong.empty() : OptionalLong.of(hasher.computeHash(row, 0));
+    while (true) {
+      try {
+        handler.appendRow(partition, chunk, index, row, VNODES);
+        return row.isEmpty() ? OptionalLong.empty() : OptionalLong.of(hasher.computeHash(row, 0));
+      } catch (DecoderUnavailableException e) {
+        e.waitForRetry();
+      }
+    }
   }
 }

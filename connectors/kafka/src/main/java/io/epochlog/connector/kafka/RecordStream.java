@@ -69,19 +69,15 @@ final class RecordStream implements AutoCloseable {
   }
 
   /**
-   * Copies the key, or in a second call the value, to {@code data} at {@code start}.
-   *
-   * @return its length, or a negative number if it is null
+   * Copies the key, the value and the headers to {@code data} at {@code start}, and returns them.
    */
-  int readField(byte[] data, int start) throws IOException {
-    int length = ByteUtils.readVarint(input);
-    if (Math.max(0, length) > recordEnd - input.getCount()) {
-      throw new EOFException("a field exceeds its record");
+  ByteBuffer readFields(byte[] data, int start) throws IOException {
+    int length = (int) (recordEnd - input.getCount());
+    if (length < 0) {
+      throw new EOFException("the header exceeds its record");
     }
-    if (length > 0) {
-      ByteStreams.readFully(input, data, start, length);
-    }
-    return length;
+    ByteStreams.readFully(input, data, start, length);
+    return ByteBuffer.wrap(data, start, length);
   }
 
   @Override

@@ -163,6 +163,9 @@ final class StagePlanner {
     try {
       return keys.hashKey(partition, chunk, index);
     } catch (InputException e) {
+      if (options.deadLetters().isEnabled()) {
+        return OptionalLong.empty();
+      }
       String location = options.describePosition(partition, chunk.getEntry(index).offset());
       throw new InvalidOptionException(
           KafkaOptions.PARTITIONS, location + ": " + e.getMessage() + ", also on this machine");

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -17,12 +18,16 @@ import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +43,7 @@ final class TopicAdmin implements AutoCloseable {
     T fetchResult(TopicAdmin admin) throws IOException;
   }
 
-  private TopicAdmin(KafkaOptions options) throws IOException {
+  TopicAdmin(KafkaOptions options) throws IOException {
     this.options = options;
     Map<String, Object> properties = options.client().loadProperties();
     int timeoutMillis = (int) options.timeout().toMillis();
@@ -72,7 +77,12 @@ final class TopicAdmin implements AutoCloseable {
   }
 
   CleanupConfig fetchCleanupConfig() {
-    ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, options.topic());
+    return CleanupConfig.parse(options, fetchConfigs(options.topic()));
+  }
+
+  /** Returns nothing if the principal may not describe the configs. */
+  Map<String, @Nullable String> fetchConfigs(String topicName) {
+    ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, topicName);
     Map<String, @Nullable String> values = new HashMap<>();
     try {
       for (Config config : waitForResult(client.describeConfigs(List.of(topic)).all()).values()) {
@@ -84,7 +94,51 @@ final class TopicAdmin implements AutoCloseable {
         throw e;
       }
     }
-    return CleanupConfig.parse(options, values);
+    return values;
+  }
+
+  boolean hasTopic(String name) {
+    return waitForResult(client.listTopics().names()).contains(name);
+  }
+
+  /** Returns by partition the offset below which dead letters are published. */
+  Map<Integer, Long> fetchPublishedOffsets() {
+    return indexByPartition(
+        waitForResult(
+            client
+                .listConsumerGroupOffsets(options.deadLetters().id())
+                .partitionsToOffsetAndMetadata()));
+  }
+
+  /**
+   * Like {@link #fetchPublishedOffsets}, but waits for the outcome of a transaction that is ending.
+   */
+  Map<Integer, Long> fetchStablePublishedOffsets(int partitionCount) throws IOException {
+    // The admin client leaves out a partition with an unstable offset, where the consumer retries.
+    Map<String, Object> properties = options.client().loadProperties();
+    properties.put(ConsumerConfig.GROUP_ID_CONFIG, options.deadLetters().id());
+    try (KafkaConsumer<byte[], byte[]> consumer =
+        new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+      return indexByPartition(
+          consumer.committed(Set.copyOf(listPartitions(partitionCount)), options.timeout()));
+    }
+  }
+
+  /** Sets the offsets of {@code consumer_group}, on a connection of its own. */
+  static void commitOffsets(KafkaOptions options, List<Long> offsets) throws IOException {
+    try (TopicAdmin admin = new TopicAdmin(options)) {
+      waitForResult(
+          admin
+              .client
+              .alterConsumerGroupOffsets(
+                  options.consumerGroup(),
+                  Maps.toMap(
+                      admin.listPartitions(offsets.size()),
+                      partition -> new OffsetAndMetadata(offsets.get(partition.partition()))))
+              .all());
+    } catch (KafkaException | CompletionException e) {
+      throw new IOException(KafkaErrors.describeCause(options, e));
+    }
   }
 
   long fetchFirstOffset(TopicPartition partition) {
@@ -140,6 +194,17 @@ final class TopicAdmin implements AutoCloseable {
   @Override
   public void close() {
     client.close(Duration.ZERO);
+  }
+
+  private Map<Integer, Long> indexByPartition(Map<TopicPartition, OffsetAndMetadata> offsets) {
+    Map<Integer, Long> indexed = new HashMap<>();
+    offsets.forEach(
+        (partition, offset) -> {
+          if (offset != null && partition.topic().equals(options.topic())) {
+            indexed.put(partition.partition(), offset.offset());
+          }
+        });
+    return indexed;
   }
 
   private ListOffsetsResult requestOffsets(List<TopicPartition> partitions, OffsetSpec position) {

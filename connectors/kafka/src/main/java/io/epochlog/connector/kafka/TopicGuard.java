@@ -58,12 +58,13 @@ record TopicGuard(KafkaOptions options, Set<InputRequirement> requirements) {
   void checkPartitionCount(int partitionCount) throws TopicChangeException {
     if (limitsPartitions() && partitionCount > options.getPartitionCount()) {
       throw new TopicChangeException(
-          ("the topic has grown from %d to %d partitions, which moves keys between them, and a sink needs key order;"
-                  + " once all producers use the new count, set partitions: %d in the source and run job update%s")
+          ("topic %s has grown from %d to %d partitions, which moves keys between them, and a sink needs key order;"
+                  + " once all producers use the new count, set %s in the source and run job update%s")
               .formatted(
+                  options.topic(),
                   options.getPartitionCount(),
                   partitionCount,
-                  partitionCount,
+                  options.formatSetting(KafkaOptions.PARTITIONS, partitionCount),
                   options.describeVersionAlternative()));
     }
   }

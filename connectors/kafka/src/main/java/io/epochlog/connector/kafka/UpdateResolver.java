@@ -13,13 +13,14 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 
-/** Resolves one {@code job update} of a Kafka source. It asks the brokers only if it must. */
+/** Resolves one {@code job update} for one topic. It asks the brokers only if it must. */
 final class UpdateResolver {
   private static final List<String> RESOLVED_KEYS =
       List.of(
           KafkaOptions.TOPIC_ID,
           KafkaOptions.START_OFFSETS,
           KafkaOptions.START_EPOCHS,
+          SkippedRecords.KEY,
           SourceFactory.ORDER_BARRIER_KEY,
           TopicBaseline.ACCEPT_LOSS);
 
@@ -43,7 +44,6 @@ final class UpdateResolver {
   SourceUpdate resolveUpdate() throws IOException {
     parsed.client().rejectEmbeddedSecrets();
     checkFixedOptions();
-    keepCorrectionsDirectory();
     acceptLoss();
     if (!parsed.client().servers().equals(stored.client().servers())) {
       var _ = fetchPartitionCount();
@@ -55,16 +55,13 @@ final class UpdateResolver {
         && (declaredCount != stored.declaredPartitionCount() || stored.stage().isOpen())) {
       return advanceStage(options);
     }
-    return new SourceUpdate(updated, KafkaSource.listSplitIds(options.endOffsets().size()));
+    return new SourceUpdate(updated, TopicSource.listSplitIds(options.endOffsets().size()));
   }
 
   private void checkFixedOptions() {
-    if (!parsed.topic().equals(stored.topic())
-        || !KafkaOptions.parse(updated).topicId().equals(stored.topicId())) {
+    if (!KafkaOptions.parse(updated).topicId().equals(stored.topicId())) {
       throw new InvalidOptionException(
-          "topic",
-          "cannot change, because the job's offsets are in topic %s; submit a second job for another topic"
-              .formatted(stored.topic()));
+          KafkaOptions.TOPIC_ID, "cannot change, because the job's offsets belong to that topic");
     }
     boolean hasOffsets = !parsed.startOffsets().isEmpty();
     if (hasOffsets
@@ -73,19 +70,6 @@ final class UpdateResolver {
       throw new InvalidOptionException(
           hasOffsets ? KafkaOptions.START_OFFSETS : "start",
           "cannot change, because the job continues from its saved offsets; restore the submitted value");
-    }
-  }
-
-  /** The generated directory stays where it is, even if the job file has moved. */
-  private void keepCorrectionsDirectory() {
-    String key = KafkaOptions.CORRECTIONS_DIRECTORY;
-    if (requested.findString(key).isEmpty()) {
-      updated = updated.withDefaults(current.options(), List.of(key));
-      if (!KafkaOptions.parse(updated)
-          .correctionsDirectory()
-          .equals(stored.correctionsDirectory())) {
-        updated = updated.withOption(key, stored.correctionsDirectory().toString());
-      }
     }
   }
 
@@ -123,6 +107,7 @@ final class UpdateResolver {
               .formatted(partitionCount, current.splits().size()));
     }
     return accepted
+        .withOption(SkippedRecords.KEY)
         .withOption(KafkaOptions.TOPIC_ID, topic.topicId().toString())
         .withOption(TopicBaseline.RECREATION_LOSS_COUNT, Integer.toString(lossCount));
   }
@@ -197,7 +182,7 @@ final class UpdateResolver {
                     stage.isOpen() ? stage.previousPartitionCount() : stored.getPartitionCount()));
     List<Long> stageEnds =
         isReading ? stage.endOffsets() : Lists.transform(positions, PartitionPosition::offset);
-    List<String> splitIds = KafkaSource.listSplitIds(partitionCount);
+    List<String> splitIds = TopicSource.listSplitIds(partitionCount);
     if (!isReading && current.drained()) {
       List<Long> ends = fetchEnds(options, partitionCount);
       stageEnds =

@@ -27,7 +27,10 @@ class BatchDecoderTest {
       try (BatchDecoder decoder = createDecoder(createBatch(magic))) {
         RecordChunk chunk = decoder.decodeChunk();
 
-        assertThat(chunk.getData()).asString(UTF_8).isEqualTo("second");
+        assertThat(chunk.getRecordCount()).isOne();
+        RecordChunk.Entry entry = chunk.getEntry(0);
+        assertThat(new String(chunk.getData(), entry.valueStart(), entry.valueLength(), UTF_8))
+            .isEqualTo("second");
         assertThat(chunk.getEnd().offset()).isEqualTo(12);
         assertThat(decoder.getStopCause()).isNull();
       }

@@ -75,17 +75,18 @@ class RecordConverterTest {
       text.append("{\"id\": 1, \"name\": \"").repeat('x', length).append("\"}");
       entries.add(
           new RecordChunk.Entry(
-              entries.size(), 0, 0, 0, RecordChunk.Content.VALUE, start, start, text.length()));
+              entries.size(), 0, 0, 0, start, -1, start, text.length() - start, text.length()));
     }
     RecordChunk chunk =
         new RecordChunk(
             new PartitionPosition(0, 0),
             entries,
             text.toString().getBytes(UTF_8),
-            new PartitionPosition(entries.size(), 0));
+            new PartitionPosition(entries.size(), 0),
+            0);
     RowBatch rows = new RowBatch(SCHEMA);
     for (int index = 0; index < nameLengths.size(); index++) {
-      converter.appendRow(chunk, index, rows, new VnodeRange(0, 1));
+      converter.appendRow(0, chunk, index, rows, new VnodeRange(0, 1));
       assertThat(rows.getColumn(1).getLength(index)).isEqualTo(nameLengths.get(index));
     }
   }

@@ -8,6 +8,7 @@ import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.SourceUpdate;
 import io.epochlog.client.connector.Split;
+import io.epochlog.client.connector.SplitProgress;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +75,30 @@ final class SourceJob implements AutoCloseable {
     stored = update.options();
     update.addedSplitIds().forEach(id -> offsets.putIfAbsent(id, ByteString.EMPTY));
     return update;
+  }
+
+  void skipRecords(String... records) throws IOException {
+    stored =
+        factory.skipRecords(getState(/* active= */ true, /* drained= */ true), List.of(records));
+  }
+
+  /** Saves the offsets, and gives them to a new monitor, which must have no warning. */
+  List<SplitProgress> runMonitor() {
+    List<Split> splits = getState(/* active= */ true, /* drained= */ true).splits();
+    return createSource()
+        .getMonitor()
+        .orElseThrow()
+        .handleCheckpoint(
+            splits,
+            warning -> {
+              throw new AssertionError(warning);
+            });
+  }
+
+  /** Closes the reader and discards its offsets, as a recovery does. */
+  void crashReader() {
+    Objects.requireNonNull(driver).close();
+    driver = null;
   }
 
   /** Saves the offsets and closes the reader. */

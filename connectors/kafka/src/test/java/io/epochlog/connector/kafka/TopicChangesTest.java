@@ -430,14 +430,10 @@ class TopicChangesTest {
       sendRows(1, 1000, 2);
 
       KafkaOptions options = KafkaOptions.parse(setup.resolveOptions());
-      HistoryCheck check =
-          new HistoryCheck(
-              options,
-              SourceJob.SCHEMA,
-              options.startOffsets(),
-              options.baseline().endOffsets(),
-              0);
-      assertThat(check.findMovedKey().isPresent()).isEqualTo(hasUnkeyedRecord);
+      try (KeyLocations keys = new KeyLocations(1000)) {
+        HistoryCheck.createCheck(options, SourceJob.SCHEMA, 0).addKeys(keys, 0);
+        assertThat(keys.hasConflict()).isEqualTo(hasUnkeyedRecord);
+      }
     }
   }
 

@@ -1,0 +1,39 @@
+package io.epochlog.connector.kafka;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A record cannot be decoded now, through no fault of its own, as while its schema is being
+ * fetched. It is converted again later, and is never skipped or made a dead letter.
+ */
+final class DecoderUnavailableException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  private final transient CompletableFuture<?> retrySignal;
+
+  /**
+   * Creates the exception.
+   *
+   * @param failure the error for the status, or null while no attempt has failed
+   * @param retrySignal completes, normally or not, when the record is to be converted again
+   */
+  DecoderUnavailableException(@Nullable String failure, CompletableFuture<?> retrySignal) {
+    super(failure, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+    this.retrySignal = retrySignal;
+  }
+
+  void runAtRetry(Runnable listener) {
+    var _ = retrySignal.whenComplete((_, _) -> listener.run());
+  }
+
+  /** Blocks until the retry, or throws {@link UncheckedIOException} if an attempt has failed. */
+  void waitForRetry() {
+    if (getMessage() != null) {
+      throw new UncheckedIOException(getMessage(), new IOException(getMessage()));
+    }
+    retrySignal.handle((_, _) -> true).join();
+  }
+}

@@ -1,0 +1,47 @@
+package io.epochlog.connector.kafka;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A worker's view of how far a topic's dead letters are published. It asks Kafka only while some
+ * reader has a pending one. Thread-safe.
+ */
+final class PublishedOffsets {
+  private static final Logger LOG = LoggerFactory.getLogger(PublishedOffsets.class);
+  private static final Duration QUERY_INTERVAL = Duration.ofSeconds(2);
+
+  private final KafkaOptions options;
+  private final AtomicBoolean querying = new AtomicBoolean();
+  private volatile Map<Integer, Long> endsByPartition = Map.of();
+
+  PublishedOffsets(KafkaOptions options) {
+    this.options = options;
+  }
+
+  /**
+   * Returns an offset below which all dead letters are published, and starts a query if one is due.
+   */
+  long pollEndOffset(int partition) {
+    if (querying.compareAndSet(false, true)) {
+      Thread.ofPlatform().daemon().name("dead-letters-" + options.topic()).start(this::runQuery);
+    }
+    return endsByPartition.getOrDefault(partition, 0L);
+  }
+
+  private void runQuery() {
+    try {
+      endsByPartition = TopicAdmin.runQuery(options, TopicAdmin::fetchPublishedOffsets);
+    } catch (IOException e) {
+      LOG.warn("{}", e.getMessage());
+    } finally {
+      Uninterruptibles.sleepUninterruptibly(QUERY_INTERVAL);
+      querying.set(false);
+    }
+  }
+}
