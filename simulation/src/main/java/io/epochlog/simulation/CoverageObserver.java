@@ -1,14 +1,19 @@
 package io.epochlog.simulation;
 
 import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.coordinator.phase.PhasePlan;
+import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.CommandResult;
 import io.epochlog.coordinator.proto.CommitCheckpoint;
 import io.epochlog.coordinator.proto.StartGeneration;
 import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.SinkState;
 import io.epochlog.core.id.Epoch;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.fake.FakeNode;
+import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.CommitTask;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ExternalCheckpoint;
@@ -16,6 +21,7 @@ import io.epochlog.rpc.proto.ReadPriority;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.StageTask;
 import io.epochlog.simulation.model.Coverage;
 import io.epochlog.simulation.model.Observer;
 import io.epochlog.simulation.model.SavedRows;
@@ -25,6 +31,8 @@ import io.epochlog.simulation.model.SourceRow;
 import io.epochlog.simulation.model.World;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Counts the rare branches that show in commands and messages. */
 final class CoverageObserver implements Observer {
@@ -41,6 +49,7 @@ final class CoverageObserver implements Observer {
 
   @Override
   public void observeBeforeCommand(Command command) {
+    observeLanes(command.getStartGeneration());
     BlobRecord moved =
         world.getMetadata().getBlobs().findBlob(command.getReplaceReplica().getBlobId());
     recordIf(moved != null && moved.getStagedCutCount() > 0, Coverage.STAGED_BLOB_MOVED);
@@ -87,7 +96,7 @@ final class CoverageObserver implements Observer {
     recordIf(
         !response.getReportPhase().getRejectionReason().isEmpty(), Coverage.STALE_REPORT_REJECTED);
     CommitTask task = response.getPollCommitTask();
-    recordIf(task.getStage().getCountOnly(), Coverage.TABLE_AHEAD_OF_TRUNCATION);
+    observeStageTask(task.getStage());
     recordIf(task.getCommit().getDescriptionsCount() > 1, Coverage.TABLE_COMMITTED_SEVERAL_LANES);
     recordIf(request.getPollWriter().getBackpressured(), Coverage.WRITER_BACKPRESSURED);
     for (ReaderAssignment lane : response.getPollAssignments().getReadersList()) {
@@ -106,6 +115,43 @@ final class CoverageObserver implements Observer {
             && saved.getPosition(rows.getFirst()).epoch()
                 < saved.getPosition(rows.getLast()).epoch(),
         Coverage.SINK_COMMITTED_SEVERAL_EPOCHS);
+    int lastVnode = claim.vnodes().end() - 1;
+    recordIf(
+        sink.findNextSequence(lastVnode).orElse(Long.MAX_VALUE)
+            < saved.countRowsThrough(lastVnode, barrier.value()),
+        Coverage.EPOCH_COMMITTED_IN_SLICES);
+  }
+
+  private void observeLanes(StartGeneration start) {
+    SinkState sink = world.findSink(start.getLogId(), start.getSinkId());
+    List<ActorGroup> next = start.getPlan().getGroupsList();
+    if (sink != null && next.stream().anyMatch(group -> group.getGeneration() > 0)) {
+      Set<Integer> before = listFirstVnodes(sink.getReaders().getPlan().getGroupsList());
+      recordIf(
+          !before.containsAll(listFirstVnodes(next)), Coverage.LANE_SPLIT_BESIDE_RUNNING_LANES);
+      recordIf(
+          !listFirstVnodes(next).containsAll(before), Coverage.LANES_MERGED_BESIDE_RUNNING_LANES);
+    }
+  }
+
+  private void observeStageTask(StageTask task) {
+    SinkState sink = world.findSink(task.getPhase().getLogId(), task.getPhase().getSinkId());
+    if (sink != null) {
+      VnodeRange vnodes = VnodeRanges.fromMessage(task.getStart().getVnodes());
+      recordIf(task.getCountOnly(), Coverage.TABLE_AHEAD_OF_TRUNCATION);
+      recordIf(vnodes.isEmpty(), Coverage.STAGED_ROWS_OUTLIVED_THEIR_LANE);
+      recordIf(
+          !vnodes.isEmpty()
+              && task.getStart().getNextSequences(0)
+                  > sink.getTruncated().getSequence(vnodes.start()),
+          Coverage.RANGE_STAGED_DURING_COMMIT);
+    }
+  }
+
+  private static Set<Integer> listFirstVnodes(List<ActorGroup> lanes) {
+    return lanes.stream()
+        .map(lane -> PhasePlan.getGroupRange(lane).start())
+        .collect(Collectors.toSet());
   }
 
   private void observeCheckpoint(CommitCheckpoint commit) {

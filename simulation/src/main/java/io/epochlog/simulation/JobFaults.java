@@ -1,15 +1,29 @@
 package io.epochlog.simulation;
 
+import static java.util.Objects.requireNonNull;
+
+import io.epochlog.coordinator.phase.PhasePlan;
+import io.epochlog.coordinator.proto.ActorGroup;
+import io.epochlog.coordinator.proto.CommandBatch;
+import io.epochlog.coordinator.proto.Plan;
+import io.epochlog.coordinator.state.MetadataStateMachine;
+import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.ColumnMessage;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.UpdateJobRequest;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
+import io.epochlog.simulation.model.ConsensusMember;
 import io.epochlog.simulation.model.Draws;
 import io.epochlog.simulation.model.SimulatedJob;
 import io.epochlog.simulation.model.SimulatedSink;
 import io.epochlog.simulation.model.StoreReplicas;
 import io.epochlog.simulation.model.World;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
 /** Faults of sinks and sources, and changes by an administrator. None may delay a checkpoint. */
@@ -62,6 +76,7 @@ final class JobFaults {
             () ->
                 admin.updateJob(
                     drawJob(), update -> update.setBacklogCapBytes(drawJob().drawBacklogCap()))),
+        Fault.createInstant("move vnodes between lanes", this::moveVnodes),
         Fault.createInstant("add a column", this::addColumn),
         Fault.createInstant("add or remove a sink", this::addOrRemoveSink),
         Fault.createInstant("add a split", () -> drawJob().getSource().addSplit()),
@@ -74,6 +89,9 @@ final class JobFaults {
     for (SimulatedJob job : world.getJobs()) {
       job.getSource().setFailureProbability(draws.drawProbability(0.05));
       for (SimulatedSink sink : job.getSinks()) {
+        if (draws.drawChance(0.3)) {
+          slowVnodes(sink);
+        }
         sink.setFaults(
             new SimulatedSink.Faults(
                 draws.drawProbability(0.1),
@@ -88,6 +106,7 @@ final class JobFaults {
     for (SimulatedJob job : world.getJobs()) {
       job.getSource().setFailureProbability(0);
       job.getSinks().forEach(sink -> sink.setFaults(SimulatedSink.Faults.NONE));
+      job.getSinks().forEach(sink -> sink.setRowDelay(new VnodeRange(0, 0), Duration.ZERO));
     }
   }
 
@@ -95,6 +114,58 @@ final class JobFaults {
     SimulatedSink sink = drawSink();
     sink.setMode(mode);
     return () -> sink.setMode(SimulatedSink.Mode.UP);
+  }
+
+  /** The burst makes a catch-up that lasts long enough to be balanced. */
+  private void slowVnodes(SimulatedSink sink) {
+    int firstVnode = draws.drawInt(0, sink.getJob().getVnodeCount() - 1);
+    VnodeRange vnodes =
+        new VnodeRange(firstVnode, draws.drawInt(firstVnode + 1, sink.getJob().getVnodeCount()));
+    sink.setRowDelay(vnodes, draws.drawMillis(50, 300));
+    sink.getJob().getSource().offerRows(draws.drawInt(20, 150));
+  }
+
+  /** Gives some vnodes of one lane to its neighbour, as a catch-up does, but at any moment. */
+  private void moveVnodes() {
+    SimulatedSink target = drawSink();
+    SinkState sink = requireNonNull(world.findSink(target.getJob().getLogId(), target.getId()));
+    Plan.Builder plan = sink.getReaders().getPlan().toBuilder();
+    if (plan.getGroupsCount() < 2) {
+      return;
+    }
+    plan.getGroupsBuilderList()
+        .forEach(lane -> lane.setGeneration(sink.getReaders().getGroupGeneration(lane.build())));
+    int index = draws.drawInt(1, plan.getGroupsCount() - 1);
+    if (plan.getGroups(index - 1).getShardIndex() != plan.getGroups(index).getShardIndex()) {
+      return;
+    }
+    int start = PhasePlan.getGroupRange(plan.getGroups(index - 1)).start();
+    int end = PhasePlan.getGroupRange(plan.getGroups(index)).end();
+    int cut = draws.drawInt(start + 1, end - 1);
+    setVnodes(plan.getGroupsBuilder(index - 1), new VnodeRange(start, cut));
+    setVnodes(plan.getGroupsBuilder(index), new VnodeRange(cut, end));
+    CommandBatch.Builder batch =
+        CommandBatch.newBuilder().setFormatVersion(MetadataStateMachine.COMMAND_FORMAT_VERSION);
+    batch
+        .addCommandsBuilder()
+        .getStartGenerationBuilder()
+        .setLogId(target.getJob().getLogId())
+        .setSinkId(target.getId())
+        .setGeneration(sink.getReaders().getGeneration().value() + 1)
+        .setPlan(plan);
+    for (ConsensusMember member : cluster.consensus.getMembers()) {
+      if (cluster.consensus.findLeader().equals(Optional.of(member.getId()))) {
+        CompletableFuture<?> _ = member.appendCommand(batch.build().toByteArray());
+      }
+    }
+  }
+
+  private static void setVnodes(ActorGroup.Builder lane, VnodeRange vnodes) {
+    lane.clearGeneration();
+    for (int actor = 0; actor < lane.getActorsCount(); actor++) {
+      lane.getActorsBuilder(actor)
+          .setVnodes(VnodeRanges.toMessage(vnodes.getPart(actor, lane.getActorsCount())));
+    }
   }
 
   private Runnable promoteStandby() {

@@ -3,7 +3,6 @@ package io.epochlog.simulation;
 import io.epochlog.coordinator.proto.AdvanceRetention;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.RecordClaim;
-import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.SinkState;
 import io.epochlog.fake.FakeNode;
 import io.epochlog.rpc.proto.ClaimVerdict;
@@ -77,8 +76,7 @@ final class RewindOperator implements Observer {
   }
 
   private @Nullable SinkState findSink(RecordClaim claim) {
-    LogState log = world.getMetadata().findLog(claim.getLogId());
-    return log == null ? null : log.findSink(claim.getSinkId());
+    return world.findSink(claim.getLogId(), claim.getSinkId());
   }
 
   private void pollStatus() {

@@ -16,6 +16,7 @@ import io.epochlog.simulation.invariant.CheckpointsMatchSource;
 import io.epochlog.simulation.invariant.CommitsMatchEngineCheckpoints;
 import io.epochlog.simulation.invariant.DeletionsLeaveThreeReplicas;
 import io.epochlog.simulation.invariant.HistoricalReadsObeyBudget;
+import io.epochlog.simulation.invariant.MovesLeaveOtherLanesAlone;
 import io.epochlog.simulation.invariant.NoInternalErrors;
 import io.epochlog.simulation.invariant.PhasesNeedPlannedActors;
 import io.epochlog.simulation.invariant.ReadersResumeAtTruncation;
@@ -80,6 +81,7 @@ final class Simulation {
             new BarriersFollowTheirRows(world, output),
             new ReclamationFollowsCommit(world, output),
             new ReadersResumeAtTruncation(world),
+            new MovesLeaveOtherLanesAlone(world),
             new BacklogStaysWithinCap(world),
             new DeletionsLeaveThreeReplicas(world),
             new RepairsKeepTheReserve(world),

@@ -31,12 +31,17 @@ import java.util.stream.Stream;
  */
 public final class CatchUpBalancer {
   /** The time that a new lane needs to connect and to fetch its first blocks. */
-  private static final double RESTART_SECONDS = 0.4;
+  private static final double RESTART_SECONDS = 0.6;
 
   private static final double MIN_GAIN_SECONDS = 0.7;
 
-  /** Speeds are measured over a few seconds, so a smaller predicted gain may be noise. */
-  private static final double MIN_RELATIVE_GAIN = 0.08;
+  /**
+   * Speeds are measured over a few seconds, so a lane that is less late than this, relative to the
+   * mean, may not be.
+   */
+  private static final double MIN_LATENESS = 1.3;
+
+  private static final double MIN_RELATIVE_GAIN = 0.1;
 
   /**
    * The delay of its other vnodes for which a hot vnode's lane is restarted, even if it finishes no
@@ -84,6 +89,8 @@ public final class CatchUpBalancer {
       int maxLanesPerWorker) {
     Model model = new Model(workers, backlogRows, maxLanesByShard, maxLanesPerWorker);
     model.measureLanes(lanes);
+    double minSeconds =
+        Math.max(MIN_GAIN_SECONDS + RESTART_SECONDS, MIN_LATENESS * model.getMeanFinishSeconds());
     Set<VnodeRange> refused = new HashSet<>();
     for (int count = 0; count < MAX_STEP_COUNT; count++) {
       Optional<Task> last =
@@ -92,8 +99,7 @@ public final class CatchUpBalancer {
               .max(
                   Comparator.<Task>comparingDouble(model::getFinishSeconds)
                       .thenComparingDouble(Task::seconds));
-      if (last.isEmpty()
-          || model.getFinishSeconds(last.get()) < MIN_GAIN_SECONDS + RESTART_SECONDS) {
+      if (last.isEmpty() || model.getFinishSeconds(last.get()) < minSeconds) {
         break;
       }
       if (!model.shortenTask(last.get())) {
@@ -195,6 +201,14 @@ public final class CatchUpBalancer {
       }
     }
 
+    double getMeanFinishSeconds() {
+      return tasks.stream()
+          .filter(task -> speeds[task.workerIndex()] > 0)
+          .mapToDouble(this::getFinishSeconds)
+          .average()
+          .orElse(0);
+    }
+
     double getFinishSeconds(Task task) {
       return getFinishSeconds(task.workerIndex(), task.seconds(), task.seconds());
     }
@@ -234,13 +248,8 @@ public final class CatchUpBalancer {
      * other lanes.
      */
     private Optional<Step> moveHotVnode(Task last) {
-      double meanSeconds =
-          IntStream.range(0, speeds.length)
-              .filter(index -> speeds[index] > 0)
-              .mapToDouble(index -> getFinishSeconds(index, 0, 0))
-              .average()
-              .orElse(0);
-      if (last.lane().vnodes().getSize() > 1 || !isWorthwhile(last.seconds(), meanSeconds)) {
+      if (last.lane().vnodes().getSize() > 1
+          || last.seconds() < MIN_LATENESS * getMeanFinishSeconds()) {
         return Optional.empty();
       }
       Set<Integer> pinnedWorkers =

@@ -39,6 +39,9 @@ public interface Observer {
   default void observeSinkCommit(
       SimulatedSink sink, SinkClaim claim, List<SourceRow> rows, Epoch barrier) {}
 
+  /** A new connection ends that of {@code claim}. */
+  default void observeEviction(SimulatedSink sink, SinkClaim claim) {}
+
   /** A blob node deletes its replica. */
   default void observeReplicaDeletion(String nodeId, long blobId) {}
 }

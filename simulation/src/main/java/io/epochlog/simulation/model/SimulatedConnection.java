@@ -8,6 +8,7 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.row.RowBatch;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -47,6 +48,9 @@ final class SimulatedConnection implements SinkConnection {
   @Override
   public List<VnodeProgress> claimVnodes(List<VnodeProgress> initial) throws SinkException {
     injectCallFaults();
+    if (draws.drawChance(0.5)) {
+      sink.evictPredecessors(claim, this);
+    }
     List<VnodeProgress> progress = sink.claimVnodes(server, claim, initial);
     commitCounts = server.listCommitCounts(claim.vnodes());
     return progress;
@@ -77,8 +81,13 @@ final class SimulatedConnection implements SinkConnection {
     }
     world.notifyObservers(observer -> observer.observeSinkWrite(sink, rows));
     List<SourceRow> producedRows = sink.getJob().getSource().getProducedRows();
+    Duration delay = Duration.ZERO;
     for (int row = 0; row < rows.getRowCount(); row++) {
+      delay = delay.plus(sink.getRowDelay(rows.getVnode(row)));
       writtenRows.add(producedRows.get((int) rows.getColumn(0).getLong(row)));
+    }
+    if (!delay.isZero()) {
+      world.getCluster().delayCurrentTask(delay);
     }
   }
 

@@ -7,10 +7,13 @@ import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.id.Epoch;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.simulation.model.SimulatedStore.StoredProgress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -64,6 +67,9 @@ public final class SimulatedSink {
    */
   private final List<Transaction> failedCommits = new ArrayList<>();
 
+  private final Map<SimulatedConnection, SinkClaim> claimsByConnection = new LinkedHashMap<>();
+  private VnodeRange slowVnodes = new VnodeRange(0, 0);
+  private Duration rowDelay = Duration.ZERO;
   private Mode mode = Mode.UP;
   private Faults faults = Faults.NONE;
 
@@ -107,6 +113,33 @@ public final class SimulatedSink {
 
   public void setMode(Mode mode) {
     this.mode = mode;
+  }
+
+  /** Makes the write of each row of {@code vnodes} take {@code delay}. */
+  public void setRowDelay(VnodeRange vnodes, Duration delay) {
+    slowVnodes = vnodes;
+    rowDelay = delay;
+  }
+
+  Duration getRowDelay(int vnode) {
+    return slowVnodes.contains(vnode) ? rowDelay : Duration.ZERO;
+  }
+
+  /**
+   * Ends the connections of earlier generations with a vnode of {@code claim}, as a SQL sink does.
+   */
+  void evictPredecessors(SinkClaim claim, SimulatedConnection connection) {
+    claimsByConnection.keySet().removeIf(other -> !other.isOpen());
+
+    claimsByConnection.forEach(
+        (other, earlier) -> {
+          if (earlier.generation().value() < claim.generation().value()
+              && earlier.vnodes().overlaps(claim.vnodes())) {
+            world.notifyObservers(observer -> observer.observeEviction(this, earlier));
+            other.abort();
+          }
+        });
+    claimsByConnection.put(connection, claim);
   }
 
   public void setFaults(Faults faults) {

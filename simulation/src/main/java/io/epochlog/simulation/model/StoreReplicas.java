@@ -1,6 +1,5 @@
 package io.epochlog.simulation.model;
 
-import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.Retention;
 import io.epochlog.coordinator.state.SinkState;
 import io.epochlog.core.id.VnodeRange;
@@ -204,7 +203,6 @@ public final class StoreReplicas {
   }
 
   private @Nullable SinkState findState() {
-    LogState log = world.getMetadata().findLog(sink.getJob().getLogId());
-    return log == null ? null : log.findSink(sink.getId());
+    return world.findSink(sink.getJob().getLogId(), sink.getId());
   }
 }

@@ -3,7 +3,9 @@ package io.epochlog.simulation.model;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import io.epochlog.coordinator.state.ClusterState;
+import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.MetadataStateMachine;
+import io.epochlog.coordinator.state.SinkState;
 import io.epochlog.fake.FakeCluster;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -42,6 +44,12 @@ public final class World {
   /** Returns the state after every committed command, which no coordinator is ahead of. */
   public ClusterState getMetadata() {
     return referenceStateMachine.getState();
+  }
+
+  /** Returns the committed state of a sink, unless it or its job is gone. */
+  public @Nullable SinkState findSink(String logId, String sinkId) {
+    LogState log = getMetadata().findLog(logId);
+    return log == null ? null : log.findSink(sinkId);
   }
 
   MetadataStateMachine getReferenceStateMachine() {

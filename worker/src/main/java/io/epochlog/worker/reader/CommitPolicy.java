@@ -68,7 +68,9 @@ final class CommitPolicy {
    */
   void recordCommit(long rowCount, long startNanos, long durationNanos, boolean wasFull) {
     sizer.recordSuccess(rowCount, durationNanos);
-    idleTimeoutNanos = Math.max(idleTimeoutNanos / 2, options.idleTransactionTimeout().toNanos());
+    idleTimeoutNanos =
+        Math.max(
+            idleTimeoutNanos - idleTimeoutNanos / 16, options.idleTransactionTimeout().toNanos());
     nextStartNanos = wasFull ? startNanos : startNanos + commitIntervalNanos;
   }
 

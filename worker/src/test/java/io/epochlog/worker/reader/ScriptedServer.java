@@ -1,5 +1,7 @@
 package io.epochlog.worker.reader;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.Reply;
@@ -47,6 +49,7 @@ final class ScriptedServer {
 
   ReportLaneRequest lastReport = ReportLaneRequest.getDefaultInstance();
   TruncationPoints truncation = TruncationPoints.getDefaultInstance();
+  final Multiset<Request.BodyCase> requestCounts = HashMultiset.create();
   int phaseReportCount;
   int readCount;
   long readBytes;
@@ -74,6 +77,7 @@ final class ScriptedServer {
     if (fencing && !request.hasReadBlob()) {
       throw new RpcException(ErrorCode.FENCED, "unknown lane");
     }
+    requestCounts.add(request.getBodyCase());
     Response.Builder response = Response.newBuilder();
     ByteBuf payload = Unpooled.EMPTY_BUFFER;
     switch (request.getBodyCase()) {
@@ -153,6 +157,9 @@ final class ScriptedServer {
             .setThroughEpoch(Math.min(lastReadableEpoch, afterEpoch + maxEpochsPerPoll))
             .setFirstTailEpoch(firstTailEpoch)
             .setFirstCurrentEpoch(firstCurrentEpoch);
+    startPoints
+        .values()
+        .forEach(lane -> response.putGenerationsByFirstVnode(lane.getVnodes().getStart(), 1));
     Replica replica = Replica.newBuilder().setNodeId("blob-1").setAddress(replicaAddress).build();
     for (ScriptedLog.Blob blob : log.blobs) {
       if (blob.lastEpoch > afterEpoch && !unlistedBlobIds.contains(blob.location.getBlobId())) {

@@ -41,6 +41,12 @@ final class ScriptedSink implements Sink {
   Duration writeDuration = Duration.ZERO;
   Duration commitDuration = Duration.ZERO;
 
+  /** Spent in the commit, as by a sink that buffers its rows. */
+  Duration rowDuration = Duration.ZERO;
+
+  Duration commitTimeout = Duration.ofDays(1);
+
+  long receivedRowCount;
   long committedRowCount;
   long peakBatchBytes;
   int writeCount;
@@ -146,6 +152,7 @@ final class ScriptedSink implements Sink {
         throw new SinkException(SinkException.Kind.REJECTED, "amount is out of range", null);
       }
       writeCount++;
+      receivedRowCount += rows.getRowCount();
       recordBatch(rows);
       cluster.delayCurrentTask(writeDuration);
       openTransactionCount += writtenRowCount == 0 ? 1 : 0;
@@ -180,6 +187,11 @@ final class ScriptedSink implements Sink {
     @Override
     public void commitRows(List<ProgressUpdate> updates) throws SinkException {
       checkAvailable();
+      Duration duration = commitDuration.plus(rowDuration.multipliedBy(writtenRowCount));
+      if (duration.compareTo(commitTimeout) > 0) {
+        cluster.delayCurrentTask(commitTimeout);
+        throw new SinkException(SinkException.Kind.RETRYABLE, "statement timeout", null);
+      }
       Map<Integer, Long> updatedSequences = new HashMap<>();
       for (ProgressUpdate update : updates) {
         VnodeProgress next = update.progress();
@@ -195,7 +207,7 @@ final class ScriptedSink implements Sink {
       commitCount++;
       committedRowCount += writtenRowCount;
       endTransaction();
-      cluster.delayCurrentTask(commitDuration);
+      cluster.delayCurrentTask(duration);
       if (lostCommitReplyCount > 0) {
         lostCommitReplyCount--;
         throw new SinkException(SinkException.Kind.RETRYABLE, "connection reset", null);

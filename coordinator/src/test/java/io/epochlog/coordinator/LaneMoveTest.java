@@ -1,0 +1,125 @@
+package io.epochlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.epochlog.rpc.LaneMessages;
+import io.epochlog.rpc.proto.CommitTask;
+import io.epochlog.rpc.proto.PollCommitTaskRequest;
+import io.epochlog.rpc.proto.ReaderAssignment;
+import io.epochlog.rpc.proto.ReportLaneRequest;
+import io.epochlog.rpc.proto.ReportLaneResponse;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.StageTask;
+import io.epochlog.rpc.proto.StagedRows;
+import io.epochlog.rpc.proto.TruncationPoints;
+import io.epochlog.rpc.proto.VnodeRangeMessage;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Four lanes of two vnodes run on two workers, and the second worker fails. */
+class LaneMoveTest {
+  private ScriptedCoordinator coordinator = new ScriptedCoordinator(job -> job);
+
+  @Test
+  void fencesOnlyTheLanesThatMoveAlsoAfterARestart() throws IOException {
+    coordinator.commitBlob(100);
+    List<ReaderAssignment> kept = listLanes("worker-0");
+    ReaderAssignment moved = listLanes("worker-1").getFirst();
+
+    failSecondWorker();
+    coordinator.restartFromSnapshot();
+    coordinator.runFor(Duration.ofSeconds(5));
+
+    assertThat(listLanes("worker-0")).hasSize(4).containsAll(kept);
+    assertThat(reportFirstEpoch("worker-1", moved).getFenced()).isTrue();
+    reportFirstEpoch("worker-0", kept.getFirst());
+    coordinator.runFor(Duration.ofSeconds(1));
+    assertThat(reportFirstEpoch("worker-0", kept.getFirst()).getTruncatedEpochSum()).isEqualTo(2);
+  }
+
+  @Test
+  void keepsStagedRowsAcrossTheMoveAndStagesTheNextRangeDuringTheCommit() {
+    coordinator = new ScriptedCoordinator(job -> job, sink -> sink.setCoordinated(true));
+    coordinator.commitBlob(100);
+    String firstNodeId =
+        listLanes("worker-0").getFirst().getTruncation().getVnodes().getStart() == 0
+            ? "worker-0"
+            : "worker-1";
+    ReaderAssignment firstLane = listLanes(firstNodeId).getFirst();
+    pollTask(firstNodeId, firstLane, pollTask(firstNodeId, firstLane, 0).getTaskId());
+    coordinator.commitBlob(100);
+    stageRows("worker-0", pollTask("worker-0", listLanes("worker-0").getFirst(), 0), "before");
+    stageRows("worker-1", pollTask("worker-1", listLanes("worker-1").getFirst(), 0), "before");
+    CommitTask delayed = pollTask("worker-1", listLanes("worker-1").getLast(), 0);
+
+    failSecondWorker();
+    assertThat(stageRows("worker-1", delayed, "stale")).isEqualTo("WRONG_GENERATION");
+    List<ReaderAssignment> lanes = listLanes("worker-0");
+    lanes.forEach(lane -> stageRows("worker-0", pollTask("worker-0", lane, 0), "after"));
+
+    assertThat(pollTask("worker-0", lanes.getFirst(), 0).getCommit().getDescriptionsList())
+        .map(ByteString::toStringUtf8)
+        .containsExactlyInAnyOrder("before", "before", "after", "after");
+    StageTask next = pollTask("worker-0", lanes.getLast(), 0).getStage();
+    assertThat(next.getStart().getEpochsList()).containsOnly(1L);
+    assertThat(next.getPhase().getEpoch()).isEqualTo(2);
+  }
+
+  private void failSecondWorker() {
+    coordinator.stopNode("worker-1");
+    coordinator.runFor(Duration.ofSeconds(2));
+  }
+
+  private List<ReaderAssignment> listLanes(String nodeId) {
+    return coordinator.getAssignments(nodeId).getReadersList();
+  }
+
+  private boolean hasRows(int vnode) {
+    return coordinator.getState().getJob("job").getSaved().getSequence(vnode) > 0;
+  }
+
+  private TruncationPoints.Builder createPoints(VnodeRangeMessage vnodes) {
+    TruncationPoints.Builder points = TruncationPoints.newBuilder().setVnodes(vnodes);
+    for (int vnode = vnodes.getStart(); vnode < vnodes.getEnd(); vnode++) {
+      points
+          .addEpochs(1)
+          .addNextSequences(hasRows(vnode) ? 1 : 0)
+          .addStoredBytes(hasRows(vnode) ? 100 : 0);
+    }
+    return points;
+  }
+
+  private ReportLaneResponse reportFirstEpoch(String nodeId, ReaderAssignment lane) {
+    ReportLaneRequest.Builder report =
+        ReportLaneRequest.newBuilder()
+            .setLane(ScriptedCoordinator.getLaneId(nodeId, lane))
+            .setTruncation(createPoints(lane.getTruncation().getVnodes()));
+    return coordinator.call(LaneMessages.createReportRequest(report)).getReportLanes().getLanes(0);
+  }
+
+  private CommitTask pollTask(String nodeId, ReaderAssignment lane, long finishedTaskId) {
+    PollCommitTaskRequest.Builder poll =
+        PollCommitTaskRequest.newBuilder()
+            .setLane(ScriptedCoordinator.getLaneId(nodeId, lane))
+            .setFinishedTaskId(finishedTaskId);
+    return coordinator.call(Request.newBuilder().setPollCommitTask(poll)).getPollCommitTask();
+  }
+
+  private String stageRows(String nodeId, CommitTask task, String description) {
+    StageTask stage = task.getStage();
+    return coordinator.sendReport(
+        ReportPhaseRequest.newBuilder()
+            .setPhase(stage.getPhase())
+            .setWorker(ScriptedCoordinator.getWorker(nodeId))
+            .addAllActors(stage.getActorsList())
+            .setStaged(
+                StagedRows.newBuilder()
+                    .setTaskId(task.getTaskId())
+                    .setEnd(createPoints(stage.getStart().getVnodes()))
+                    .setDescription(ByteString.copyFromUtf8(description))));
+  }
+}

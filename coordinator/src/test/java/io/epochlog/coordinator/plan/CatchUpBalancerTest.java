@@ -1,0 +1,82 @@
+package io.epochlog.coordinator.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CatchUpBalancerTest {
+  private static final int WORKER_COUNT = 120;
+  private static final double BACKLOG_ROWS = 2.4e9;
+
+  private static final double SPEED = 1e6;
+
+  /** With a perfect balance of 240 lanes, which decode 20 vnodes for every 17. */
+  private static final double FLOOR_SECONDS = BACKLOG_ROWS / WORKER_COUNT / SPEED * 20 / 17;
+
+  @ParameterizedTest
+  @CsvSource({"0, 1, 96, 60", "0, 0.15, 64, 150", "0.33, 1, 64, 350", "0.33, 0.15, 96, 250"})
+  void finishesNearTheFloorWithUnequalWorkers(
+      double spread, double slowWorkerSpeed, int maxConnections, int maxRestartCount) {
+    double[] speeds =
+        new SplittableRandom(2)
+            .doubles(WORKER_COUNT, -1, 1)
+            .map(offset -> SPEED * (1 + spread * offset))
+            .toArray();
+    speeds[17] *= slowWorkerSpeed;
+    CatchUpModel model = new CatchUpModel(speeds, 1, createCardBacklog(), 4, maxConnections);
+    double seconds = model.runCatchUp(true);
+
+    assertThat(seconds).isLessThan(1.2 * FLOOR_SECONDS);
+    assertThat(model.getRestartCount()).isLessThan(maxRestartCount);
+  }
+
+  @Test
+  void movesTheHottestVnodeOffASlowWorker() {
+    double[] speeds = new double[WORKER_COUNT];
+    Arrays.fill(speeds, SPEED);
+    // The heaviest lane goes to the first worker after the rotation.
+    speeds[Math.floorMod(-"sink".hashCode(), WORKER_COUNT)] *= 0.15;
+
+    assertThat(new CatchUpModel(speeds, 1, createCardBacklog(), 4, 64).runCatchUp(false))
+        .isGreaterThan(6 * FLOOR_SECONDS);
+    assertThat(new CatchUpModel(speeds, 1, createCardBacklog(), 4, 64).runCatchUp(true))
+        .isLessThan(1.35 * FLOOR_SECONDS);
+  }
+
+  @Test
+  void takesLanesFromASlowWorkerWithManyProcessors() {
+    double[] backlogRows = new double[4096];
+    Arrays.fill(backlogRows, 16 * 20);
+    CatchUpModel model = new CatchUpModel(new double[] {4096, 400, 4096}, 32, backlogRows, 1, 16);
+
+    assertThat(model.runCatchUp(true)).isLessThan(1.3 * 20);
+  }
+
+  @Test
+  void separatesAHotVnodeFromItsNeighboursWithinTheConnectionLimit() {
+    double[] backlogRows = new double[64];
+    Arrays.fill(backlogRows, 1000);
+    backlogRows[20] = 60_000;
+    CatchUpModel model = new CatchUpModel(new double[] {1000, 1000}, 32, backlogRows, 1, 4);
+    model.planLanes(_ -> 1);
+
+    assertThat(model.runCatchUp(true)).isLessThan(70);
+    assertThat(Arrays.stream(model.getFinishSeconds()).filter(seconds -> seconds > 40)).hasSize(1);
+  }
+
+  /** Zipf 0.8 over 10 million cards. Those after the first 10,000 are spread evenly. */
+  private static double[] createCardBacklog() {
+    SplittableRandom random = new SplittableRandom(3);
+    double[] weights = new double[4096];
+    Arrays.fill(weights, 5 * (Math.pow(1e7, 0.2) - Math.pow(1e4, 0.2)) / weights.length);
+    for (int rank = 1; rank <= 10_000; rank++) {
+      weights[random.nextInt(weights.length)] += Math.pow(rank, -0.8);
+    }
+    double total = Arrays.stream(weights).sum();
+    return Arrays.stream(weights).map(weight -> weight * BACKLOG_ROWS / total).toArray();
+  }
+}

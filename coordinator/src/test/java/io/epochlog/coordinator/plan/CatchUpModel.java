@@ -1,0 +1,209 @@
+package io.epochlog.coordinator.plan;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import com.google.common.primitives.Doubles;
+import io.epochlog.coordinator.phase.PhasePlan;
+import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.WorkerIdentity;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+
+/**
+ * A catch-up in continuous quantities. A worker's lanes share its processors, its speed varies by
+ * 20% from second to second, each lane decodes a block's rows of other vnodes too, and a new lane
+ * loses time to connect and to repeat its predecessor's open transaction.
+ */
+final class CatchUpModel {
+  private static final double TICK_SECONDS = 0.1;
+  private static final double RESTART_SECONDS = 0.5;
+  private static final double VNODES_PER_BLOCK = 3;
+  private static final int TICKS_PER_SECOND = 10;
+  private static final int MIN_MEASURED_TICKS = 15;
+  private static final int MAX_MEASURED_TICKS = 30;
+
+  private final List<AvailableWorker> workers;
+  private final double[] speeds;
+  private final double[] backlogRows;
+  private final double[] finishSeconds;
+  private final int[] moveCounts;
+  private final VnodeLoads initialRows;
+  private final SinkSpec sink;
+  private final LanePlanner planner;
+  private final CatchUpBalancer balancer = new CatchUpBalancer();
+  private List<RunningLane> lanes = List.of();
+  private int tick;
+  private int generation;
+  private int restartCount;
+
+  private final class RunningLane {
+    private final PlannedLane lane;
+    private final int startTick = tick;
+    private final List<Double> rowsByTick = new ArrayList<>();
+    private double uncommittedRows;
+
+    RunningLane(PlannedLane planned) {
+      lane = new PlannedLane(planned.vnodes(), planned.shardIndex(), planned.worker(), generation);
+    }
+
+    double getRemainingRows() {
+      return Math.max(
+          0,
+          Arrays.stream(backlogRows, lane.vnodes().start(), lane.vnodes().end()).sum()
+              - uncommittedRows);
+    }
+
+    /** Returns the part of the decoded rows that belongs to this lane. */
+    double getUsefulShare() {
+      double ownRows = initialRows.getLoad(lane.vnodes());
+      return ownRows
+          / (ownRows
+              + VNODES_PER_BLOCK * initialRows.getLoad(0, backlogRows.length) / backlogRows.length);
+    }
+
+    boolean isWriting() {
+      return getRemainingRows() > 0 && (tick - startTick) * TICK_SECONDS >= RESTART_SECONDS;
+    }
+
+    void writeRows(double rowCount) {
+      rowsByTick.add(rowCount);
+      uncommittedRows += rowCount;
+      double remainingRows = getRemainingRows();
+      if (rowCount > 0 && (remainingRows == 0 || rowsByTick.size() % TICKS_PER_SECOND == 0)) {
+        for (int vnode = lane.vnodes().start(); vnode < lane.vnodes().end(); vnode++) {
+          finishSeconds[vnode] =
+              backlogRows[vnode] > 0 ? tick * TICK_SECONDS : finishSeconds[vnode];
+          backlogRows[vnode] *= remainingRows / (remainingRows + uncommittedRows);
+        }
+        uncommittedRows = 0;
+      }
+    }
+
+    CatchUpBalancer.MeasuredLane measureLane() {
+      int count = rowsByTick.size();
+      double rowsPerTick =
+          rowsByTick.subList(Math.max(0, count - MAX_MEASURED_TICKS), count).stream()
+              .mapToDouble(Double::doubleValue)
+              .average()
+              .orElse(0);
+      return new CatchUpBalancer.MeasuredLane(
+          lane,
+          getRemainingRows(),
+          count < MIN_MEASURED_TICKS ? 0 : rowsPerTick / TICK_SECONDS,
+          getRemainingRows() == 0
+              || tick - startTick >= MIN_MEASURED_TICKS << moveCounts[lane.vnodes().start()]);
+    }
+  }
+
+  /** {@code speeds} are the rows per second of one processor of each worker. */
+  CatchUpModel(
+      double[] speeds,
+      int processorCount,
+      double[] backlogRows,
+      int shardCount,
+      int maxConnections) {
+    this.speeds = speeds.clone();
+    this.backlogRows = backlogRows.clone();
+    initialRows = new VnodeLoads(backlogRows.length, vnode -> backlogRows[vnode]);
+    finishSeconds = new double[backlogRows.length];
+    moveCounts = new int[backlogRows.length];
+    workers =
+        IntStream.range(0, speeds.length)
+            .mapToObj(
+                index ->
+                    new AvailableWorker(
+                        WorkerIdentity.newBuilder().setIncarnation(index).build(),
+                        processorCount,
+                        0))
+            .toList();
+    sink =
+        SinkSpec.newBuilder().setShardCount(shardCount).setMaxConnections(maxConnections).build();
+    planner = new LanePlanner(workers, backlogRows.length, "sink", 400);
+    planLanes(vnode -> backlogRows[vnode]);
+  }
+
+  /** Replaces the first plan, which is for the backlog. */
+  void planLanes(IntToDoubleFunction load) {
+    adoptLanes(planner.planLanes(sink, new VnodeLoads(backlogRows.length, load)));
+  }
+
+  /** Returns when the last vnode has finished. */
+  double runCatchUp(boolean balances) {
+    for (; lanes.stream().anyMatch(lane -> lane.getRemainingRows() > 0); tick++) {
+      Multimaps.index(lanes, lane -> (int) lane.lane.worker().getIncarnation())
+          .asMap()
+          .forEach(this::runWorker);
+      if (balances && tick % (TICKS_PER_SECOND / 2) == 0) {
+        List<PlannedLane> next =
+            balancer.balanceLanes(
+                lanes.stream().map(RunningLane::measureLane).toList(),
+                workers,
+                new VnodeLoads(backlogRows.length, vnode -> backlogRows[vnode] + 1e-5),
+                planner.countMaxLanes(sink),
+                Integer.MAX_VALUE);
+        next.stream()
+            .filter(lane -> lane.generation() == 0)
+            .map(PlannedLane::vnodes)
+            .forEach(
+                vnodes -> {
+                  restartCount++;
+                  Arrays.fill(
+                      moveCounts, vnodes.start(), vnodes.end(), moveCounts[vnodes.start()] + 1);
+                });
+        adoptLanes(next);
+      }
+    }
+    return Doubles.max(finishSeconds);
+  }
+
+  double[] getFinishSeconds() {
+    return finishSeconds.clone();
+  }
+
+  int getRestartCount() {
+    return restartCount;
+  }
+
+  private void runWorker(int index, Collection<RunningLane> own) {
+    double noise =
+        new SplittableRandom(index * 1000L + tick / TICKS_PER_SECOND).nextDouble(0.8, 1.2);
+    List<RunningLane> writing = own.stream().filter(RunningLane::isWriting).toList();
+    double share = Math.min(1, (double) workers.get(index).processorCount() / writing.size());
+    for (RunningLane lane : own) {
+      if (writing.contains(lane) || !lane.rowsByTick.isEmpty()) {
+        lane.writeRows(
+            writing.contains(lane)
+                ? speeds[index] * noise * share * lane.getUsefulShare() * TICK_SECONDS
+                : 0);
+      }
+    }
+  }
+
+  private void adoptLanes(List<PlannedLane> next) {
+    assertThat(
+            new PhasePlan(planner.createPlan(sink, next).build(), backlogRows.length)
+                .getActorCount())
+        .isEqualTo(400);
+    assertThat(Multimaps.index(next, PlannedLane::shardIndex).asMap().values())
+        .allMatch(shard -> shard.size() <= sink.getMaxConnections());
+    generation++;
+    Map<PlannedLane, RunningLane> running = Maps.uniqueIndex(lanes, lane -> lane.lane);
+    lanes =
+        next.stream()
+            .map(
+                lane ->
+                    lane.generation() == 0
+                        ? new RunningLane(lane)
+                        : requireNonNull(running.get(lane)))
+            .toList();
+  }
+}

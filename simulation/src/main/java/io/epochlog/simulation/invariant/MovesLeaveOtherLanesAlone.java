@@ -1,0 +1,49 @@
+package io.epochlog.simulation.invariant;
+
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.coordinator.phase.PhasePlan;
+import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.fake.FakeNode;
+import io.epochlog.rpc.proto.LaneId;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import io.epochlog.simulation.model.SimulatedSink;
+import io.epochlog.simulation.model.World;
+
+/** Neither the coordinator nor another lane's claim fences a lane that still owns its vnodes. */
+public final class MovesLeaveOtherLanesAlone extends Invariant {
+  /** Creates the invariant. */
+  public MovesLeaveOtherLanesAlone(World world) {
+    super(world);
+  }
+
+  @Override
+  public void observeEviction(SimulatedSink sink, SinkClaim claim) {
+    checkEnded(
+        sink.getJob().getLogId(), sink.getId(), claim.generation().value(), claim.vnodes().start());
+  }
+
+  @Override
+  public void observeResponse(FakeNode server, Request request, Response response) {
+    for (int index = 0; index < response.getReportLanes().getLanesCount(); index++) {
+      LaneId lane = request.getReportLanes().getLanes(index).getLane();
+      if (response.getReportLanes().getLanes(index).getFenced()) {
+        checkEnded(lane.getLogId(), lane.getSinkId(), lane.getGeneration(), lane.getFirstVnode());
+      }
+    }
+  }
+
+  private void checkEnded(String logId, String sinkId, long generation, int firstVnode) {
+    SinkState sink = world.findSink(logId, sinkId);
+    require(
+        sink == null
+            || sink.getReaders().getPlan().getGroupsList().stream()
+                .noneMatch(
+                    group ->
+                        sink.getReaders().getGroupGeneration(group) == generation
+                            && PhasePlan.getGroupRange(group).start() == firstVnode),
+        "the lane of vnode %d in generation %d was fenced, although its vnodes have not moved",
+        firstVnode,
+        generation);
+  }
+}
