@@ -92,8 +92,8 @@ final class FollowerLink {
         && appender.getFollower().getLastRpcResponseTime().elapsedTimeMs() < timeout.toMillis();
   }
 
-  /** Sends a heartbeat now, if {@code always} or if the follower lacks the commit index. */
-  void sendHeartbeat(boolean always) {
+  /** Sends a heartbeat now, unless the follower has responded within {@code minInterval}. */
+  void sendHeartbeat(Duration minInterval) {
     LogAppender current;
     synchronized (this) {
       current = appender;
@@ -102,9 +102,7 @@ final class FollowerLink {
     if (current != null
         && current.isRunning()
         && !current.hasAppendEntries()
-        && (always
-            || current.getFollower().getCommitIndex()
-                < current.getRaftLog().getLastCommittedIndex())) {
+        && !hasResponded(minInterval)) {
       current.triggerHeartbeat();
     }
   }

@@ -45,17 +45,33 @@ import org.slf4j.LoggerFactory;
 public final class GroupMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(GroupMonitor.class);
 
-  /** Ticks are jittered, so that samples have no fixed offset from the barriers. */
-  private static final long MIN_TICK_NANOS = Duration.ofMillis(45).toNanos();
+  /** Just below the shortest {@link TickRate#STEADY} tick. It is doubled between two followers. */
+  private static final long REPORT_INTERVAL_NANOS = Duration.ofMillis(130).toNanos();
 
-  private static final long MAX_TICK_NANOS = Duration.ofMillis(55).toNanos();
-  private static final int FAST_SAMPLING_FACTOR = 5;
-  private static final long REPORT_INTERVAL_NANOS = 2 * MIN_TICK_NANOS;
-
-  /** After this silence both ends of a link send reports, so a dead peer's refusal is seen. */
-  private static final long LATE_REPORT_NANOS = Duration.ofMillis(140).toNanos();
+  /** After this silence of a leader its followers send reports too, and so see a refusal. */
+  private static final long LATE_REPORT_NANOS = Duration.ofMillis(200).toNanos();
 
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Each tick and report wakes a thread, which is most of an idle coordinator's processor time. */
+  private enum TickRate {
+    STEADY(150),
+    /** During an election or a survey, and after a delay. */
+    ALERT(50),
+    /** Each tick also sends a report, to detect packet loss. */
+    FAST_SAMPLING(10);
+
+    private final long intervalNanos;
+
+    TickRate(int intervalMillis) {
+      intervalNanos = TimeUnit.MILLISECONDS.toNanos(intervalMillis);
+    }
+
+    /** The jitter keeps samples from having a fixed offset from the barriers. */
+    long drawIntervalNanos(RandomGenerator random) {
+      return random.nextLong(intervalNanos * 9 / 10, intervalNanos * 11 / 10);
+    }
+  }
 
   private final Membership membership;
   private final PeerClient peers;
@@ -79,7 +95,7 @@ public final class GroupMonitor {
   private long termChangeNanos;
   private long electionStartNanos;
   private long lastMajorityActiveNanos;
-  private boolean fastSampling;
+  private TickRate tickRate = TickRate.ALERT;
   private boolean stopped;
   private volatile long surveyNumber;
 
@@ -199,10 +215,7 @@ public final class GroupMonitor {
       return;
     }
     long nowNanos = loop.getNanoTime();
-    long delayNanos =
-        random.nextLong(MIN_TICK_NANOS, MAX_TICK_NANOS) / (fastSampling ? FAST_SAMPLING_FACTOR : 1);
-    loop.schedule(Duration.ofNanos(delayNanos), () -> runTick(nowNanos + delayNanos));
-    sampler.takeSamples(dueNanos);
+    sampler.takeSamples(dueNanos, leaderMonitor != null || tickRate != TickRate.STEADY);
     List<MemberReport> members = updateState();
     boolean hasMajority = members.size() >= membership.getMajorityCount();
     sampler.recordOutage(!hasMajority || nowNanos - dueNanos >= electionTimeoutNanos);
@@ -213,6 +226,8 @@ public final class GroupMonitor {
       checkLeadership(leaderMonitor, members);
     }
     sendReports();
+    long delayNanos = tickRate.drawIntervalNanos(random);
+    loop.schedule(Duration.ofNanos(delayNanos), () -> runTick(nowNanos + delayNanos));
   }
 
   private void checkLeadership(LeaderMonitor monitor, List<MemberReport> members) {
@@ -220,13 +235,12 @@ public final class GroupMonitor {
       updateState();
     }
     surveyNumber = ownReport.getSurveyNumber();
-    monitor.recordOwnDelay(ownReport.getDiskDelay());
-    monitor.recordOwnDelay(ownReport.getCpuDelay());
+
     for (PeerSession session : sessions.values()) {
       if (isConnected(session)
           && session.getReport().getNetworkDelay().getPeakMs()
               < LeadershipPolicy.MIN_DELAY_MILLIS) {
-        monitor.recordOwnDelay(session.getRoundTrips().getSummary());
+        monitor.recordRoundTrips(session.getRoundTrips().getSummary());
       }
     }
     if (members.stream()
@@ -259,7 +273,7 @@ public final class GroupMonitor {
         members.stream()
             .filter(member -> member.getState().getLeader() && member.getState().getTerm() >= term)
             .findFirst();
-    fastSampling = leader.isPresent() && leader.get().getFastSampling();
+    tickRate = leader.map(this::chooseTickRate).orElse(TickRate.ALERT);
     if (leader.isPresent()) {
       long number = leader.get().getSurveyNumber();
       if (number != 0
@@ -280,6 +294,19 @@ public final class GroupMonitor {
     }
     ownReport = members.getFirst();
     return members;
+  }
+
+  private TickRate chooseTickRate(MemberReport leader) {
+    if (leader.getFastSampling()) {
+      return TickRate.FAST_SAMPLING;
+    }
+    boolean delayed =
+        leaderMonitor != null
+            ? Math.max(leader.getDiskDelay().getPeakMs(), leader.getCpuDelay().getPeakMs())
+                >= LeadershipPolicy.MIN_DELAY_MILLIS / 2
+            : getSession(new NodeId(leader.getMemberId())).getSilenceNanos(sampler.getActiveNanos())
+                >= LATE_REPORT_NANOS;
+    return delayed || leader.getSurveyNumber() != 0 ? TickRate.ALERT : TickRate.STEADY;
   }
 
   private String nominateMember(List<MemberReport> members) {
@@ -410,27 +437,34 @@ public final class GroupMonitor {
 
   private void recordReport(NodeId peer, long bootId, MemberReport report) {
     PeerSession session = getSession(peer);
-    session.recordReport(sampler.getActiveNanos(), bootId, report, membership.self());
+    boolean canWaitForTick =
+        tickRate != TickRate.ALERT
+            && isConnected(session)
+            && !differsUrgently(report, session.getReport());
+    session.recordReport(
+        sampler.interpolateActiveNanos(tickRate.intervalNanos), bootId, report, membership.self());
     voteGuard.recordPeerToken(peer, session.getReport().getVoteToken());
     if (report.hasMove() && report.getState().getTerm() >= lastLeaderReport.getState().getTerm()) {
       lastLeaderReport = report;
     }
-    updateState();
-    if (needsBroadcast()) {
+    if (!canWaitForTick) {
+      updateState();
+    }
+    if (differsUrgently(ownReport, broadcastReport)) {
       loop.execute(this::sendReports);
     }
   }
 
-  private boolean needsBroadcast() {
-    return !ownReport.getNomineeId().equals(broadcastReport.getNomineeId())
-        || ownReport.getState().getLeader() != broadcastReport.getState().getLeader()
-        || ownReport.getSurveyNumber() != broadcastReport.getSurveyNumber()
-        || ownReport.hasMove() != broadcastReport.hasMove();
+  private static boolean differsUrgently(MemberReport report, MemberReport previous) {
+    return !report.getNomineeId().equals(previous.getNomineeId())
+        || report.getState().getLeader() != previous.getState().getLeader()
+        || report.getSurveyNumber() != previous.getSurveyNumber()
+        || report.hasMove() != previous.hasMove();
   }
 
   /** A leader measures its links, because its server's loop would add the load to each sample. */
   private synchronized void sendReports() {
-    boolean broadcasting = needsBroadcast();
+    boolean broadcasting = differsUrgently(ownReport, broadcastReport);
     broadcastReport = ownReport;
     sessions.forEach(
         (peer, session) -> {
@@ -438,11 +472,19 @@ public final class GroupMonitor {
               leaderMonitor != null
                   || (!session.getReport().getState().getLeader()
                       && membership.self().compareTo(peer) < 0);
-          boolean late = session.getSilenceNanos(sampler.getActiveNanos()) >= LATE_REPORT_NANOS;
+          int factor = leaderMonitor != null || session.getReport().getState().getLeader() ? 1 : 2;
+          boolean late =
+              session.getSilenceNanos(sampler.getActiveNanos()) >= factor * LATE_REPORT_NANOS;
           boolean due =
               (measuring || late)
-                  && session.getNanosSinceSend(loop.getNanoTime()) >= REPORT_INTERVAL_NANOS;
-          boolean sampling = measuring && fastSampling && !late && !session.hasOpenRoundTrip();
+                  && session.getNanosSinceSend(loop.getNanoTime())
+                      >= factor * REPORT_INTERVAL_NANOS;
+          boolean sampling =
+              measuring
+                  && tickRate == TickRate.FAST_SAMPLING
+                  && !late
+                  && !session.hasOpenRoundTrip();
+          session.sampleOpenRoundTrip(loop.getNanoTime());
           if (!stopped && (broadcasting || due || sampling)) {
             sendReport(peer, session, measuring && isConnected(session));
           }

@@ -22,7 +22,7 @@ final class LeaderMonitor {
   /** Includes the wait for the end of a checkpoint. */
   private static final Duration TRANSFER_TIMEOUT = Duration.ofMillis(2500);
 
-  private static final long FAST_SAMPLING_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long FAST_SAMPLING_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long EVIDENCE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
   private final long term;
@@ -107,9 +107,11 @@ final class LeaderMonitor {
     return move != null && sampler.getRunningNanos() >= moveDeadlineNanos;
   }
 
-  /** Packet loss and short bursts escape ten samples a second, so a long delay raises the rate. */
-  void recordOwnDelay(DelaySummary delay) {
-    if (delay.getPeakMs() >= LeadershipPolicy.MIN_DELAY_MILLIS) {
+  /**
+   * Packet loss and short bursts escape a few samples a second, so a long delay raises the rate.
+   */
+  void recordRoundTrips(DelaySummary delay) {
+    if (delay.getCurrentMs() >= LeadershipPolicy.MIN_DELAY_MILLIS) {
       fastSamplingEndNanos = sampler.getRunningNanos() + FAST_SAMPLING_NANOS;
     }
   }

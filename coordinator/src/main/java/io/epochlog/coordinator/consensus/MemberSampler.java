@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.consensus;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.rpc.proto.MemberReport;
 import java.time.Duration;
@@ -8,8 +9,8 @@ import java.util.function.LongSupplier;
 
 /** Measures a member's own disk, processor and outages. Guarded by its {@link GroupMonitor}. */
 final class MemberSampler {
-  /** A longer gap between two samples is a pause of this process. */
-  private static final long MAX_ACTIVE_GAP_NANOS = Duration.ofMillis(100).toNanos();
+  /** A sample that is later than this shows a pause of this process. */
+  private static final long MAX_LATENESS_NANOS = Duration.ofMillis(50).toNanos();
 
   private static final long CPU_PROBE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long FIRST_BACKOFF_NANOS = Duration.ofSeconds(5).toNanos();
@@ -45,13 +46,13 @@ final class MemberSampler {
     this.serverLoop = serverLoop;
     this.engine = engine;
     this.cpu = cpu;
-    lastSampleNanos = serverLoop.getNanoTime();
   }
 
   /** Takes the samples that were due at {@code dueNanos}. */
-  void takeSamples(long dueNanos) {
+  void takeSamples(long dueNanos, boolean samplesServerLoop) {
     long nowNanos = serverLoop.getNanoTime();
-    long elapsedNanos = Math.min(nowNanos - lastSampleNanos, MAX_ACTIVE_GAP_NANOS);
+    long elapsedNanos =
+        runningNanos == 0 ? 1 : Math.min(nowNanos, dueNanos + MAX_LATENESS_NANOS) - lastSampleNanos;
     lastSampleNanos = nowNanos;
     runningNanos += elapsedNanos;
     engine.sampleWriteNanos().ifPresent(nanos -> diskDelays.recordDelay(nowNanos, nanos));
@@ -68,7 +69,10 @@ final class MemberSampler {
       // The time that this process spent on its own work would follow the leadership.
       loopTaskWaitNanos =
           () -> serverLoop.getNanoTime() - dueNanos - (cpu.getProcessNanos() - startProcessNanos);
-      loopTask = CompletableFuture.supplyAsync(loopTaskWaitNanos::getAsLong, serverLoop);
+      loopTask =
+          CompletableFuture.supplyAsync(
+              loopTaskWaitNanos::getAsLong,
+              samplesServerLoop ? serverLoop : MoreExecutors.directExecutor());
     }
   }
 
@@ -88,6 +92,11 @@ final class MemberSampler {
   /** Returns the part of the running time in which the server's loop could receive messages. */
   long getActiveNanos() {
     return activeNanos;
+  }
+
+  /** Adds the time since the last sample, up to {@code intervalNanos}, to the active time. */
+  long interpolateActiveNanos(long intervalNanos) {
+    return activeNanos + Math.clamp(serverLoop.getNanoTime() - lastSampleNanos, 0, intervalNanos);
   }
 
   /** Records whether this member is paused, lacks a majority or is giving up its leadership. */

@@ -66,7 +66,6 @@ final class PeerSession {
 
   /** Starts to time a round trip, and adds the earlier ones to {@code request}. */
   void startRoundTrip(long nowNanos, RaftRequest.Builder request) {
-    sampleOpenRoundTrip(nowNanos);
     openSendNanos.add(nowNanos);
     if (unreportedRoundTripNanos != NO_SAMPLE) {
       request.setRoundTripMs((int) TimeUnit.NANOSECONDS.toMillis(unreportedRoundTripNanos));
@@ -87,7 +86,7 @@ final class PeerSession {
     return roundTrips;
   }
 
-  private void sampleOpenRoundTrip(long nowNanos) {
+  void sampleOpenRoundTrip(long nowNanos) {
     if (hasOpenRoundTrip()) {
       long delayNanos = nowNanos - openSendNanos.getFirst();
       roundTrips.recordDelay(nowNanos, delayNanos);

@@ -16,6 +16,7 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -276,7 +277,7 @@ final class RaftMember implements GroupJoiner.Member {
   private Reply reportState(NodeId peer, long peerBootId) {
     Optional<RaftDeparture> departure = context.voteGuard().recordPeerStart(peer, peerBootId);
     if (!transport.getLink(peer).announceBoot(peerBootId)) {
-      transport.getLink(peer).sendHeartbeat(true);
+      transport.getLink(peer).sendHeartbeat(Duration.ZERO);
       throw new RpcException(
           ErrorCode.UNAVAILABLE, "the leader still counts acknowledgements of the previous boot");
     }

@@ -47,8 +47,12 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
-  /** Below half of the election timeout of a member that sends no reports. */
-  private static final Duration CHECK_INTERVAL = Duration.ofMillis(170);
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+
+  /**
+   * Below half of the election timeout of a member of an earlier version, which sends no reports.
+   */
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(170);
 
   private record Leadership(LeaderSession session, LeadershipConfirmer confirmer) {}
 
@@ -277,9 +281,21 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
         LOG.warn("{} steps down: replication to {} has failed", membership.self(), peer);
         current.session().requestStepDown();
       }
-      boolean sendsReports =
-          monitor.findReport(peer).filter(MemberReport::hasNetworkDelay).isPresent();
-      stopSignal.runStep(() -> link.sendHeartbeat(!sendsReports));
+      stopSignal.runStep(() -> link.sendHeartbeat(CHECK_INTERVAL));
+    }
+  }
+
+  /** Keeps followers that send no reports from starting elections, for as long as there are any. */
+  private void sendFrequentHeartbeats(LeaderSession session) {
+    List<NodeId> silentPeers =
+        membership.getPeers().stream()
+            .filter(
+                peer -> monitor.findReport(peer).filter(MemberReport::hasNetworkDelay).isEmpty())
+            .toList();
+    if (session.isCurrent() && !silentPeers.isEmpty()) {
+      loop.schedule(
+          HEARTBEAT_INTERVAL, () -> stopSignal.runStep(() -> sendFrequentHeartbeats(session)));
+      silentPeers.forEach(peer -> transport.getLink(peer).sendHeartbeat(Duration.ZERO));
     }
   }
 
@@ -465,6 +481,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
                 new LeadershipConfirmer(
                     term, firstEntry.getIndex(), membership, peers, commitIndex));
         getStateMachine().startLeading();
+        sendFrequentHeartbeats(session);
       }
     }
 
