@@ -213,7 +213,9 @@ final class LeadershipPolicy {
         .anyMatch(
             member ->
                 member.getState().getLeader()
-                    && member.getNetworkDelay().getPeakMs() >= 2 * MIN_DELAY_MILLIS)) {
+                    && Math.max(
+                            member.getNetworkDelay().getPeakMs(), member.getCpuDelay().getPeakMs())
+                        >= 2 * MIN_DELAY_MILLIS)) {
       // That leader had outdated counts of its followers.
       return Optional.empty();
     }

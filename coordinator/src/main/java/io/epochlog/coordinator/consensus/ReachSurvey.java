@@ -19,8 +19,8 @@ final class ReachSurvey {
 
   private static final Duration FIRST_ROUTINE_PAUSE = Duration.ofSeconds(5);
 
-  /** Lets the nodes find a new leader. */
-  private static final Duration FIRST_PAUSE = Duration.ofMillis(500);
+  /** Lets the nodes find a new leader, and keeps the probes out of its recovery. */
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(1500);
 
   private long number;
   private boolean open;

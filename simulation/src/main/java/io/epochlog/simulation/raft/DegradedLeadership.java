@@ -22,11 +22,15 @@ final class DegradedLeadership {
 
   private static final Duration MOVE_DEADLINE = Duration.ofSeconds(9);
 
+  /** A few reports a second can all escape a loss below 10% for longer than the usual deadline. */
+  private static final Duration RARE_LOSS_DEADLINE = Duration.ofSeconds(25);
+
   private enum Kind {
     KILLED,
     FROZEN,
     DELAYED,
     LOSSY,
+    RARELY_LOSSY,
     STARVED,
     FLAPPING,
     SLOW_DISK,
@@ -83,7 +87,8 @@ final class DegradedLeadership {
         group.world.recordViolation("LeadershipIsStable: too many elections after " + fault);
       } else if (hasOneHost
           && host.equals(group.getLeader())
-          && cluster.getNanoTime() - startNanos > MOVE_DEADLINE.toNanos()) {
+          && cluster.getNanoTime() - startNanos
+              > (kind == Kind.RARELY_LOSSY ? RARE_LOSS_DEADLINE : MOVE_DEADLINE).toNanos()) {
         group.world.recordViolation("DegradedMemberDoesNotLead: " + fault);
       } else if (cluster.getNanoTime() - Math.max(startNanos, getLastServiceNanos(kind))
           > MAX_INTERRUPTION.toNanos()) {
@@ -107,7 +112,8 @@ final class DegradedLeadership {
       case KILLED -> node.close();
       case FROZEN -> node.freeze();
       case DELAYED -> setConditions(host, draws.drawMillis(40, 200), 0);
-      case LOSSY -> setConditions(host, Duration.ZERO, draws.drawInt(3, 20) / 100.0);
+      case LOSSY -> setConditions(host, Duration.ZERO, draws.drawInt(10, 20) / 100.0);
+      case RARELY_LOSSY -> setConditions(host, Duration.ZERO, draws.drawInt(3, 9) / 100.0);
       case STARVED ->
           repeatFault(
               () -> {
