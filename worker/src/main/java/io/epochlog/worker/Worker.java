@@ -18,9 +18,11 @@ import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.worker.probe.ProbeRunner;
 import io.epochlog.worker.reader.ReaderHost;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -149,6 +151,16 @@ public final class Worker {
               .thenRun(() -> stopped.complete(true));
         });
     return stopped;
+  }
+
+  /** Puts a new result of {@code meter} into the heartbeats each second. */
+  void reportForeignCpuPercent(IntSupplier meter) {
+    controlLoop.schedule(
+        Duration.ofSeconds(1),
+        () -> {
+          poller.setForeignCpuPercent(meter.getAsInt());
+          reportForeignCpuPercent(meter);
+        });
   }
 
   /** Describes this worker. The error is empty if a leader answers its heartbeats. */

@@ -7,6 +7,7 @@ import io.epochlog.rpc.config.NodeConfig;
 import io.epochlog.rpc.netty.NettyRuntime;
 import io.epochlog.rpc.proto.NodeStatus;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -29,7 +30,9 @@ public final class WorkerNode implements AutoCloseable {
     ZstdLibrary.loadLibrary();
     NodeRuntime runtime = new NettyRuntime(config.cluster());
     try {
-      return new WorkerNode(runtime, Worker.start(runtime, config, connectors, options));
+      Worker worker = Worker.start(runtime, config, connectors, options);
+      worker.reportForeignCpuPercent(new ForeignCpuMeter(Path.of("/proc"))::measurePercent);
+      return new WorkerNode(runtime, worker);
     } catch (RuntimeException failure) {
       runtime.close();
       throw failure;

@@ -60,6 +60,11 @@ public final class AssignmentPoller {
     probeHandler = handler;
   }
 
+  /** Sets the part of the machine's processor time that other processes take. */
+  public void setForeignCpuPercent(int percent) {
+    request.setForeignCpuPercent(percent);
+  }
+
   /** Polls until {@link #leaveCluster} is called or the loop is closed. */
   public void pollAssignments() {
     if (!request.getLeaving()) {

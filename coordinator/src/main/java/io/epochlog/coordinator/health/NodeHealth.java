@@ -36,6 +36,7 @@ public final class NodeHealth {
   private static final int WORKERS_PER_EXCLUSION = 3;
 
   private static final int MIN_WORKERS_TO_SPARE_ONE = 5;
+  private static final int CONTENDED_CPU_PERCENT = 50;
 
   /** The second rollback gets the longest probation, so that a flapping node causes no third. */
   private static final int ROLLBACK_FACTOR =
@@ -70,6 +71,7 @@ public final class NodeHealth {
   private final SortedMap<String, Entry> entries = new TreeMap<>();
   private final Map<String, Long> heartbeatNanos = new HashMap<>();
   private final Map<String, Long> diskNanos = new HashMap<>();
+  private final Map<String, Integer> foreignCpuPercents = new HashMap<>();
   private final Set<String> unbalancedLogIds = new HashSet<>();
   private List<String> upWorkerIds = List.of();
   private long version;
@@ -108,6 +110,11 @@ public final class NodeHealth {
     } else {
       diskNanos.put(nodeId, duration.toNanos());
     }
+  }
+
+  /** Records the part of a worker's processors that other processes take. */
+  public void recordForeignCpuPercent(String nodeId, int percent) {
+    foreignCpuPercents.put(nodeId, percent);
   }
 
   /** Sets the workers that send heartbeats and are not draining. */
@@ -291,6 +298,7 @@ public final class NodeHealth {
   public void removeNode(String nodeId) {
     entries.remove(nodeId);
     heartbeatNanos.remove(nodeId);
+    foreignCpuPercents.remove(nodeId);
     diskNanos.remove(nodeId);
     connectors.removeExclusions(use -> use.nodeId().equals(nodeId));
     version++;
@@ -375,6 +383,22 @@ public final class NodeHealth {
   boolean hasLastProbeFailed(String nodeId) {
     Probation probation = findProbation(nodeId);
     return probation != null && probation.hasLastProbeFailed();
+  }
+
+  /**
+   * Returns whether other processes take most of a worker's processors, and twice what they take on
+   * its peers. That may be harmless, so it only lends weight to other evidence.
+   */
+  boolean hasCpuContention(String nodeId) {
+    int percent = foreignCpuPercents.getOrDefault(nodeId, 0);
+    return percent >= CONTENDED_CPU_PERCENT
+        && percent
+            >= 2
+                * Quantiles.findUpperValue(
+                    upWorkerIds.stream()
+                        .filter(id -> !id.equals(nodeId))
+                        .mapToLong(id -> foreignCpuPercents.getOrDefault(id, 0)))
+        && upWorkerIds.size() > 1;
   }
 
   /** Returns whether another worker could take over the work of {@code nodeId}. */

@@ -123,7 +123,10 @@ public final class ProbeScheduler {
     }
     List<String> peerIds = listHealthyWorkerIds();
     long limitMicros =
-        peerIds.isEmpty() ? SEVERE_EXCESS_MICROS : MARGIN_MICROS + BASELINE_FACTOR * baselineMicros;
+        peerIds.isEmpty()
+            ? SEVERE_EXCESS_MICROS
+            : (MARGIN_MICROS + BASELINE_FACTOR * baselineMicros)
+                / (health.hasCpuContention(nodeId) ? 2 : 1);
 
     long slowestMicros = streamRounds(result).max().orElse(0);
     boolean severe = slowestMicros > limitMicros + SEVERE_EXCESS_MICROS;

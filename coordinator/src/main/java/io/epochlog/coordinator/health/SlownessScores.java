@@ -60,6 +60,7 @@ final class SlownessScores {
   private static final double MAX_POINTS = 3;
   private static final double SEVERE_POINTS = 2.1;
   private static final double MAX_SCORE = 5.5;
+  private static final double CONTENTION_POINTS = 4;
   private static final double HALF_LIFE_SECONDS = 8;
   private static final double NEGLIGIBLE_SCORE = 0.001;
 
@@ -110,6 +111,11 @@ final class SlownessScores {
   }
 
   private final Map<String, Score> scores = new HashMap<>();
+  private final Predicate<String> hasCpuContention;
+
+  SlownessScores(Predicate<String> hasCpuContention) {
+    this.hasCpuContention = hasCpuContention;
+  }
 
   /**
    * Adds the reports of one checkpoint.
@@ -168,17 +174,17 @@ final class SlownessScores {
     return findings;
   }
 
-  private static double computeExcessNanos(WriterSample sample, Peers peers, long diskNanos) {
+  private double computeExcessNanos(WriterSample sample, Peers peers, long diskNanos) {
     double relativeRate = peers.computeRelativeRate(sample);
     double allowedNanos =
         Math.max(
             2 * Math.clamp(relativeRate, 1, MAX_SIZE_FACTOR) * (double) peers.delayNanos()
-                + (double) MARGIN_NANOS,
+                + (double) MARGIN_NANOS / (hasCpuContention.test(sample.nodeId()) ? 4 : 1),
             (double) (SYNCS_PER_CUT * diskNanos));
     return (double) sample.delayNanos() - allowedNanos;
   }
 
-  private static double computePoints(WriterSample sample, Peers peers, long diskNanos) {
+  private double computePoints(WriterSample sample, Peers peers, long diskNanos) {
     double relativeRate = peers.computeRelativeRate(sample);
     double excessNanos = computeExcessNanos(sample, peers, diskNanos);
     double points = excessNanos > 0 ? interpolatePoints(excessNanos / SEVERE_EXCESS_NANOS) : 0;
@@ -191,14 +197,15 @@ final class SlownessScores {
                   ? MIN_POINTS / 2
                   : interpolatePoints((1 - relativeRate) / SEVERE_SHORTFALL));
     }
-    return points;
+    // The scheduler favors threads that have slept, so a starved worker is only sometimes late.
+    return points > 0 && hasCpuContention.test(sample.nodeId()) ? CONTENTION_POINTS : points;
   }
 
   private static double interpolatePoints(double fraction) {
     return MIN_POINTS + (MAX_POINTS - MIN_POINTS) * Math.min(1, fraction);
   }
 
-  private static Finding createFinding(WriterSample sample, Peers peers, boolean severe) {
+  private Finding createFinding(WriterSample sample, Peers peers, boolean severe) {
     double relativeRate = peers.computeRelativeRate(sample);
     boolean behind = peers.isAheadOf(sample);
     Severity severity = Severity.SLOW;
@@ -220,6 +227,9 @@ final class SlownessScores {
           ", and it falls behind its input at "
               + Math.round(100 * relativeRate)
               + "% of their rate";
+    }
+    if (hasCpuContention.test(sample.nodeId())) {
+      evidence += ", while other processes take most of its processor time";
     }
     return new Finding(sample, severity, behind ? relativeRate : LATE_WORKER_RATE, evidence);
   }

@@ -37,7 +37,7 @@ public final class WriterMonitor {
   private final NodeHealth health;
   private final String logId;
   private final long maxPhaseNanos;
-  private final SlownessScores scores = new SlownessScores();
+  private final SlownessScores scores;
   private final IngestCapacity capacity = new IngestCapacity();
   private final Map<String, WriterSample> samples = new LinkedHashMap<>();
   private final List<Verdict> verdicts = new ArrayList<>();
@@ -55,6 +55,7 @@ public final class WriterMonitor {
   public WriterMonitor(NodeHealth health, String logId, Duration maxPhaseDuration) {
     this.health = health;
     this.logId = logId;
+    this.scores = new SlownessScores(health::hasCpuContention);
     this.maxPhaseNanos = maxPhaseDuration.toNanos();
   }
 

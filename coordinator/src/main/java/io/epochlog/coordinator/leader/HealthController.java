@@ -86,6 +86,7 @@ final class HealthController {
     if (workers.recordPoll(poll)) {
       probes.recordNewProcess(nodeId);
     }
+    health.recordForeignCpuPercent(nodeId, poll.getForeignCpuPercent());
     if (poll.hasProbeResult()) {
       probes.recordResult(nodeId, poll.getProbeResult());
     }

@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WriterMonitorTest {
@@ -82,6 +83,20 @@ class WriterMonitorTest {
     }
 
     assertThat(fixture.health.isExcluded(SUSPECT)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 50, true", "5, 12, false", "80, 50, false"})
+  void excludesAWorkerThatIsSometimesLateWhileOnlyItsProcessorIsContended(
+      int peerCpuPercent, long lateMillis, boolean expectedExclusion) {
+    fixture.workerIds.forEach(
+        id -> fixture.health.recordForeignCpuPercent(id, id.equals(SUSPECT) ? 80 : peerCpuPercent));
+    for (int count = 0; count < 2; count++) {
+      fixture.runCheckpoints(3, id -> createSample(id, 12));
+      fixture.runCheckpoints(1, id -> createSample(id, id.equals(SUSPECT) ? lateMillis : 12));
+    }
+
+    assertThat(fixture.health.isExcluded(SUSPECT)).isEqualTo(expectedExclusion);
   }
 
   @Test
