@@ -2,6 +2,7 @@ package io.epochlog.worker;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
