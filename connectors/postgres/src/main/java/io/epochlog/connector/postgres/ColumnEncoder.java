@@ -73,7 +73,7 @@ final class ColumnEncoder {
       if (values.mayHaveNulls()) {
         writeNullableValues(values, chunk, output);
       } else {
-        chunk.writeValues(width, output);
+        CopyBuffer.writeFields(output, chunk.offsets, width, chunk.values, chunk.rowCount);
       }
     }
   }

@@ -34,6 +34,45 @@ final class CopyBuffer {
   }
 
   /**
+   * Writes {@code count} fields at their {@code offsets}, and advances those. Each loop has no call
+   * or branch.
+   */
+  static void writeFields(byte[] output, int[] offsets, int width, long[] values, int count) {
+    switch (width) {
+      case Short.BYTES -> {
+        for (int index = 0; index < count; index++) {
+          int offset = offsets[index];
+          INT_VIEW.set(output, offset, Short.BYTES);
+          SHORT_VIEW.set(output, offset + Integer.BYTES, (short) values[index]);
+        }
+      }
+      case Integer.BYTES -> {
+        for (int index = 0; index < count; index++) {
+          LONG_VIEW.set(
+              output,
+              offsets[index],
+              ((long) Integer.BYTES << Integer.SIZE) | (values[index] & 0xFFFFFFFFL));
+        }
+      }
+      case Long.BYTES -> {
+        for (int index = 0; index < count; index++) {
+          int offset = offsets[index];
+          INT_VIEW.set(output, offset, Long.BYTES);
+          LONG_VIEW.set(output, offset + Integer.BYTES, values[index]);
+        }
+      }
+      default -> {
+        for (int index = 0; index < count; index++) {
+          writeField(output, offsets[index], width, values[index]);
+        }
+      }
+    }
+    for (int index = 0; index < count; index++) {
+      offsets[index] += Integer.BYTES + width;
+    }
+  }
+
+  /**
    * Writes a field of 1, 2, 4 or 8 bytes. This and the next methods return the offset after their
    * bytes.
    */

@@ -20,11 +20,4 @@ final class CopyChunk {
   final CopyBuffer convertedFields = new CopyBuffer(16 << 10);
 
   int rowCount;
-
-  /** Writes {@link #values} as fields of {@code width} bytes, and advances the offsets. */
-  void writeValues(int width, byte[] output) {
-    for (int index = 0; index < rowCount; index++) {
-      offsets[index] = CopyBuffer.writeField(output, offsets[index], width, values[index]);
-    }
-  }
 }

@@ -14,7 +14,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Rows of any number of epochs that await one bulk write, with their log positions as columns. */
@@ -41,6 +40,7 @@ public final class RowBuffer {
 
   private RowBatch rows;
   private RowBatch metadata = new RowBatch(METADATA_SCHEMA);
+  private int namedRowCount;
   private @Nullable ChangeBatch changes;
 
   /** Whether the operations are only metadata, because retractions have been subtracted. */
@@ -55,7 +55,11 @@ public final class RowBuffer {
     this.changes = changes;
     rows = changes.getRows();
     hasNetSums = mode == WriteMode.INCREMENT;
-    appendMetadata(changes::getEpoch);
+    appendPositions();
+    long[] epochs = metadata.getColumn(EPOCH_INDEX).getLane(0);
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      epochs[row] = changes.getEpoch(row);
+    }
   }
 
   /** Returns the value of the column {@code _op} for {@code operation}. */
@@ -66,6 +70,9 @@ public final class RowBuffer {
   /** Returns a column of the log or, after those, of {@link #METADATA_SCHEMA}. */
   public ColumnVector getColumn(int bufferIndex) {
     int columnCount = rows.getSchema().getColumnCount();
+    if (bufferIndex == columnCount + OPERATION_INDEX) {
+      fillOperationNames();
+    }
     return bufferIndex < columnCount
         ? rows.getColumn(bufferIndex)
         : metadata.getColumn(bufferIndex - columnCount);
@@ -113,28 +120,39 @@ public final class RowBuffer {
 
   void appendRows(RowBatch batch) {
     rows.appendRows(batch);
-    long epoch = batch.getEpoch().value();
-    appendMetadata(_ -> epoch);
+    int firstRow = appendPositions();
+    Arrays.fill(
+        metadata.getColumn(EPOCH_INDEX).getLane(0),
+        firstRow,
+        rows.getRowCount(),
+        batch.getEpoch().value());
   }
 
-  private void appendMetadata(IntToLongFunction epochGetter) {
+  /** Adds the vnodes and sequences of the rows without metadata, and returns the first of those. */
+  private int appendPositions() {
     int endRow = rows.getRowCount();
     int firstRow = metadata.reserveRows(endRow - metadata.getRowCount());
-    long[] epochs = metadata.getColumn(EPOCH_INDEX).getLane(0);
     long[] sequences = metadata.getColumn(SEQUENCE_INDEX).getLane(0);
     System.arraycopy(rows.getSequences(), firstRow, sequences, firstRow, endRow - firstRow);
     long[] vnodes = metadata.getColumn(VNODE_INDEX).getLane(0);
+    for (int row = firstRow; row < endRow; row++) {
+      vnodes[row] = rows.getVnode(row);
+    }
+    metadata.commitRows(endRow - firstRow);
+    return firstRow;
+  }
+
+  /** Few tables have this column, so it is filled only when it is read. */
+  private void fillOperationNames() {
     ColumnVector operations = metadata.getColumn(OPERATION_INDEX);
     int[] offsets = operations.getOffsets();
-    for (int row = firstRow; row < endRow; row++) {
-      epochs[row] = epochGetter.applyAsLong(row);
-      vnodes[row] = rows.getVnode(row);
+    for (int row = namedRowCount; row < rows.getRowCount(); row++) {
       byte[] name = OPERATION_NAMES[rows.getOperation(row).ordinal()];
       System.arraycopy(
           name, 0, operations.reserveData(row, name.length), offsets[row], name.length);
       offsets[row + 1] = offsets[row] + name.length;
     }
-    metadata.commitRows(endRow - firstRow);
+    namedRowCount = rows.getRowCount();
   }
 
   long getAllocatedBytes() {
@@ -149,5 +167,6 @@ public final class RowBuffer {
     }
     rows.clear();
     metadata.clear();
+    namedRowCount = 0;
   }
 }
