@@ -354,7 +354,12 @@ public final class Combiner {
           .listBacklogs(passes.narrowPass(lastReadableEpoch))
           .forEach(VnodeBacklog::discardOpenTable);
     }
+    // The loop ends at the first pass that has rows to read.
+    boolean hasUnreadVnodes =
+        backlog.summarizeValues(backlog.getVnodes(), vnode -> vnode.getScanned().epoch()).getMin()
+            < lastReadableEpoch;
     while (connected
+        && hasUnreadVnodes
         && passes.advancePass(
             getScannedEpoch(),
             sumAllocatedBytes(passes.getVnodes()) / limitBytes,
