@@ -32,6 +32,14 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class NodeHealth {
+  /** Fewer workers than this may well fail together, even if they are the majority. */
+  public static final int MIN_MASS_LOSS_COUNT = 4;
+
+  /** After this long, the leader accepts that most workers are gone. */
+  public static final Duration MASS_LOSS_TIMEOUT = Duration.ofSeconds(6);
+
+  private static final Duration OVERDUE_SILENCE = Duration.ofMillis(500);
+
   /** At most one in this many workers, and at least one, is excluded although it can work. */
   private static final int WORKERS_PER_EXCLUSION = 3;
 
@@ -75,6 +83,7 @@ public final class NodeHealth {
   private final Set<String> unbalancedLogIds = new HashSet<>();
   private List<String> upWorkerIds = List.of();
   private long version;
+  private boolean leaderCutOff;
   private long shortageEndNanos;
 
   /** Creates a model in which every node is healthy. {@code clock} omits the leader's pauses. */
@@ -282,6 +291,7 @@ public final class NodeHealth {
 
   /** Judges connector errors and expires the history of healthy nodes. Called on each tick. */
   public void advanceState() {
+    detectMassLoss();
     connectors.advanceState();
     if (entries
         .values()
@@ -291,6 +301,36 @@ public final class NodeHealth {
                     && (entry.lastProbationNanos == 0
                         || getNanoTime() - entry.returnNanos > Probation.HISTORY_NANOS))) {
       version++;
+    }
+  }
+
+  /**
+   * Returns whether most workers have fallen silent together. The fault is then probably the
+   * leader's, which should neither blame them nor move their work to the rest.
+   */
+  public boolean isLeaderCutOff() {
+    return leaderCutOff;
+  }
+
+  /** Workers that get no replies retry at growing intervals, so the state ends at a lower count. */
+  private void detectMassLoss() {
+    int overdueCount = 0;
+    for (String nodeId : upWorkerIds) {
+      long silenceNanos = getNanoTime() - heartbeatNanos.getOrDefault(nodeId, 0L);
+      overdueCount +=
+          silenceNanos > OVERDUE_SILENCE.toNanos() && silenceNanos < MASS_LOSS_TIMEOUT.toNanos()
+              ? 1
+              : 0;
+    }
+    boolean wasCutOff = leaderCutOff;
+    leaderCutOff =
+        overdueCount >= MIN_MASS_LOSS_COUNT
+            && overdueCount > (wasCutOff ? 0.4 : 0.5) * upWorkerIds.size();
+    if (wasCutOff && !leaderCutOff) {
+      // The last workers to reconnect get a full timeout for it.
+      upWorkerIds.stream()
+          .filter(id -> getSilence(id).compareTo(MASS_LOSS_TIMEOUT) < 0)
+          .forEach(this::recordHeartbeat);
     }
   }
 

@@ -2,6 +2,7 @@ package io.epochlog.coordinator.health;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import io.epochlog.core.id.VnodeRange;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,8 +17,11 @@ import java.util.concurrent.TimeUnit;
  * {@link NodeHealth}. Confined to the coordinator thread.
  */
 public final class WriterMonitor {
-  /** Added to what the other reports predict. It leaves half of a checkpoint's 3 s for recovery. */
-  private static final long DEADLINE_MARGIN_NANOS = Duration.ofMillis(1200).toNanos();
+  /** Leaves over half of a checkpoint's 3 s for recovery. */
+  private static final long MIN_DEADLINE_NANOS = Duration.ofMillis(1200).toNanos();
+
+  /** While reports keep arriving, the missing ones are only the last of a queue. */
+  private static final long MIN_REPORT_GAP_NANOS = Duration.ofMillis(350).toNanos();
 
   /** Two heartbeat periods. It applies only to a worker whose report is also missing. */
   private static final long MAX_SILENCE_NANOS = Duration.ofMillis(750).toNanos();
@@ -97,7 +101,9 @@ public final class WriterMonitor {
    */
   public Optional<String> checkDeadline(boolean canUpload) {
     long elapsedNanos = health.getNanoTime() - phaseStartNanos;
-    if (samples.size() == writers.size() || elapsedNanos < MIN_PHASE_NANOS) {
+    if (samples.size() == writers.size()
+        || elapsedNanos < MIN_PHASE_NANOS
+        || (health.isLeaderCutOff() && elapsedNanos <= maxPhaseNanos)) {
       return Optional.empty();
     }
     List<String> missingIds =
@@ -122,8 +128,9 @@ public final class WriterMonitor {
       return Optional.empty();
     }
     boolean blamed =
-        !peers.isEmpty()
-            || (missingIds.size() == 1 && health.hasAlternativeTo(missingIds.getFirst()));
+        !health.isLeaderCutOff()
+            && (!peers.isEmpty()
+                || (missingIds.size() == 1 && health.hasAlternativeTo(missingIds.getFirst())));
     if (blamed && missingIds.size() == 1 && attributeToData(missingIds.getFirst(), elapsedNanos)) {
       return Optional.empty();
     }
@@ -143,8 +150,10 @@ public final class WriterMonitor {
   }
 
   /**
-   * The margin grows with the doubt: if no peer has uploaded, if many are missing, and with each
-   * recovery that did not help. If most are missing, a recovery is unlikely to help at all.
+   * Slow peers predict a slow recovery, so the deadline stays close to them while a recovery can
+   * still meet 3 s, and then grows fast. It also grows with the doubt: if no peer has uploaded, if
+   * many are missing, and with each recovery that did not help. If most are missing, a recovery is
+   * unlikely to help at all.
    */
   private long computeDeadlineNanos(List<String> missingIds, int peerCount) {
     if (missingIds.size() > Math.max(1, peerCount)
@@ -153,12 +162,15 @@ public final class WriterMonitor {
     }
     double doubt =
         1 + consecutiveMissCount + (peerCount == 0 ? 0.5 : (missingIds.size() - 1.0) / peerCount);
+    long lastReportNanos =
+        samples.values().stream().mapToLong(WriterSample::delayNanos).max().orElse(0);
     long expectedNanos =
-        Math.max(2 * peerDelayNanos, SlownessScores.SYNCS_PER_CUT * health.estimateDiskNanos());
+        Longs.max(
+            MIN_DEADLINE_NANOS + SlownessScores.SYNCS_PER_CUT * health.estimateDiskNanos(),
+            lastReportNanos + MIN_REPORT_GAP_NANOS,
+            3 * peerDelayNanos - MIN_DEADLINE_NANOS);
     long dataNanos = missingIds.stream().mapToLong(this::findDataDelayNanos).min().orElse(0);
-    return Math.min(
-        maxPhaseNanos,
-        (long) (doubt * (double) DEADLINE_MARGIN_NANOS) + expectedNanos + 2 * dataNanos);
+    return Math.min(maxPhaseNanos, (long) (doubt * (double) expectedNanos) + 2 * dataNanos);
   }
 
   private void judgeCheckpoint(List<WriterSample> reported) {

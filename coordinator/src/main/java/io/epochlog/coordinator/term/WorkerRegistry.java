@@ -145,7 +145,9 @@ public final class WorkerRegistry {
 
   /** Marks silent workers as down and recomputes the available ones. */
   public void updateWorkers() {
-    sessions.forEach(this::checkHeartbeat);
+    if (!health.isLeaderCutOff()) {
+      sessions.forEach(this::checkHeartbeat);
+    }
     List<String> draining = term.getState().getDrainingNodeIds();
     if (!sessionsChanged
         && healthVersion == health.getVersion()
@@ -271,13 +273,21 @@ public final class WorkerRegistry {
 
   /** Returns whether a worker of {@code plan} may be alive without having found this leader yet. */
   public boolean isWaitingForWorkers(Plan plan) {
+    if (term.hasElapsed(0, NodeHealth.MASS_LOSS_TIMEOUT)) {
+      return false;
+    }
+    long missingCount =
+        plan.getGroupsList().stream()
+            .map(group -> group.getWorker().getNodeId())
+            .filter(id -> !sessions.containsKey(id))
+            .distinct()
+            .count();
+    boolean isMajorityKnown = sessions.size() > missingCount;
     boolean arrivalsHaveEnded =
-        2 * sessions.size() > term.getState().getWorkers().size()
-            && term.hasElapsed(lastArrivalActiveNanos, MAX_ARRIVAL_GAP);
-    return !hasHeartbeatsFromLiveWorkers()
+        isMajorityKnown && term.hasElapsed(lastArrivalActiveNanos, MAX_ARRIVAL_GAP);
+    return missingCount > 0
         && !arrivalsHaveEnded
-        && plan.getGroupsList().stream()
-            .anyMatch(group -> !sessions.containsKey(group.getWorker().getNodeId()));
+        && (!hasHeartbeatsFromLiveWorkers() || missingCount >= NodeHealth.MIN_MASS_LOSS_COUNT);
   }
 
   /** Returns a worker of {@code plan} that is down or has restarted. */

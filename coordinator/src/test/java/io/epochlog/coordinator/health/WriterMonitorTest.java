@@ -36,10 +36,24 @@ class WriterMonitorTest {
     assertThat(fixture.health.isExcluded(SUSPECT)).isTrue();
   }
 
-  @Test
-  void extendsTheDeadlineWhenPeersAreSlow() {
-    assertThat(fixture.measureDeadlineMillis(Set.of(SUSPECT), id -> createSample(id, 1000)))
-        .isEqualTo(3250);
+  @ParameterizedTest
+  @CsvSource({"500, 1250", "850, 1400", "2000, 4850"})
+  void extendsTheDeadlineLittleWhileARecoveryCanMeetThreeSeconds(
+      long peerMillis, long expectedMillis) {
+    assertThat(fixture.measureDeadlineMillis(Set.of(SUSPECT), id -> createSample(id, peerMillis)))
+        .isEqualTo(expectedMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, false", "8, true"})
+  void suspectsTheLeaderForAWhileIfMostWorkersFallSilent(
+      int silentCount, boolean expectedSuspicion) {
+    fixture.silentIds.addAll(fixture.workerIds.subList(0, silentCount));
+    fixture.advanceTime(700);
+
+    assertThat(fixture.health.isLeaderCutOff()).isEqualTo(expectedSuspicion);
+    fixture.advanceTime(6000);
+    assertThat(fixture.health.isLeaderCutOff()).isFalse();
   }
 
   @Test
