@@ -66,6 +66,10 @@ public final class Coordinator implements ReplicatedStateMachine, RequestHandler
     return stateMachine.getState();
   }
 
+  boolean isLeading() {
+    return leader != null;
+  }
+
   @Override
   public byte[] applyCommand(byte[] command) {
     return stateMachine.applyBatch(command);

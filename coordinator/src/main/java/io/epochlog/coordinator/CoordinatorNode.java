@@ -2,6 +2,7 @@ package io.epochlog.coordinator;
 
 import io.epochlog.coordinator.consensus.RaftOptions;
 import io.epochlog.coordinator.consensus.RatisLog;
+import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.term.CoordinatorOptions;
 import io.epochlog.core.block.ZstdLibrary;
 import io.epochlog.core.id.NodeId;
@@ -35,6 +36,9 @@ public final class CoordinatorNode implements AutoCloseable {
 
   /** Lets the node join its group first. */
   private static final Duration WARM_UP_DELAY = Duration.ofSeconds(1);
+
+  private static final Duration SIZE_CHECK_INTERVAL = Duration.ofSeconds(3);
+  private static final int LARGE_WRITER_COUNT = 32;
 
   private final DataDirectory directory;
   private final NodeRuntime runtime;
@@ -85,7 +89,7 @@ public final class CoordinatorNode implements AutoCloseable {
               config.nodeId(), endpoint.getLoop(), runtime.createRandom(), log, options);
       endpoint.listen(config.listenAddress(), log.routeRequests(coordinator));
       log.start(coordinator);
-      scheduleWarmUp(runtime);
+      scheduleWarmUp(runtime, endpoint.getLoop(), coordinator, true);
       return new CoordinatorNode(directory, runtime, log, endpoint.getLoop(), coordinator);
     } catch (IOException | RuntimeException failure) {
       closeResources(directory, runtime, log);
@@ -93,14 +97,33 @@ public final class CoordinatorNode implements AutoCloseable {
     }
   }
 
+  /** Loads the leader's classes at once, and has them compiled once the cluster is large. */
+  private static void scheduleWarmUp(
+      NodeRuntime runtime, EventLoop loop, Coordinator coordinator, boolean isFirst) {
+    loop.schedule(
+        isFirst ? WARM_UP_DELAY : SIZE_CHECK_INTERVAL,
+        () -> {
+          ClusterState state = coordinator.getState();
+          boolean isLarge =
+              state.getWorkers().size() * Math.max(1, state.getLogs().size()) >= LARGE_WRITER_COUNT;
+          if (isLarge && !coordinator.isLeading()) {
+            runWarmUp(runtime, LARGE_WRITER_COUNT);
+            return;
+          }
+          if (isFirst) {
+            runWarmUp(runtime, 1);
+          }
+          scheduleWarmUp(runtime, loop, coordinator, false);
+        });
+  }
+
   /** The warm-up has its own thread, so that it delays no Raft request. */
-  private static void scheduleWarmUp(NodeRuntime runtime) {
+  private static void runWarmUp(NodeRuntime runtime, int workerCount) {
     Endpoint endpoint = runtime.createEndpoint("warm-up");
     EventLoop loop = endpoint.getLoop();
-    loop.schedule(
-        WARM_UP_DELAY,
+    loop.execute(
         () ->
-            new LeaderWarmUp(loop, runtime.createRandom())
+            new LeaderWarmUp(loop, runtime.createRandom(), workerCount)
                 .runTerm()
                 .whenComplete((_, _) -> endpoint.close()));
   }

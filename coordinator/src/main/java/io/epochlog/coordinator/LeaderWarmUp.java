@@ -1,54 +1,55 @@
 package io.epochlog.coordinator;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.epochlog.coordinator.leader.Leader;
+import io.epochlog.coordinator.state.BlobTable;
+import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.state.MetadataStateMachine;
 import io.epochlog.coordinator.term.CoordinatorOptions;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.runtime.EventLoop;
-import io.epochlog.rpc.proto.AllocateBlobsRequest;
-import io.epochlog.rpc.proto.BlobConstraint;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.NewSink;
-import io.epochlog.rpc.proto.PollAssignmentsRequest;
-import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.Replica;
-import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SourceSpec;
 import io.epochlog.rpc.proto.SubmitJobRequest;
-import io.epochlog.rpc.proto.WorkerIdentity;
-import io.epochlog.rpc.proto.WriterAssignment;
-import io.epochlog.rpc.proto.WriterId;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.slf4j.helpers.NOPLogger;
 
 /**
- * Runs the start of one term on private, in-memory metadata, and discards it. A follower has never
- * run the leader's code, and would otherwise load its classes and link its lambdas during a
- * failover; see journal/failover-under-load.md. Confined to its loop.
+ * Runs a short term with imitated nodes on private, in-memory metadata, and discards it. A follower
+ * has never run the leader's code, and would otherwise load, interpret and compile it during a
+ * failover; see journal/degraded-coordinators.md. Confined to its loop.
  */
 final class LeaderWarmUp {
   private static final String NAME = "warm-up";
   private static final String LOG_ID = new UUID(0, 1).toString();
-  private static final WorkerIdentity WORKER = WorkerIdentity.newBuilder().setNodeId(NAME).build();
-  private static final int BLOB_NODE_COUNT = 3;
+  private static final int VNODES_PER_WORKER = 16;
+  private static final int ROUND_COUNT = 16;
 
-  /** Lets the leader's ticks act on one request before the next. */
-  private static final Duration STEP_DELAY = Duration.ofMillis(100);
+  /** Lets the leader's ticks act on one round of requests before the next. */
+  private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
 
   private final EventLoop loop;
+  private final MetadataStateMachine stateMachine = new MetadataStateMachine();
   private final Leader leader;
+  private final List<WarmUpWorker> workers = new ArrayList<>();
+  private final CompletableFuture<ClusterState> result = new CompletableFuture<>();
 
-  LeaderWarmUp(EventLoop loop, RandomGenerator random) {
+  LeaderWarmUp(EventLoop loop, RandomGenerator random, int workerCount) {
     this.loop = loop;
-    MetadataStateMachine stateMachine = new MetadataStateMachine();
     leader =
         new Leader(
             new NodeId(NAME),
@@ -59,88 +60,89 @@ final class LeaderWarmUp {
                 CoordinatorOptions.DEFAULTS,
                 stateMachine,
                 NOPLogger.NOP_LOGGER));
-  }
-
-  /** Completes with the allocation of a writer's first blob. A failure has no consequence. */
-  CompletableFuture<Response> runTerm() {
-    leader.start();
-    CompletableFuture<Response> step = sendRequest(createAssignmentPoll());
-    for (int index = 0; index < BLOB_NODE_COUNT; index++) {
-      Request.Builder heartbeat = createBlobHeartbeat("blob-" + index);
-      step = step.thenCompose(_ -> sendRequest(heartbeat));
+    for (int index = 0; index < workerCount; index++) {
+      workers.add(new WarmUpWorker("worker-" + index, this));
     }
-    return step.thenCompose(_ -> sendRequest(createSubmission()))
-        .thenCompose(_ -> sendRequest(createAssignmentPoll()))
-        .thenCompose(response -> startWriter(response.getPollAssignments().getWriters(0)))
-        .whenComplete((_, _) -> leader.stop());
   }
 
-  private CompletableFuture<Response> startWriter(WriterAssignment assignment) {
-    WriterId.Builder writer =
-        WriterId.newBuilder()
-            .setLogId(LOG_ID)
-            .setGeneration(assignment.getStartPhase().getGeneration())
-            .setWorker(WORKER);
-    ReportPhaseRequest.Builder report =
-        ReportPhaseRequest.newBuilder()
-            .setPhase(assignment.getStartPhase())
-            .setWorker(WORKER)
-            .addAllActors(assignment.getActorsList());
-    PollWriterRequest.Builder poll =
-        PollWriterRequest.newBuilder()
-            .setWriter(writer)
-            .setPollNumber(1)
-            .setUnfinishedSplitCount(1);
-    AllocateBlobsRequest.Builder allocation =
-        AllocateBlobsRequest.newBuilder()
-            .setWriter(writer)
-            .addConstraints(BlobConstraint.getDefaultInstance());
-    return sendRequest(Request.newBuilder().setReportPhase(report))
-        .thenCompose(_ -> sendRequest(Request.newBuilder().setPollWriter(poll)))
-        .thenCompose(_ -> sendRequest(Request.newBuilder().setAllocateBlobs(allocation)));
+  /** Completes with the private metadata. A failed request has no consequence. */
+  CompletableFuture<ClusterState> runTerm() {
+    leader.start();
+    runRound(1);
+    return result;
   }
 
-  private CompletableFuture<Response> sendRequest(Request.Builder request) {
-    CompletableFuture<Request> delayed = new CompletableFuture<>();
-    loop.schedule(STEP_DELAY, () -> delayed.complete(request.build()));
-    return delayed.thenCompose(leader::handleRequest).thenApply(Response.Builder::build);
+  private void runRound(int roundNumber) {
+    if (roundNumber > ROUND_COUNT) {
+      leader.stop();
+      result.complete(stateMachine.getState());
+      return;
+    }
+    for (int index = 0; index < Math.max(BlobTable.REPLICA_COUNT, workers.size()); index++) {
+      sendRequest(createBlobHeartbeat("blob-" + index, roundNumber));
+    }
+    if (roundNumber == 2) {
+      sendRequest(createSubmission());
+    }
+    workers.forEach(WarmUpWorker::sendPolls);
+    loop.schedule(ROUND_INTERVAL, () -> runRound(roundNumber + 1));
   }
 
-  private static Request.Builder createAssignmentPoll() {
-    return Request.newBuilder()
-        .setPollAssignments(PollAssignmentsRequest.newBuilder().setWorker(WORKER));
+  /** Includes the parsing and serialization that the transport would do. */
+  CompletableFuture<Response> sendRequest(Request.Builder request) {
+    return CompletableFuture.supplyAsync(() -> parseRequest(request.build().toByteArray()), loop)
+        .thenCompose(leader::handleRequest)
+        .thenApply(
+            builder -> {
+              Response response = builder.build();
+              var _ = response.toByteArray();
+              return response;
+            });
   }
 
-  private static Request.Builder createBlobHeartbeat(String nodeId) {
+  private static Request parseRequest(byte[] bytes) {
+    try {
+      return Request.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static Request.Builder createBlobHeartbeat(String nodeId, int number) {
     return Request.newBuilder()
         .setBlobHeartbeat(
             BlobHeartbeatRequest.newBuilder()
                 .setNode(Replica.newBuilder().setNodeId(nodeId))
                 .setFailureDomain(nodeId)
-                .setHeartbeatNumber(1)
+                .setHeartbeatNumber(number)
                 .setFreeBytes(1L << 40)
                 .setFullInventory(true));
   }
 
-  private static Request.Builder createSubmission() {
+  private Request.Builder createSubmission() {
+    int vnodeCount = VNODES_PER_WORKER * workers.size();
     JobSpec.Builder job =
         JobSpec.newBuilder()
             .setName(NAME)
-            .setParallelism(2)
-            .setVnodeCount(2)
-            .setCheckpointIntervalMs(STEP_DELAY.toMillis())
+            .setParallelism(3 * workers.size())
+            .setVnodeCount(vnodeCount)
+            .setCheckpointIntervalMs(ROUND_INTERVAL.toMillis())
             .setBacklogCapBytes(1 << 30)
             .setSource(SourceSpec.getDefaultInstance());
     NewSink.Builder sink =
         NewSink.newBuilder()
             .setSinkId(new UUID(0, 2).toString())
-            .setSpec(SinkSpec.newBuilder().setName(NAME).setShardCount(1).setMaxConnections(1));
+            .setSpec(
+                SinkSpec.newBuilder()
+                    .setName(NAME)
+                    .setShardCount(1)
+                    .setMaxConnections(workers.size()));
     return Request.newBuilder()
         .setSubmitJob(
             SubmitJobRequest.newBuilder()
                 .setLogId(LOG_ID)
                 .setJob(job)
-                .addSplitIds(NAME)
+                .addAllSplitIds(IntStream.range(0, vnodeCount).mapToObj(Integer::toString).toList())
                 .addSinks(sink));
   }
 }

@@ -2,6 +2,9 @@ package io.epochlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import io.epochlog.coordinator.state.ClusterState;
+import io.epochlog.coordinator.state.LogState;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -70,13 +73,15 @@ class HandoverTest {
   }
 
   @Test
-  void warmUpReachesAllocationOfBlob() {
-    CompletableFuture<Response> allocation =
-        new LeaderWarmUp(scripted.getLoop(), new SplittableRandom(1)).runTerm();
+  void warmUpCommitsRowsOfEveryWorker() {
+    CompletableFuture<ClusterState> state =
+        new LeaderWarmUp(scripted.getLoop(), new SplittableRandom(1), 4).runTerm();
 
     scripted.runFor(Duration.ofSeconds(2));
 
-    assertThat(allocation.resultNow().getAllocateBlobs().getBlobsList()).hasSize(1);
+    LogState log = Iterables.getOnlyElement(state.resultNow().getLogs());
+    assertThat(log.getWriters().getPlan().getGroupsCount()).isEqualTo(4);
+    assertThat(log.getSaved().getSequence(0)).isGreaterThan(5);
   }
 
   private CompletableFuture<Response> sendProbe(int holdMillis) {
