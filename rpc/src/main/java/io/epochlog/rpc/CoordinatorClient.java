@@ -92,6 +92,8 @@ public final class CoordinatorClient implements AutoCloseable {
   /** How much longer than {@link Options#maxRetryDelay} a call waits once probes have started. */
   private static final int PROBING_DELAY_FACTOR = 10;
 
+  private static final long MIN_FOLLOW_DELAY_MILLIS = 500;
+  private static final long MAX_FOLLOW_DELAY_MILLIS = 1500;
   private static final long CONNECT_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Endpoint endpoint;
@@ -107,7 +109,12 @@ public final class CoordinatorClient implements AutoCloseable {
   private int targetIndex;
 
   /** The coordinator that last answered as leader. */
-  private int leaderIndex = NONE;
+  private volatile int leaderIndex = NONE;
+
+  /** The client that searches for the leader in place of this one. */
+  private @Nullable CoordinatorClient searcher;
+
+  private boolean followScheduled;
 
   /** Whether a call to the known leader has failed, and no leader has answered since. */
   private boolean lostLeader;
@@ -135,7 +142,7 @@ public final class CoordinatorClient implements AutoCloseable {
     this.random = random;
     this.options = options;
     this.prober =
-        new LeaderProber(endpoint, coordinators, options, this::isSearching, this::confirmLeader);
+        new LeaderProber(endpoint, coordinators, options, this::needsProbe, this::confirmLeader);
   }
 
   /**
@@ -170,6 +177,21 @@ public final class CoordinatorClient implements AutoCloseable {
    */
   public void addFollower(CoordinatorClient follower) {
     followers.add(follower);
+    follower.searcher = this;
+  }
+
+  /**
+   * Creates a client for callers that no checkpoint waits for. It sends no probes, and follows this
+   * client to a new leader after a random delay, so that the leader serves the writers first. Any
+   * thread may call this.
+   */
+  public CoordinatorClient createBackgroundClient(
+      Endpoint clientEndpoint, ClusterConfig cluster, RandomGenerator clientRandom) {
+    CoordinatorClient client =
+        new CoordinatorClient(clientEndpoint, cluster, clientRandom, Options.BACKGROUND);
+    client.searcher = this;
+    client.targetIndex = Math.max(0, leaderIndex);
+    return client;
   }
 
   /**
@@ -226,12 +248,31 @@ public final class CoordinatorClient implements AutoCloseable {
     }
   }
 
-  private boolean isProbing() {
-    return coordinators.size() > 1 && getNanosUntilProbing() <= 0;
+  private void followSearcherLater() {
+    CoordinatorClient source = searcher;
+    if (source != null
+        && source.leaderIndex != NONE
+        && source.leaderIndex != targetIndex
+        && !followScheduled) {
+      followScheduled = true;
+      loop.schedule(
+          Duration.ofMillis(random.nextLong(MIN_FOLLOW_DELAY_MILLIS, MAX_FOLLOW_DELAY_MILLIS)),
+          () -> {
+            followScheduled = false;
+            source.shareLeader(this);
+          });
+    }
   }
 
-  private boolean isSearching() {
-    return !openCalls.isEmpty() && (lostLeader || isProbing());
+  private boolean isProbing() {
+    return searcher == null && coordinators.size() > 1 && getNanosUntilProbing() <= 0;
+  }
+
+  /** A leader that is late with its answers to heartbeats would only get later from probes. */
+  private boolean needsProbe(int index) {
+    return !openCalls.isEmpty()
+        && (lostLeader || isProbing())
+        && (index != leaderIndex || !prober.sendsHeartbeats());
   }
 
   private long getNanosUntilProbing() {
@@ -249,6 +290,11 @@ public final class CoordinatorClient implements AutoCloseable {
   private void probeIfLeaderIsSilent() {
     probeScheduled = false;
     if (openCalls.isEmpty()) {
+      return;
+    }
+    if (searcher != null) {
+      followSearcherLater();
+      scheduleProbe(options.probeInterval());
       return;
     }
     long remainingNanos = getNanosUntilProbing();
@@ -276,7 +322,9 @@ public final class CoordinatorClient implements AutoCloseable {
       lostLeader = coordinators.size() > 1 && !options.probeHoldDuration().isZero();
       prober.startProbes();
     }
-    if (failedIndex == targetIndex) {
+    if (searcher != null) {
+      followSearcherLater();
+    } else if (failedIndex == targetIndex) {
       int hintIndex = findHint(failure);
       targetIndex = hintIndex != NONE ? hintIndex : (failedIndex + 1) % coordinators.size();
     }
@@ -313,7 +361,7 @@ public final class CoordinatorClient implements AutoCloseable {
       abandonAttempt();
       int number = attemptNumber;
       attemptIndex = targetIndex;
-      guessedLeader = !sentAttempt;
+      guessedLeader = !sentAttempt && searcher == null;
       sentAttempt = true;
       long timeoutNanos = Math.min(attemptTimeoutNanos, deadlineNanos - loop.getNanoTime());
       endpoint
@@ -368,7 +416,8 @@ public final class CoordinatorClient implements AutoCloseable {
       NodeFailure last = new NodeFailure(coordinators.get(attemptIndex), failure);
       abandonAttempt();
       Duration delay = backoff.drawDelay();
-      if (leaderIndex == NONE && isProbing()) {
+      if (leaderIndex == NONE
+          && (searcher == null ? isProbing() : searcher.leaderIndex != targetIndex)) {
         // A probe resends this call once there is a leader. Retries by every call of a large
         // cluster would saturate the coordinators that are electing one.
         delay = options.maxRetryDelay().multipliedBy(PROBING_DELAY_FACTOR);

@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -25,7 +25,7 @@ final class LeaderProber {
   private final EventLoop loop;
   private final List<CoordinatorAddress> coordinators;
   private final CoordinatorClient.Options options;
-  private final BooleanSupplier searching;
+  private final IntPredicate searching;
   private final IntConsumer onLeader;
 
   /** By coordinator index, whether a probe is open or its interval has not passed. */
@@ -40,7 +40,7 @@ final class LeaderProber {
       Endpoint endpoint,
       List<CoordinatorAddress> coordinators,
       CoordinatorClient.Options options,
-      BooleanSupplier searching,
+      IntPredicate searching,
       IntConsumer onLeader) {
     this.endpoint = endpoint;
     this.loop = endpoint.getLoop();
@@ -53,7 +53,7 @@ final class LeaderProber {
 
   /** Names this node in later probes, if {@code request} is its heartbeat. */
   void identifySender(Request request) {
-    if (template.hasWorkerId() || template.hasBlobNodeId()) {
+    if (sendsHeartbeats()) {
       return;
     }
     if (request.hasPollAssignments()) {
@@ -67,6 +67,10 @@ final class LeaderProber {
               .setBlobNodeId(request.getBlobHeartbeat().getNode().getNodeId())
               .build();
     }
+  }
+
+  boolean sendsHeartbeats() {
+    return template.hasWorkerId() || template.hasBlobNodeId();
   }
 
   /** Completes a round trip with each coordinator and tells it so, if {@code number} is new. */
@@ -101,7 +105,7 @@ final class LeaderProber {
   }
 
   private void probeIfSearching(int index, boolean previousAnswered) {
-    active[index] = searching.getAsBoolean();
+    active[index] = searching.test(index);
     if (!active[index]) {
       waitReasonsByIndex.remove(index);
       return;
@@ -113,7 +117,7 @@ final class LeaderProber {
             template.toBuilder().setHoldMs(holdMillis).setPreviousAnswered(previousAnswered))
         .whenComplete(
             (ignored, failure) -> {
-              if (failure == null && searching.getAsBoolean()) {
+              if (failure == null && searching.test(index)) {
                 onLeader.accept(index);
               }
               RpcError error =

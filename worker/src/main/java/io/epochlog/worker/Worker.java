@@ -86,7 +86,9 @@ public final class Worker {
     readers =
         new ReaderHost(
             runtime,
-            endpoint -> clientFactory.apply(endpoint, CoordinatorClient.Options.BACKGROUND),
+            endpoint ->
+                controlClient.createBackgroundClient(
+                    endpoint, config.cluster(), runtime.createRandom()),
             identity,
             options.readers(),
             connectors,

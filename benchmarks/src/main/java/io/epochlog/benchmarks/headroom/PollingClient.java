@@ -34,9 +34,7 @@ final class PollingClient {
         new CoordinatorClient(
             endpoint, cluster, runtime.createRandom(), CoordinatorClient.Options.FOLLOWER);
     heartbeatClient.addFollower(writerClient);
-    laneClient =
-        new CoordinatorClient(
-            endpoint, cluster, runtime.createRandom(), CoordinatorClient.Options.BACKGROUND);
+    laneClient = heartbeatClient.createBackgroundClient(endpoint, cluster, runtime.createRandom());
   }
 
   /** Returns the number of calls that all clients have made. */

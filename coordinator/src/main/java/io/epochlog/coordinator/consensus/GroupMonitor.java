@@ -14,6 +14,7 @@ import io.epochlog.rpc.proto.Empty;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.LeadershipMove;
 import io.epochlog.rpc.proto.MemberReport;
+import io.epochlog.rpc.proto.NodeCounts;
 import io.epochlog.rpc.proto.ProbeLeaderRequest;
 import io.epochlog.rpc.proto.RaftMemberState;
 import io.epochlog.rpc.proto.RaftRequest;
@@ -113,7 +114,7 @@ public final class GroupMonitor {
     peers = new PeerClient(membership, endpoint, context.bootId());
     loop = endpoint.getLoop();
     random = runtime.createRandom();
-    sampler = new MemberSampler(context.loop(), engine, cpu);
+    sampler = new MemberSampler(context.loop(), engine, cpu, runtime.getProcessorCount());
     electionTimeoutNanos = electionTimeout.toNanos();
     sessions = Maps.toMap(membership.getPeers(), _ -> new PeerSession());
     termChangeNanos =
@@ -202,7 +203,7 @@ public final class GroupMonitor {
   }
 
   private synchronized void recordProbe(ProbeLeaderRequest probe) {
-    if (!probe.getSurvey()) {
+    if (probe.getPreviousAnswered() && !probe.getSurvey()) {
       searchingNodes.recordProbe(sampler.getActiveNanos(), probe);
     }
     if (probe.getPreviousAnswered()) {
@@ -240,7 +241,7 @@ public final class GroupMonitor {
       if (isConnected(session)
           && session.getReport().getNetworkDelay().getPeakMs()
               < LeadershipPolicy.MIN_DELAY_MILLIS) {
-        monitor.recordRoundTrips(session.getRoundTrips().getSummary());
+        monitor.recordRoundTrips(ownReport, session.getRoundTrips().getSummary());
       }
     }
     if (members.stream()
@@ -283,7 +284,8 @@ public final class GroupMonitor {
       }
       lastLeaderReport = leader.get();
       if (leaderMonitor == null
-          && lastLeaderReport.getCpuDelay().getSustainedMs() >= LeadershipPolicy.MIN_DELAY_MILLIS) {
+          && lastLeaderReport.getCpuDelay().getSustainedMs()
+              >= LeadershipPolicy.getMinDelayMillis(lastLeaderReport)) {
         sampler.probeProcessor();
       }
     } else if (report.getCandidate()
@@ -306,7 +308,8 @@ public final class GroupMonitor {
                 >= LeadershipPolicy.MIN_DELAY_MILLIS / 2
             : getSession(new NodeId(leader.getMemberId())).getSilenceNanos(sampler.getActiveNanos())
                 >= LATE_REPORT_NANOS;
-    return delayed || leader.getSurveyNumber() != 0 ? TickRate.ALERT : TickRate.STEADY;
+    boolean searched = !ownReport.getSearchingNodes().equals(NodeCounts.getDefaultInstance());
+    return delayed || searched || leader.getSurveyNumber() != 0 ? TickRate.ALERT : TickRate.STEADY;
   }
 
   private String nominateMember(List<MemberReport> members) {

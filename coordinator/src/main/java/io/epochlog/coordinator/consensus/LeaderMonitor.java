@@ -56,8 +56,10 @@ final class LeaderMonitor {
     // A survey takes active time, because a leader whose loop is busy counts its probes late.
     boolean surveyEnded = survey.advanceState(sampler.getActiveNanos(), members);
     if (move == null) {
+      List<MemberReport> followers = members.subList(1, members.size());
       policy
-          .checkDelays(nowNanos, leader, members.subList(1, members.size()))
+          .checkDelays(nowNanos, leader, followers)
+          .or(() -> LeadershipPolicy.checkLostRole(leader, followers, survey.getResult()))
           .or(
               () ->
                   surveyEnded
@@ -110,8 +112,8 @@ final class LeaderMonitor {
   /**
    * Packet loss and short bursts escape a few samples a second, so a long delay raises the rate.
    */
-  void recordRoundTrips(DelaySummary delay) {
-    if (delay.getCurrentMs() >= LeadershipPolicy.MIN_DELAY_MILLIS) {
+  void recordRoundTrips(MemberReport leader, DelaySummary delay) {
+    if (delay.getCurrentMs() >= LeadershipPolicy.getMinDelayMillis(leader)) {
       fastSamplingEndNanos = sampler.getRunningNanos() + FAST_SAMPLING_NANOS;
     }
   }

@@ -32,8 +32,11 @@ final class LeadershipPolicy {
   /** Lets the followers measure their processors under load. */
   static final Duration DELAY_CONFIRMATION = Duration.ofSeconds(1);
 
-  /** A term of this length has shown its own sustained delays. */
-  static final Duration SETTLING_DURATION = Duration.ofSeconds(8);
+  /** For this long, the recovery and the compiler take a new leader's processors and network. */
+  private static final Duration SETTLING_DURATION = Duration.ofSeconds(20);
+
+  /** What each percent of a member's own processor load adds to {@link #MIN_DELAY_MILLIS}. */
+  private static final int MILLIS_PER_CPU_PERCENT = 2;
 
   private static final int DELAY_FACTOR = 3;
 
@@ -139,12 +142,12 @@ final class LeadershipPolicy {
       long nowNanos, MemberReport leader, List<MemberReport> followers) {
     Delay current = findLongestDelay(leader, DelaySummary::getCurrentMs);
     Delay sustained = findLongestDelay(leader, DelaySummary::getSustainedMs);
-    if (nowNanos - termStartNanos >= SETTLING_DURATION.toNanos()
-        && DELAY_FACTOR * sustained.millis() <= inheritedDelayMillis) {
+    boolean settled = nowNanos - termStartNanos >= SETTLING_DURATION.toNanos();
+    if (settled && DELAY_FACTOR * sustained.millis() <= inheritedDelayMillis) {
       inheritedDelayMillis = 0;
     }
     Optional<LeadershipMove> urgentMove =
-        current.millis() < STALL_MILLIS
+        current.millis() < STALL_MILLIS || (!settled && current.resource() != Resource.DISK)
             ? Optional.empty()
             : findFasterMember(
                     current,
@@ -153,7 +156,9 @@ final class LeadershipPolicy {
                             follower -> current.millis() >= STALL_FACTOR * getPeakMillis(follower)))
                 .map(move -> move.setUrgent(true).build());
     Optional<LeadershipMove> plannedMove =
-        sustained.millis() < Math.max(MIN_DELAY_MILLIS, DELAY_FACTOR * inheritedDelayMillis)
+        sustained.millis()
+                    < Math.max(getMinDelayMillis(leader), DELAY_FACTOR * inheritedDelayMillis)
+                || (!settled && sustained.resource() != Resource.DISK)
             ? Optional.empty()
             : findFasterMember(
                     sustained,
@@ -183,6 +188,38 @@ final class LeadershipPolicy {
         .findFirst();
   }
 
+  /**
+   * Returns a move without a new survey, if most nodes of a role have no leader and reach a
+   * follower that had all nodes in the last one.
+   */
+  static Optional<LeadershipMove> checkLostRole(
+      MemberReport leader, List<MemberReport> followers, List<MemberReport> lastSurvey) {
+    for (MemberReport follower : listSuccessors(followers).toList()) {
+      for (NodeRole role : NodeRole.values()) {
+        int searchingCount = role.getCount(follower.getSearchingNodes());
+        if (!leader.getLoopDelayed()
+            && searchingCount > role.getHighestCount(lastSurvey) * (1 + COVERAGE_MARGIN) / 2
+            && lastSurvey.stream()
+                .anyMatch(
+                    member ->
+                        member.getMemberId().equals(follower.getMemberId())
+                            && role.getCount(member.getReachedNodes()) > 0
+                            && computeCoverage(member, lastSurvey) > 1 - COVERAGE_MARGIN / 2)) {
+          String reason =
+              "it does not reach %d %s that %s reaches"
+                  .formatted(searchingCount, role.description, follower.getMemberId());
+          return Optional.of(createMove(follower, reason).setUrgent(true).build());
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the shortest delay that the load of {@code member} does not explain. */
+  static int getMinDelayMillis(MemberReport member) {
+    return MIN_DELAY_MILLIS + MILLIS_PER_CPU_PERCENT * member.getCpuPercent();
+  }
+
   /** Returns whether so many nodes probe {@code follower} that a survey could cause a move. */
   static boolean needsSurvey(MemberReport follower, List<MemberReport> lastSurvey) {
     for (NodeRole role : NodeRole.values()) {
@@ -201,8 +238,9 @@ final class LeadershipPolicy {
       return Optional.of(
           "it was paused or disconnected %d times".formatted(member.getOutageCount()));
     }
-    return findFasterMember(
-            findLongestDelay(member, DelaySummary::getSustainedMs), members.stream())
+    Delay sustained = findLongestDelay(member, DelaySummary::getSustainedMs);
+    return findFasterMember(sustained, members.stream())
+        .filter(_ -> sustained.millis() >= getMinDelayMillis(member))
         .map(LeadershipMove.Builder::getReason)
         .or(() -> findMissingNodes(member.getMemberId(), lastSurvey));
   }

@@ -21,7 +21,17 @@ final class MemberSampler {
 
   private static final long OUTAGE_EXPIRY_NANOS = Duration.ofMinutes(2).toNanos();
 
+  /**
+   * Includes the kernel's and a tunnel's work for the messages of this process, and stolen time.
+   */
+  private static final int OWN_LOAD_FACTOR = 4;
+
+  private static final double LOAD_PERIOD_NANOS = 3e9;
+  private static final long MIN_LOOP_DELAY_NANOS = Duration.ofMillis(130).toNanos();
+  private static final long LOOP_DELAY_EXPIRY_NANOS = Duration.ofMillis(1500).toNanos();
+
   private final EventLoop serverLoop;
+  private final int processorCount;
   private final RaftEngine engine;
   private final CpuMeter cpu;
   private final DelayWindow diskDelays = new DelayWindow();
@@ -33,8 +43,11 @@ final class MemberSampler {
   private LongSupplier loopTaskWaitNanos = () -> 0;
   private CompletableFuture<Long> cpuProbe = CompletableFuture.completedFuture(0L);
   private long lastCpuProbeActiveNanos;
+  private long loopTaskDueNanos;
   private long lastSampleNanos;
   private long lastProcessNanos;
+  private double cpuFraction;
+  private long lastLoopDelayNanos;
   private long runningNanos;
   private long activeNanos;
   private long lastOutageActiveNanos;
@@ -42,7 +55,8 @@ final class MemberSampler {
   /** The start counts, so that a member that keeps crashing is not preferred. */
   private int outageCount = 1;
 
-  MemberSampler(EventLoop serverLoop, RaftEngine engine, CpuMeter cpu) {
+  MemberSampler(EventLoop serverLoop, RaftEngine engine, CpuMeter cpu, int processorCount) {
+    this.processorCount = processorCount;
     this.serverLoop = serverLoop;
     this.engine = engine;
     this.cpu = cpu;
@@ -64,11 +78,23 @@ final class MemberSampler {
     cpuDelays.recordDelay(nowNanos, waitNanos);
     long startProcessNanos = lastProcessNanos;
     lastProcessNanos = cpu.getProcessNanos();
+    double usedNanos =
+        Math.min(
+            (double) (lastProcessNanos - startProcessNanos) / processorCount,
+            (double) elapsedNanos);
+    cpuFraction += (usedNanos - cpuFraction * (double) elapsedNanos) / LOAD_PERIOD_NANOS;
+    if (nowNanos - (loopTask.isDone() ? dueNanos : loopTaskDueNanos) > MIN_LOOP_DELAY_NANOS) {
+      lastLoopDelayNanos = runningNanos;
+    }
     if (loopTask.isDone()) {
       activeNanos += elapsedNanos;
+      loopTaskDueNanos = dueNanos;
       // The time that this process spent on its own work would follow the leadership.
       loopTaskWaitNanos =
-          () -> serverLoop.getNanoTime() - dueNanos - (cpu.getProcessNanos() - startProcessNanos);
+          () ->
+              serverLoop.getNanoTime()
+                  - dueNanos
+                  - OWN_LOAD_FACTOR * (cpu.getProcessNanos() - startProcessNanos);
       loopTask =
           CompletableFuture.supplyAsync(
               loopTaskWaitNanos::getAsLong,
@@ -115,6 +141,8 @@ final class MemberSampler {
     report
         .setDiskDelay(diskDelays.getSummary())
         .setCpuDelay(cpuDelays.getSummary())
+        .setCpuPercent((int) (100 * cpuFraction))
+        .setLoopDelayed(runningNanos - lastLoopDelayNanos < LOOP_DELAY_EXPIRY_NANOS)
         .setOutageCount(outageCount)
         .setUnstable(activeNanos - lastOutageActiveNanos < backoffNanos);
   }

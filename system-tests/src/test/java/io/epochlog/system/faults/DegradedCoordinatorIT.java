@@ -43,7 +43,7 @@ class DegradedCoordinatorIT {
             .getProxy()
             .blockTraffic(
                 route -> route.from().startsWith("worker") && route.to().equals(leader))) {
-      waitForMove(leader, "it reaches 0 workers");
+      waitForMove(leader, "workers");
     }
   }
 
@@ -54,7 +54,7 @@ class DegradedCoordinatorIT {
         cluster
             .getProxy()
             .blockTraffic(route -> route.from().equals(leader) && route.to().startsWith("blob"))) {
-      waitForMove(leader, "it reaches 0 blob nodes");
+      waitForMove(leader, "blob nodes");
     }
   }
 
@@ -126,12 +126,11 @@ class DegradedCoordinatorIT {
   }
 
   private void waitForMove(String leader, String reason) {
-    String message = leader + " gave up the leadership: " + reason;
+    String message = leader + " gave up the leadership: .*" + reason + ".*";
     job.waitForStatus(
         message,
         status ->
-            status.getEventsList().stream()
-                .anyMatch(event -> event.getMessage().startsWith(message)));
+            status.getEventsList().stream().anyMatch(event -> event.getMessage().matches(message)));
     job.waitForSavedRows();
   }
 }
