@@ -15,6 +15,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.epochlog</groupId>
       <artifactId>epochlog-client</artifactId>
     </dependency>

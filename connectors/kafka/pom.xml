@@ -12,7 +12,7 @@
   </parent>
 
   <artifactId>epochlog-kafka</artifactId>
-  <description>A source that reads JSON values from a Kafka topic.</description>
+  <description>A source that reads JSON, Avro and Protobuf records from Kafka.</description>
 
   <dependencies>
     <dependency>
@@ -22,6 +22,45 @@
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.avro</groupId>
+      <artifactId>avro</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-java-util</artifactId>
+      <version>${protobuf.version}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>com.google.code.findbugs</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>com.google.errorprone</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <!-- Only its parser of .proto text is used, and no code generator. -->
+    <dependency>
+      <groupId>com.squareup.wire</groupId>
+      <artifactId>wire-schema-jvm</artifactId>
+      <version>7.2.2</version>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>javapoet</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>kotlinpoet-jvm</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>io.epochlog</groupId>
@@ -42,6 +81,7 @@
         <configuration>
           <environmentVariables>
             <KAFKA_TEST_JAAS>org.apache.kafka.common.security.plain.PlainLoginModule required username="loader" password="hunter2secret";</KAFKA_TEST_JAAS>
+            <REGISTRY_TEST_SECRET>hunter2secret</REGISTRY_TEST_SECRET>
           </environmentVariables>
         </configuration>
       </plugin>

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.PostgresServer;
+import io.epochlog.testing.SchemaRegistryServer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class KafkaToPostgresIT {
   @RegisterExtension final TestCluster cluster = new TestCluster();
   @AutoClose private final PostgresServer postgres = PostgresServer.startNew();
+  @AutoClose private final SchemaRegistryServer registry = new SchemaRegistryServer(null);
   private final List<PaymentStream> streams = new ArrayList<>();
 
   KafkaToPostgresIT() throws IOException {}
@@ -36,7 +38,7 @@ class KafkaToPostgresIT {
     try (KafkaCluster kafka =
         KafkaCluster.startNew(
             cluster.getDirectory(), new KafkaCluster.Options(3, List.of(), settings, jvmOptions))) {
-      for (PaymentFormat format : PaymentFormat.listFormats()) {
+      for (PaymentFormat format : PaymentFormat.listFormats(registry)) {
         streams.add(new PaymentStream(kafka, format));
         cluster.submitJob(streams.getLast().formatJob(postgres));
       }

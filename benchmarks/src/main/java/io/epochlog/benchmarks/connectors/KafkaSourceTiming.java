@@ -12,8 +12,10 @@ import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.SourceReader;
 import io.epochlog.client.connector.Split;
+import io.epochlog.connector.text.Conventions;
+import io.epochlog.connector.text.FieldMapping;
+import io.epochlog.connector.text.FieldPath;
 import io.epochlog.connector.text.JsonObjectParser;
-import io.epochlog.connector.text.TimeOptions;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
@@ -123,7 +125,14 @@ final class KafkaSourceTiming {
 
   private Duration readWithConsumer() {
     Stopwatch stopwatch = Stopwatch.createStarted();
-    JsonObjectParser parser = new JsonObjectParser(SCHEMA, TimeOptions.parse(options), "");
+    FieldMapping mapping = FieldMapping.parse(options);
+    JsonObjectParser parser =
+        new JsonObjectParser(
+            SCHEMA,
+            mapping.createTarget(SCHEMA, FieldPath.VALUE_ROOT),
+            mapping.times(),
+            Conventions.NONE,
+            "");
     KafkaConsumer<byte[], byte[]> consumer =
         new KafkaConsumer<>(
             Map.<String, Object>of(

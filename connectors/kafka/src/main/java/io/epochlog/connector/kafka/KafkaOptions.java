@@ -5,6 +5,7 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.Split;
+import io.epochlog.connector.kafka.format.RecordFormat;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -109,6 +110,7 @@ record KafkaOptions(
     if (timeout.toMillis() < 1 || timeout.toHours() >= 1) {
       throw new InvalidOptionException("timeout", "expected at least 1ms and less than 1h");
     }
+    RecordFormat format = RecordFormat.parse(options);
     return new KafkaOptions(
         ClientSettings.parse(options),
         options.getString("topic"),
@@ -118,9 +120,10 @@ record KafkaOptions(
         parseResolvedNumbers(options, START_EPOCHS).stream().map(Long::intValue).toList(),
         options.getEnum("end", End.NEVER),
         parseOffsets(options, END_OFFSETS),
-        options.getEnum("tombstones", Tombstones.ERROR),
+        options.getEnum(
+            "tombstones", format.hasChangeEvents() ? Tombstones.DELETE : Tombstones.ERROR),
         parseCorrectionsDirectory(options),
-        RecordFormat.parse(options),
+        format,
         (int) options.getLong("consumers", 2, 1, 64),
         Math.max(1, options.getByteSize("buffer_size", 16 << 20)),
         timeout,

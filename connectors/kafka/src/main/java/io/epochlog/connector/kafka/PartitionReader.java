@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.Split;
 import io.epochlog.client.connector.SplitError;
+import io.epochlog.connector.kafka.format.DecoderUnavailableException;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.core.row.RowBatch;
 import java.util.concurrent.TimeUnit;

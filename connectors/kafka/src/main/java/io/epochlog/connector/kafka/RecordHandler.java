@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka;
 
+import io.epochlog.connector.kafka.format.DecoderUnavailableException;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.connector.text.JsonObjectParser;
 import io.epochlog.core.id.VnodeRange;

@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka;
 
+import io.epochlog.connector.kafka.format.DecoderUnavailableException;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.row.RowBatch;

@@ -31,7 +31,7 @@ final class TopicSource {
   TopicSource(ConnectorOptions selected, Schema schema, Set<InputRequirement> requirements) {
     this.schema = schema;
     options = KafkaOptions.parse(selected);
-    options.format().checkColumns(schema);
+    options.format().checkJob(schema, requirements);
     guard = new TopicGuard(options, requirements);
     fetchers = Stream.generate(() -> new Fetcher(guard)).limit(options.consumerCount()).toList();
     publishedOffsets = new PublishedOffsets(options);

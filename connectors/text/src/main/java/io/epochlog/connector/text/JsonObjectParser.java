@@ -5,7 +5,6 @@ import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.Schema;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,17 +32,6 @@ public final class JsonObjectParser {
      * @return false if the usual rules apply to this value
      */
     boolean decodeValue(RowBuilder row, int column, byte[] json, int start, int end);
-  }
-
-  /** Creates a parser in which each column takes the field of its own name. */
-  public JsonObjectParser(Schema schema, TimeOptions options, String formatAdvice) {
-    this(
-        schema,
-        new FieldMapping(Map.of(), List.of(), false, options)
-            .createTarget(schema, FieldPath.VALUE_ROOT),
-        options,
-        Conventions.NONE,
-        formatAdvice);
   }
 
   /** Creates a parser that adds {@code formatAdvice} to the error for a malformed record. */

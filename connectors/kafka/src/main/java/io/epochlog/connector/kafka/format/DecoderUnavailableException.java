@@ -1,4 +1,4 @@
-package io.epochlog.connector.kafka;
+package io.epochlog.connector.kafka.format;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A record cannot be decoded now, through no fault of its own, as while its schema is being
  * fetched. It is converted again later, and is never skipped or made a dead letter.
  */
-final class DecoderUnavailableException extends RuntimeException {
+public final class DecoderUnavailableException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
   private final transient CompletableFuture<?> retrySignal;
@@ -25,12 +25,13 @@ final class DecoderUnavailableException extends RuntimeException {
     this.retrySignal = retrySignal;
   }
 
-  void runAtRetry(Runnable listener) {
+  /** Runs {@code listener} when the record is to be converted again. */
+  public void runAtRetry(Runnable listener) {
     var _ = retrySignal.whenComplete((_, _) -> listener.run());
   }
 
   /** Blocks until the retry, or throws {@link UncheckedIOException} if an attempt has failed. */
-  void waitForRetry() {
+  public void waitForRetry() {
     if (getMessage() != null) {
       throw new UncheckedIOException(getMessage(), new IOException(getMessage()));
     }

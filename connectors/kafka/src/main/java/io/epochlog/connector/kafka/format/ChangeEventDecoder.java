@@ -1,0 +1,199 @@
+package io.epochlog.connector.kafka.format;
+
+import io.epochlog.connector.text.FieldMapping;
+import io.epochlog.connector.text.FieldPath;
+import io.epochlog.connector.text.FieldTarget;
+import io.epochlog.connector.text.InputException;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.InvalidValueException;
+import io.epochlog.core.row.Operation;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.row.RowBuilder;
+import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.ColumnType;
+import io.epochlog.core.schema.Schema;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Converts Debezium's change events in any format. It reads each event twice: for its operation and
+ * old key, and then for the part that the operation needs. Not thread-safe.
+ */
+final class ChangeEventDecoder {
+  private static final byte[] STRING_CONVERTER_PREFIX = "Struct{".getBytes(StandardCharsets.UTF_8);
+
+  private final DebeziumOptions options;
+  private final MetadataColumns metadata;
+  private final boolean hasSchemaKey;
+  private final int[] keyColumns;
+
+  /** Holds one row of the schema's columns, none of them required, and the operation. */
+  private final RowBatch scratch;
+
+  private final int operationColumn;
+  private final PayloadDecoder summaries;
+  private final PayloadDecoder oldRows;
+  private final PayloadDecoder newRows;
+  private final KeyDecoder recordKeys;
+
+  /** Creates a decoder, for which {@code keyColumns} are the key columns that a row holds. */
+  ChangeEventDecoder(
+      Schema schema, RecordFormat format, MetadataColumns metadata, int[] keyColumns) {
+    this.metadata = metadata;
+    this.keyColumns = keyColumns;
+    options = format.getDebezium();
+    hasSchemaKey = !schema.key().isEmpty();
+    operationColumn = schema.getColumnCount();
+    List<Column> columns = new ArrayList<>(schema.columns());
+    columns.add(new Column(RecordFormat.EVENT_ROOT + ".op", ColumnType.STRING));
+    Schema scratchSchema = new Schema(columns, List.of());
+    scratch = new RowBatch(scratchSchema);
+
+    FieldMapping mapping = format.getMapping();
+    FieldTarget row = mapping.createTarget(schema, FieldPath.VALUE_ROOT);
+    FieldTarget key =
+        mapping.createTarget(schema, FieldPath.VALUE_ROOT, keyColumns, /* ignoresOthers= */ true);
+    summaries =
+        format.createValueDecoder(
+            scratchSchema,
+            selectFields(Map.of("op", new FieldTarget.Leaf(operationColumn), "before", key)));
+    // By default Debezium fills the other required fields of a deleted row with zeros.
+    oldRows = createRowDecoder(schema, format, "before", hasSchemaKey ? key : row);
+    newRows = createRowDecoder(schema, format, "after", row);
+    recordKeys = KeyDecoder.createForValueFields(scratchSchema, format, key, keyColumns);
+  }
+
+  /** Appends the rows of an event, or none if it throws. */
+  void appendRows(SourceRecord record, RowBatch output, VnodeRange vnodes) {
+    int firstRow = output.getRowCount();
+    try {
+      switch (readSummary(record)) {
+        case "r", "c" -> appendRow(record, Operation.INSERT, output, vnodes);
+        case "u" -> appendUpdate(record, output, vnodes);
+        case "d" -> {
+          checkRecordKey(record);
+          appendRow(record, Operation.DELETE, output, vnodes);
+        }
+        case "t" ->
+            throw new InputException(
+                "the source table was truncated, and the event does not list its keys; skip this record, and when the job has caught up delete from each sink the keys that the source table lacks");
+        default ->
+            throw InputException.createMismatch(
+                "a Debezium change event, whose field op is r, c, u, d or t");
+      }
+    } catch (InputException | InvalidValueException e) {
+      output.removeRows(firstRow, output.getRowCount());
+      throw new InputException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Returns whether the key of a tombstone gives the schema's key. */
+  boolean hasRowKey(SourceRecord record) {
+    if (!hasSchemaKey || record.getKeyLength() <= 0) {
+      return false;
+    }
+    int start = record.getKeyStart();
+    if (JsonDecoder.startsWith(
+            record.getData(), start, start + record.getKeyLength(), STRING_CONVERTER_PREFIX)
+        && keyColumns.length > 0) {
+      throw new InputException(
+          "the tombstone's key was written by StringConverter, and cannot be parsed; set tombstones: skip, since delete events name their rows");
+    }
+    return keyColumns.length == 0 || !recordKeys.isStructure(record) || hasKeyColumns(record);
+  }
+
+  private boolean hasKeyColumns(SourceRecord record) {
+    scratch.clear();
+    RowBuilder row = scratch.beginRow();
+    try {
+      recordKeys.decodeKey(row, record);
+    } catch (InputException | InvalidValueException e) {
+      throw new InputException("the record's key: " + e.getMessage());
+    }
+    row.endRow(Operation.INSERT, 0);
+    return hasScratchKey();
+  }
+
+  private boolean hasScratchKey() {
+    return Arrays.stream(keyColumns).noneMatch(column -> scratch.getColumn(column).isNull(0));
+  }
+
+  /** Reads the old key into {@link #scratch}, and returns the operation. */
+  private String readSummary(SourceRecord record) {
+    scratch.clear();
+    RowBuilder row = scratch.beginRow();
+    decodeValue(summaries, row, record);
+    row.endRow(Operation.INSERT, 0);
+    return scratch.getColumn(operationColumn).getString(0);
+  }
+
+  /**
+   * Debezium sends a change of the primary key as a delete and an insert, but a table may have
+   * none.
+   */
+  private void appendUpdate(SourceRecord record, RowBatch output, VnodeRange vnodes) {
+    boolean hasOldKey = hasScratchKey();
+    if (!hasOldKey) {
+      checkRecordKey(record);
+    }
+    int row = output.getRowCount();
+    appendRow(record, Operation.UPDATE_AFTER, output, vnodes);
+    if (hasOldKey
+        && !Arrays.stream(keyColumns)
+            .allMatch(
+                column ->
+                    Objects.deepEquals(
+                        scratch.getColumn(column).getObject(0),
+                        output.getColumn(column).getObject(row)))) {
+      output.removeRows(row, row + 1);
+      appendRow(record, Operation.DELETE, output, vnodes);
+      appendRow(record, Operation.INSERT, output, vnodes);
+    }
+  }
+
+  private void appendRow(
+      SourceRecord record, Operation operation, RowBatch output, VnodeRange vnodes) {
+    RowBuilder row = output.beginRow();
+    decodeValue(operation == Operation.DELETE ? oldRows : newRows, row, record);
+    metadata.setColumns(row, record);
+    row.endRow(operation, vnodes);
+    if (operation != Operation.DELETE) {
+      options.unavailableValues().checkRow(output, output.getRowCount() - 1);
+    }
+  }
+
+  /** By default an event has no old values outside the table's key, so it names no other key. */
+  private void checkRecordKey(SourceRecord record) {
+    if (!options.trustsBefore() && recordKeys.isStructure(record) && !hasKeyColumns(record)) {
+      throw new InputException(
+          "the schema's key is not within the table's key, so the event may not identify its row; set debezium.full_before: true if events hold whole old rows, as with REPLICA IDENTITY FULL");
+    }
+  }
+
+  private static void decodeValue(PayloadDecoder decoder, RowBuilder row, SourceRecord record) {
+    int start = record.getValueStart();
+    decoder.decodePayload(row, record.getData(), start, start + record.getValueLength());
+  }
+
+  private static PayloadDecoder createRowDecoder(
+      Schema schema, RecordFormat format, String fieldName, FieldTarget row) {
+    FieldTarget target = selectFields(Map.of(fieldName, row));
+    int[] columns = format.getMapping().findColumns(schema, RecordFormat.EVENT_ROOT);
+    if (columns.length > 0) {
+      FieldTarget event =
+          format
+              .getMapping()
+              .createTarget(schema, RecordFormat.EVENT_ROOT, columns, /* ignoresOthers= */ true);
+      target = new FieldTarget.Multiple(List.of(target, event));
+    }
+    return format.createValueDecoder(schema, target);
+  }
+
+  private static FieldTarget selectFields(Map<String, FieldTarget> fields) {
+    return new FieldTarget.Container("", fields, Map.of(), /* ignoresOthers= */ true);
+  }
+}

@@ -1,0 +1,130 @@
+package io.epochlog.connector.kafka.format;
+
+import io.epochlog.connector.text.FieldTarget;
+import io.epochlog.connector.text.InputException;
+import io.epochlog.connector.text.JsonObjectParser;
+import io.epochlog.connector.text.JsonText;
+import io.epochlog.core.row.RowBuilder;
+import io.epochlog.core.schema.Schema;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Decodes the output of Kafka Connect's JsonConverter, with or without its schema envelope. */
+final class ConnectJsonDecoder implements PayloadDecoder {
+  private static final int MAX_SCHEMA_BYTES = 1 << 20;
+
+  /** A topic's partitions may be at different versions of the schema. */
+  private static final int MAX_VERSION_COUNT = 4;
+
+  private final Schema schema;
+  private final RecordFormat format;
+  private final FieldTarget target;
+  private final ConnectValues values;
+  private final JsonDecoder schemaless;
+  private final List<Version> versions = new ArrayList<>();
+
+  private record Version(byte[] schemaText, JsonDecoder decoder) {}
+
+  ConnectJsonDecoder(Schema schema, RecordFormat format, FieldTarget target) {
+    this.schema = schema;
+    this.format = format;
+    this.target = target;
+    values = new ConnectValues(schema, format);
+    schemaless = new JsonDecoder(schema, format.getMapping().times(), target);
+    for (int column = 0; column < schema.getColumnCount(); column++) {
+      schemaless.getParser().setDecoder(column, values.findSchemalessDecoder(column));
+    }
+  }
+
+  @Override
+  public void decodePayload(RowBuilder row, byte[] data, int prefixStart, int end) {
+    int start = JsonDecoder.skipPrefix(data, prefixStart, end);
+    int schemaStart = findSchema(data, start, end);
+    JsonDecoder decoder = schemaStart < 0 ? schemaless : getDecoder(data, schemaStart, end);
+    decoder.decodePayload(row, data, start, end);
+  }
+
+  /** Returns the index of the envelope's schema, or -1. A tool may have sorted the two fields. */
+  private static int findSchema(byte[] data, int start, int end) {
+    int payloadStart = JsonText.matchField(data, start, end, '{', "\"payload\"");
+    int schemaStart =
+        payloadStart < 0
+            ? JsonText.matchField(data, start, end, '{', "\"schema\"")
+            : JsonText.matchField(
+                data, JsonText.findValueEnd(data, payloadStart, end), end, ',', "\"schema\"");
+    return schemaStart >= 0 && (data[schemaStart] == '{' || data[schemaStart] == 'n')
+        ? schemaStart
+        : -1;
+  }
+
+  private JsonDecoder getDecoder(byte[] data, int schemaStart, int end) {
+    for (Version version : versions) {
+      if (JsonDecoder.startsWith(data, schemaStart, end, version.schemaText())) {
+        return version.decoder();
+      }
+    }
+    int schemaEnd = JsonText.findValueEnd(data, schemaStart, end);
+    if (schemaEnd - schemaStart > MAX_SCHEMA_BYTES) {
+      throw new InputException(
+          "the envelope's schema exceeds the limit of " + MAX_SCHEMA_BYTES + " bytes");
+    }
+    byte[] schemaText = Arrays.copyOfRange(data, schemaStart, schemaEnd);
+    FieldTarget envelope =
+        new FieldTarget.Container(
+            "",
+            Map.of("schema", FieldTarget.IGNORED, "payload", target),
+            Map.of(),
+            /* ignoresOthers= */ false);
+    JsonDecoder decoder = new JsonDecoder(schema, format.getMapping().times(), envelope);
+    try {
+      assignDecoders(decoder.getParser(), target, JsonMapper.shared().readTree(schemaText));
+    } catch (JacksonException e) {
+      throw new InputException("the envelope's schema is not a Kafka Connect schema");
+    }
+    versions.addFirst(new Version(schemaText, decoder));
+    if (versions.size() > MAX_VERSION_COUNT) {
+      versions.removeLast();
+    }
+    return decoder;
+  }
+
+  /** Columns whose type the envelope does not state are read as if it had no schema. */
+  private void assignDecoders(JsonObjectParser parser, FieldTarget current, JsonNode type) {
+    switch (current) {
+      case FieldTarget.Ignored _ -> {}
+      case FieldTarget.Leaf(int column) ->
+          parser.setDecoder(
+              column,
+              type.isObject()
+                  ? values.findDecoder(
+                      column,
+                      LogicalType.fromConnectName(
+                          type.path("name").asString(""),
+                          type.path("parameters").path("scale").asInt(0)))
+                  : values.findSchemalessDecoder(column));
+      case FieldTarget.Multiple(List<FieldTarget> parts) ->
+          parts.forEach(part -> assignDecoders(parser, part, type));
+      case FieldTarget.Container container -> {
+        container
+            .getElements()
+            .values()
+            .forEach(element -> assignDecoders(parser, element, type.path("items")));
+        container
+            .getFields()
+            .values()
+            .forEach(entry -> assignDecoders(parser, entry, type.path("values")));
+        for (JsonNode field : type.path("fields")) {
+          FieldTarget child = container.findNamedField(field.path("field").asString(""));
+          if (child != null) {
+            assignDecoders(parser, child, field);
+          }
+        }
+      }
+    }
+  }
+}

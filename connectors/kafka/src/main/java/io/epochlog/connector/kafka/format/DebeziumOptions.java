@@ -1,0 +1,47 @@
+package io.epochlog.connector.kafka.format;
+
+import com.google.common.collect.Maps;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.core.text.Suggestions;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the user states about a Debezium connector, because its events do not.
+ *
+ * @param scalesByColumn the scales of base64 decimals in JSON without a schema
+ * @param trustsBefore whether {@code before} holds real values outside the table's key
+ */
+record DebeziumOptions(
+    Map<String, Integer> scalesByColumn,
+    boolean hasDecimalStrings,
+    boolean trustsBefore,
+    UnavailableValues unavailableValues) {
+  private static final String DECIMAL_SCALE = "debezium.decimal_scale";
+
+  static DebeziumOptions parse(ConnectorOptions options) {
+    return new DebeziumOptions(
+        Maps.toMap(
+            options.getMap(DECIMAL_SCALE).keySet(),
+            column -> (int) options.getLong(DECIMAL_SCALE + "." + column, 0, -1000, 1000)),
+        options.getBoolean("debezium.decimal_strings", false),
+        options.getBoolean("debezium.full_before", false),
+        new UnavailableValues(
+            options.getString(
+                "debezium.unavailable_value_placeholder", "__debezium_unavailable_value")));
+  }
+
+  void checkColumns(Schema schema) {
+    List<String> names = schema.columns().stream().map(Column::name).toList();
+    for (String name : scalesByColumn.keySet()) {
+      if (!names.contains(name)) {
+        throw new InvalidOptionException(
+            DECIMAL_SCALE + "." + name,
+            DECIMAL_SCALE + ": " + Suggestions.describeUnknown("column", name, names));
+      }
+    }
+  }
+}

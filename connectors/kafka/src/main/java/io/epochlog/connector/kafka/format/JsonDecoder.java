@@ -1,0 +1,62 @@
+package io.epochlog.connector.kafka.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Utf8;
+import io.epochlog.connector.text.Conventions;
+import io.epochlog.connector.text.FieldTarget;
+import io.epochlog.connector.text.InputException;
+import io.epochlog.connector.text.JsonObjectParser;
+import io.epochlog.connector.text.TimeOptions;
+import io.epochlog.core.row.RowBuilder;
+import io.epochlog.core.schema.Schema;
+import java.util.Arrays;
+
+/** Decodes JSON, which a byte order mark or a schema registry's header may precede. */
+final class JsonDecoder implements PayloadDecoder {
+  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
+
+  private final JsonObjectParser parser;
+
+  JsonDecoder(Schema schema, TimeOptions times, FieldTarget target) {
+    parser =
+        new JsonObjectParser(
+            schema, target, times, Conventions.NONE, "a record holds one whole JSON object");
+  }
+
+  /** Returns the index at which the text of {@code data[start, end)} begins. */
+  static int skipPrefix(byte[] data, int start, int end) {
+    if (RegistryDecoder.hasHeader(data, start, end - 1)
+        && data[start + RegistryDecoder.HEADER_BYTES] == '{') {
+      return start + RegistryDecoder.HEADER_BYTES;
+    }
+    return startsWith(data, start, end, BYTE_ORDER_MARK) ? start + BYTE_ORDER_MARK.length : start;
+  }
+
+  /** Returns whether {@code data[start, end)} begins with {@code prefix}, which is not empty. */
+  static boolean startsWith(byte[] data, int start, int end, byte[] prefix) {
+    return prefix.length <= end - start
+        && data[start] == prefix[0]
+        && Arrays.equals(data, start, start + prefix.length, prefix, 0, prefix.length);
+  }
+
+  JsonObjectParser getParser() {
+    return parser;
+  }
+
+  @Override
+  public void decodePayload(RowBuilder row, byte[] data, int prefixStart, int end) {
+    int start = skipPrefix(data, prefixStart, end);
+    try {
+      if (!parser.parseObject(row, data, start, end)) {
+        throw new InputException("the value is empty; expected a JSON object");
+      }
+    } catch (InputException e) {
+      if ((start < end && data[start] == 0) || !Utf8.isWellFormed(data, start, end - start)) {
+        throw new InputException(
+            "the record is not UTF-8 text; for Avro or Protobuf, set format and schema_registry.url");
+      }
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,15 @@
+package io.epochlog.connector.kafka.format;
+
+import io.epochlog.core.row.RowBuilder;
+
+/** Sets columns from the key or the value of a record. Not thread-safe. */
+interface PayloadDecoder {
+  /**
+   * Decodes {@code data[start, end)} into {@code row}, which the caller ends. It keeps no reference
+   * to {@code data}.
+   *
+   * @throws InputException if the bytes are malformed or do not fit the schema
+   * @throws DecoderUnavailableException if that cannot be decided now
+   */
+  void decodePayload(RowBuilder row, byte[] data, int start, int end);
+}

@@ -1,0 +1,129 @@
+package io.epochlog.connector.kafka.format;
+
+import com.google.common.primitives.Ints;
+import io.epochlog.connector.text.FieldMapping;
+import io.epochlog.connector.text.FieldPath;
+import io.epochlog.connector.text.FieldTarget;
+import io.epochlog.connector.text.InputException;
+import io.epochlog.connector.text.JsonObjectParser;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.InvalidValueException;
+import io.epochlog.core.row.Operation;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.row.RowBuilder;
+import io.epochlog.core.schema.Schema;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts records to rows. Each method throws {@link InputException} if the record is malformed or
+ * does not fit the schema, or {@link DecoderUnavailableException}, and then appends no row. Not
+ * thread-safe.
+ */
+public final class RecordDecoder {
+  private final Schema schema;
+  private final RecordFormat format;
+  private final FieldTarget target;
+  private final MetadataColumns metadata;
+  private final PayloadDecoder values;
+  private final @Nullable ChangeEventDecoder changeEvents;
+
+  /** The key columns that the mapping takes from the value. */
+  private final int[] valueKeyColumns;
+
+  private @Nullable KeyDecoder tombstoneKeys;
+
+  /** Creates a decoder. The format must have passed {@link RecordFormat#checkJob}. */
+  public RecordDecoder(Schema schema, RecordFormat format) {
+    this.schema = schema;
+    this.format = format;
+    FieldMapping mapping = format.getMapping();
+    target = mapping.createTarget(schema, FieldPath.VALUE_ROOT);
+    metadata = new MetadataColumns(schema, format);
+    values = format.createValueDecoder(schema, target);
+    valueKeyColumns =
+        Arrays.stream(mapping.findColumns(schema, FieldPath.VALUE_ROOT))
+            .filter(column -> Ints.contains(schema.getKeyIndexes(), column))
+            .toArray();
+    changeEvents =
+        format.hasChangeEvents()
+            ? new ChangeEventDecoder(schema, format, metadata, valueKeyColumns)
+            : null;
+  }
+
+  /** Appends the row of a record that has a value, or two rows if it changes a row's key. */
+  public void appendValue(SourceRecord record, RowBatch output, VnodeRange vnodes) {
+    checkSize(record.getValueLength());
+    if (changeEvents == null) {
+      int start = record.getValueStart();
+      appendInsert(
+          record, values, record.getData(), start, start + record.getValueLength(), output, vnodes);
+    } else {
+      changeEvents.appendRows(record, output, vnodes);
+    }
+  }
+
+  /** Appends an insert of the plain JSON object {@code json}, in place of the record's value. */
+  public void appendReplacement(
+      SourceRecord record, byte[] json, RowBatch output, VnodeRange vnodes) {
+    checkSize(json.length);
+    appendInsert(
+        record,
+        new JsonDecoder(schema, format.getMapping().times(), target),
+        json,
+        0,
+        json.length,
+        output,
+        vnodes);
+  }
+
+  /** Appends the deletion of a tombstone's key. */
+  public void appendDeletion(SourceRecord record, RowBatch output, VnodeRange vnodes) {
+    if (changeEvents != null && !changeEvents.hasRowKey(record)) {
+      // The delete event that precedes it has deleted the row.
+      return;
+    }
+    if (record.getKeyLength() <= 0) {
+      throw new InputException("the tombstone's key: it is missing, so there is no row to delete");
+    }
+    if (tombstoneKeys == null) {
+      tombstoneKeys = KeyDecoder.createForValueFields(schema, format, target, valueKeyColumns);
+    }
+    RowBuilder row = output.beginRow();
+    try {
+      if (valueKeyColumns.length > 0 || schema.key().isEmpty()) {
+        tombstoneKeys.decodeKey(row, record);
+      }
+      metadata.setColumns(row, record);
+      row.endRow(Operation.DELETE, vnodes);
+    } catch (InputException | InvalidValueException e) {
+      throw new InputException("the tombstone's key: " + e.getMessage());
+    }
+  }
+
+  private void appendInsert(
+      SourceRecord record,
+      PayloadDecoder decoder,
+      byte[] data,
+      int start,
+      int end,
+      RowBatch output,
+      VnodeRange vnodes) {
+    RowBuilder row = output.beginRow();
+    try {
+      decoder.decodePayload(row, data, start, end);
+      metadata.setColumns(row, record);
+      row.endRow(Operation.INSERT, vnodes);
+    } catch (InvalidValueException e) {
+      throw new InputException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static void checkSize(int valueBytes) {
+    if (valueBytes > JsonObjectParser.MAX_TEXT_BYTES) {
+      throw new InputException(
+          "the record has %d bytes; the limit is %d"
+              .formatted(valueBytes, JsonObjectParser.MAX_TEXT_BYTES));
+    }
+  }
+}

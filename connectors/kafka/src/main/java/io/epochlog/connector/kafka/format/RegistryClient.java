@@ -1,0 +1,169 @@
+package io.epochlog.connector.kafka.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import io.epochlog.connector.text.InputException;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.security.GeneralSecurityException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Fetches one schema and its references through the REST API of Confluent's Schema Registry. */
+final class RegistryClient {
+  private static final int SCHEMA_NOT_FOUND = 40403;
+  private static final int MAX_TOTAL_BYTES = 8 << 20;
+  private static final int MAX_REFERENCE_COUNT = 500;
+
+  private final RegistryOptions options;
+  private final HttpClient http;
+  private final URI url;
+  private final Set<String> requestedNames = new HashSet<>();
+  private final SequencedMap<String, String> references = new LinkedHashMap<>();
+  private long remainingBytes = MAX_TOTAL_BYTES;
+
+  /** Every registry has answered that it has no schema with an id. */
+  static final class UnknownIdException extends IOException {
+    private static final long serialVersionUID = 1L;
+  }
+
+  private RegistryClient(RegistryOptions options, HttpClient http, URI url) {
+    this.options = options;
+    this.http = http;
+    this.url = url;
+  }
+
+  /**
+   * Asks each URL in turn, and blocks meanwhile.
+   *
+   * @throws InputException if the schema cannot be parsed
+   */
+  static WriterSchema fetchSchema(RegistryOptions options, int id)
+      throws IOException, GeneralSecurityException, InterruptedException {
+    HttpClient http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .followRedirects(HttpClient.Redirect.NEVER)
+            .sslContext(options.createTlsContext())
+            .build();
+    try {
+      IOException failure = new UnknownIdException();
+      for (URI url : options.urls()) {
+        try {
+          return new RegistryClient(options, http, url).fetchById(id);
+        } catch (UnknownIdException _) {
+          // Another instance may be ahead of this one.
+        } catch (IOException e) {
+          failure = new IOException(url + ": " + e.getMessage(), e);
+        }
+      }
+      throw failure;
+    } finally {
+      http.shutdownNow();
+    }
+  }
+
+  private WriterSchema fetchById(int id) throws IOException, InterruptedException {
+    JsonNode document = fetchWithReferences("/schemas/ids/" + id);
+    try {
+      return WriterSchema.parse(
+          document.path("schemaType").stringValue("AVRO"),
+          document.path("schema").asString(),
+          references);
+    } catch (RuntimeException | StackOverflowError e) {
+      throw new InputException(
+          "cannot parse schema %d of the registry: %s"
+              .formatted(id, Ascii.truncate(String.valueOf(e.getMessage()), 300, "...")));
+    }
+  }
+
+  private JsonNode fetchWithReferences(String path) throws IOException, InterruptedException {
+    JsonNode document = fetchDocument(path);
+    for (JsonNode reference : document.path("references")) {
+      String name = reference.path("name").asString("");
+      if (requestedNames.add(name)) {
+        if (requestedNames.size() > MAX_REFERENCE_COUNT) {
+          throw new IOException(
+              "the schema exceeds the limit of " + MAX_REFERENCE_COUNT + " references");
+        }
+        String subject =
+            URLEncoder.encode(reference.path("subject").asString(""), UTF_8).replace("+", "%20");
+        // Old records may need a version that has been soft-deleted since.
+        JsonNode referenced =
+            fetchWithReferences(
+                "/subjects/"
+                    + subject
+                    + "/versions/"
+                    + reference.path("version").asInt(-1)
+                    + "?deleted=true");
+        references.put(name, referenced.path("schema").asString());
+      }
+    }
+    return document;
+  }
+
+  private JsonNode fetchDocument(String path) throws IOException, InterruptedException {
+    HttpResponse<byte[]> response = sendRequest(path);
+    remainingBytes -= response.body().length;
+    JsonNode document;
+    try {
+      document = JsonMapper.shared().readTree(response.body());
+    } catch (JacksonException e) {
+      document = JsonMapper.shared().missingNode();
+    }
+    int status = response.statusCode();
+    if (status == 200 && document.path("schema").isString()) {
+      return document;
+    }
+    // Any other 404 may come from a proxy or a wrong URL.
+    if (status == 404
+        && requestedNames.isEmpty()
+        && document.path("error_code").asInt(0) == SCHEMA_NOT_FOUND) {
+      throw new UnknownIdException();
+    }
+    throw new IOException(
+        "HTTP status %d without a schema; check %s"
+            .formatted(
+                status,
+                status == 401 || status == 403
+                    ? "the credentials"
+                    : "the registry and " + RegistryOptions.URL));
+  }
+
+  private HttpResponse<byte[]> sendRequest(String path) throws IOException, InterruptedException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(url + path))
+            .header("Accept", "application/vnd.schemaregistry.v1+json, application/json");
+    options.findAuthorization().ifPresent(value -> request.header("Authorization", value));
+    try {
+      // A request's own timeout does not cover the response's body.
+      return http.sendAsync(
+              request.build(),
+              HttpResponse.BodyHandlers.limiting(
+                  HttpResponse.BodyHandlers.ofByteArray(), remainingBytes))
+          .get(options.timeout().toMillis(), TimeUnit.MILLISECONDS);
+    } catch (TimeoutException e) {
+      throw new IOException("no response within " + options.timeout().toMillis() + " ms", e);
+    } catch (ExecutionException e) {
+      throw new IOException(
+          e.getCause() instanceof ConnectException
+              ? "cannot connect"
+              : String.valueOf(e.getCause()),
+          e);
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package io.epochlog.connector.kafka.format;
+
+import java.util.List;
+import org.apache.kafka.common.header.Header;
+
+/** The parts of one record. Its key and its value are ranges of {@link #getData}. */
+public interface SourceRecord {
+  byte[] getData();
+
+  int getKeyStart();
+
+  /** Returns a negative number if the key is null. */
+  int getKeyLength();
+
+  int getValueStart();
+
+  /** Returns a negative number for a tombstone. */
+  int getValueLength();
+
+  String getTopic();
+
+  int getPartition();
+
+  long getOffset();
+
+  /** Returns a negative number if the record has no timestamp. */
+  long getTimestampMillis();
+
+  List<Header> getHeaders();
+}

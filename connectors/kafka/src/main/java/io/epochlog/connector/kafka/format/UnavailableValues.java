@@ -1,0 +1,63 @@
+package io.epochlog.connector.kafka.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.epochlog.connector.text.InputException;
+import io.epochlog.core.row.ColumnVector;
+import io.epochlog.core.row.RowBatch;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * Recognizes the placeholder that Debezium writes for a large value that an update did not change,
+ * which PostgreSQL leaves out of its log. Storing it would overwrite the real value.
+ */
+final class UnavailableValues {
+  private final byte[] placeholder;
+
+  /** The placeholder of each array type and of hstore, as a json column receives it. */
+  private final List<byte[]> jsonPlaceholders;
+
+  UnavailableValues(String text) {
+    placeholder = text.getBytes(UTF_8);
+    jsonPlaceholders =
+        Stream.of(
+                "[\"" + text + "\"]",
+                "[\"" + Base64.getEncoder().encodeToString(placeholder) + "\"]",
+                "[\"" + UUID.nameUUIDFromBytes(placeholder) + "\"]",
+                Arrays.toString(placeholder).replace(" ", ""),
+                "{\"" + text + "\":\"" + text + "\"}",
+                "\"" + text + "\"")
+            .map(json -> json.getBytes(UTF_8))
+            .toList();
+  }
+
+  /** Throws if {@code data[start, end)} is a placeholder. */
+  void checkValue(byte[] data, int start, int end) {
+    boolean isPlaceholder = Arrays.equals(data, start, end, placeholder, 0, placeholder.length);
+    for (byte[] json : jsonPlaceholders) {
+      isPlaceholder |= Arrays.equals(data, start, end, json, 0, json.length);
+    }
+    if (isPlaceholder) {
+      throw new InputException(
+          "the event lacks this unchanged TOAST value; for later events, set REPLICA IDENTITY FULL on the table or enable Debezium's reselect post processor");
+    }
+  }
+
+  /** Throws if a value of {@code row} is a placeholder. */
+  void checkRow(RowBatch rows, int row) {
+    for (int index = 0; index < rows.getSchema().getColumnCount(); index++) {
+      ColumnVector column = rows.getColumn(index);
+      try {
+        if (column.getLaneCount() == 0 && !column.isNull(row)) {
+          checkValue(column.getData(), column.getOffsets()[row], column.getOffsets()[row + 1]);
+        }
+      } catch (InputException e) {
+        throw e.addField(column.getDefinition());
+      }
+    }
+  }
+}
