@@ -28,6 +28,16 @@ import org.jspecify.annotations.Nullable;
 final class IncrementWriter implements RowWriter {
   private static final String OUT_OF_RANGE_STATE = "22003";
 
+  /**
+   * The planner expects a tenth of the rows from a limit that it cannot evaluate. It then looks the
+   * keys up in the index, where it would otherwise scan a large table in every statement.
+   */
+  private static final String UNKNOWN_LIMIT = " LIMIT (SELECT NULL::bigint)";
+
+  /** It holds only if each key is in the target at most once, which child tables do not ensure. */
+  private static final String HAS_NEW_KEYS_SQL =
+      "(SELECT count(*) FROM epochlog_change) > (SELECT count(*) FROM epochlog_updated)";
+
   private final Connection connection;
   private final KeyedTarget target;
   private final SqlSinkOptions options;
@@ -35,6 +45,7 @@ final class IncrementWriter implements RowWriter {
   private final List<ColumnMapping> keyColumns;
   private final List<ColumnMapping> sumColumns;
   private final StagingTable staging;
+  private final TableGuard guard;
   private final BooleanSupplier isPlainTable;
   private final Merge generalMerge;
   private @Nullable Merge directMerge;
@@ -52,8 +63,10 @@ final class IncrementWriter implements RowWriter {
    *
    * @param isPlainTable see {@link TransactionPrologue#isPlainTable}
    */
-  IncrementWriter(KeyedTarget target, SqlSinkOptions options, BooleanSupplier isPlainTable)
+  IncrementWriter(
+      KeyedTarget target, SqlSinkOptions options, TableGuard guard, BooleanSupplier isPlainTable)
       throws SQLException, SinkException {
+    this.guard = guard;
     this.connection = target.connection();
     this.target = target;
     this.options = options;
@@ -65,12 +78,18 @@ final class IncrementWriter implements RowWriter {
       verifySumType(column, target.getType(column));
     }
     staging = target.createStagingTable("epochlog_staging", columns);
-    generalMerge = new Merge(this::buildIncrementSql);
+    generalMerge =
+        new Merge(hasRetractions -> buildIncrementSql(buildDeltaQuery(hasRetractions), "true"));
     directMerge =
         new Merge(hasRetractions -> buildDirectIncrementSql(buildDeltaQuery(hasRetractions)));
     String changesQuery =
-        "SELECT %s FROM %s".formatted(ColumnMapping.joinNames(columns), staging.getName());
-    unreducedMerge = new Merge(_ -> buildDirectIncrementSql(changesQuery));
+        "SELECT %s FROM %s ORDER BY %s"
+            .formatted(
+                ColumnMapping.joinNames(columns),
+                staging.getName(),
+                ColumnMapping.joinNames(keyColumns));
+    unreducedMerge =
+        new Merge(_ -> buildIncrementSql(changesQuery + UNKNOWN_LIMIT, HAS_NEW_KEYS_SQL));
     // On the empty staging table, this fails the claim if a privilege is missing.
     Statements.executeSql(connection, generalMerge.changesSql());
   }
@@ -88,11 +107,15 @@ final class IncrementWriter implements RowWriter {
   @Override
   public void writeRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
     // A faster merge that fails where a slower one succeeds is likely to fail again.
-    if (rows.isCombined() && tryMergeRows(unreducedMerge, rows, rowIndexes)) {
+    if (rows.isCombined()
+        && !guard.hasChildTables()
+        && tryMergeRows(unreducedMerge, rows, rowIndexes)) {
       return;
     }
-    if (!tryMergeRows(directMerge, rows, rowIndexes)) {
-      mergeRows(generalMerge, rows, rowIndexes);
+    if (!isPlainTable.getAsBoolean() || !tryMergeRows(directMerge, rows, rowIndexes)) {
+      if (!mergeRows(generalMerge, rows, rowIndexes) && options.verifiesWrites()) {
+        throw RejectedRowException.createUnapplied("a trigger has skipped it by returning null");
+      }
       directMerge = null;
     }
     unreducedMerge = rows.isCombined() ? null : unreducedMerge;
@@ -101,22 +124,24 @@ final class IncrementWriter implements RowWriter {
   /** Returns false, with no effect, if {@code merge} does not apply or the table refuses it. */
   private boolean tryMergeRows(@Nullable Merge merge, RowBuffer rows, int[] rowIndexes)
       throws SQLException {
-    if (merge == null || !isPlainTable.getAsBoolean()) {
+    if (merge == null) {
       return false;
     }
     try {
-      mergeRows(merge, rows, rowIndexes);
-      return true;
+      if (mergeRows(merge, rows, rowIndexes)) {
+        return true;
+      }
     } catch (SQLException e) {
       if (!PostgresSession.hasRowErrorState(e)) {
         throw e;
       }
-      Statements.executeSql(connection, "ROLLBACK TO " + SqlSession.ROWS_SAVEPOINT);
-      return false;
     }
+    Statements.executeSql(connection, "ROLLBACK TO " + SqlSession.ROWS_SAVEPOINT);
+    return false;
   }
 
-  private void mergeRows(Merge merge, RowBuffer rows, int[] rowIndexes) throws SQLException {
+  /** Returns whether every delta was applied. */
+  private boolean mergeRows(Merge merge, RowBuffer rows, int[] rowIndexes) throws SQLException {
     staging.stageRows(rows, rowIndexes);
     boolean hasRetractions = Arrays.stream(rowIndexes).anyMatch(rows::isRetraction);
     String sql = hasRetractions ? merge.changesSql() : merge.insertionsSql();
@@ -125,9 +150,7 @@ final class IncrementWriter implements RowWriter {
       boolean hasSkippedKeys =
           statement.execute(sql + ";" + staging.takeClearSql())
               && Statements.mapRows(statement.getResultSet(), row -> row.getBoolean(1)).getFirst();
-      if (hasSkippedKeys && options.verifiesWrites()) {
-        throw RejectedRowException.createUnapplied("a trigger has skipped it by returning null");
-      }
+      return !hasSkippedKeys;
     } catch (SQLException e) {
       if (OUT_OF_RANGE_STATE.equals(e.getSQLState())) {
         // The server names no column.
@@ -159,30 +182,31 @@ final class IncrementWriter implements RowWriter {
    * Updates the existing keys first, because an insert would check the table's constraints against
    * the delta. The conflict clause covers a key that another reader inserts meanwhile. The join is
    * FULL because that rules out a nested loop, which takes quadratic time. The result is whether a
-   * trigger has skipped a key.
+   * trigger has skipped a key, or {@code deltaQuery} has repeated one.
    */
-  private String buildIncrementSql(boolean hasRetractions) {
+  private String buildIncrementSql(String deltaQuery, String insertCondition) {
     String keyNames = ColumnMapping.joinNames(keyColumns);
     return """
         WITH epochlog_change AS (%2$s),
         epochlog_updated AS (UPDATE %1$s target SET %4$s FROM epochlog_change WHERE %5$s RETURNING %6$s),
         epochlog_inserted AS (INSERT INTO %1$s AS target (%7$s) SELECT epochlog_change.*
           FROM epochlog_change FULL JOIN epochlog_updated target ON %5$s
-          WHERE (%6$s) IS NULL ORDER BY %9$s
+          WHERE (%6$s) IS NULL AND %10$s ORDER BY %9$s
           ON CONFLICT (%3$s) DO UPDATE SET %8$s RETURNING 1)
         SELECT (SELECT count(*) FROM epochlog_change)
           > (SELECT count(*) FROM epochlog_updated) + (SELECT count(*) FROM epochlog_inserted)
         """
         .formatted(
             target.name(),
-            buildDeltaQuery(hasRetractions),
+            deltaQuery,
             keyNames,
             buildAssignments("epochlog_change"),
             target.key().buildMatch(),
             ColumnMapping.joinColumns(keyColumns, "target.%s", ", "),
             ColumnMapping.joinNames(columns),
             buildAssignments("excluded"),
-            ColumnMapping.joinColumns(keyColumns, "epochlog_change.%s", ", "));
+            ColumnMapping.joinColumns(keyColumns, "epochlog_change.%s", ", "),
+            insertCondition);
   }
 
   private String buildDeltaQuery(boolean hasRetractions) {
