@@ -129,7 +129,7 @@ final class VnodeBacklog {
     sealed = null;
     open = null;
     scanned = committed;
-    gapEpoch = committed.epoch();
+    gapEpoch = Math.max(committed.epoch(), stored.epoch().value());
   }
 
   /** Requires an open table that ends with a whole epoch, and no sealed one. */
