@@ -376,7 +376,11 @@ public final class Combiner {
 
   private boolean hasTablesOfEarlierPass() {
     return backlog.listBacklogs(backlog.getVnodes()).stream()
-        .anyMatch(vnode -> vnode.hasTables() && !passes.getVnodes().contains(vnode.getVnode()));
+        .anyMatch(
+            vnode ->
+                vnode.hasTables()
+                    && !vnode.hasGap()
+                    && !passes.getVnodes().contains(vnode.getVnode()));
   }
 
   private long getScannedEpoch() {
