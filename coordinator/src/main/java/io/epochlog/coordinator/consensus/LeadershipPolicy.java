@@ -32,7 +32,12 @@ final class LeadershipPolicy {
   /** Lets the followers measure their processors under load. */
   static final Duration DELAY_CONFIRMATION = Duration.ofSeconds(1);
 
-  /** For this long, the recovery and the compiler take a new leader's processors and network. */
+  private static final int BUSY_CPU_PERCENT = 15;
+
+  /** After this time, a new leader's {@code cpu_percent} shows whether it is busy. */
+  private static final Duration MIN_RECOVERY_DURATION = Duration.ofSeconds(5);
+
+  /** For this long, a new leader that is busy attributes its delays to the recovery. */
   private static final Duration SETTLING_DURATION = Duration.ofSeconds(20);
 
   /** What each percent of a member's own processor load adds to {@link #MIN_DELAY_MILLIS}. */
@@ -146,8 +151,12 @@ final class LeadershipPolicy {
     if (settled && DELAY_FACTOR * sustained.millis() <= inheritedDelayMillis) {
       inheritedDelayMillis = 0;
     }
+    boolean recovering =
+        !settled
+            && (leader.getCpuPercent() >= BUSY_CPU_PERCENT
+                || nowNanos - termStartNanos < MIN_RECOVERY_DURATION.toNanos());
     Optional<LeadershipMove> urgentMove =
-        current.millis() < STALL_MILLIS || (!settled && current.resource() != Resource.DISK)
+        current.millis() < STALL_MILLIS || (recovering && current.resource() != Resource.DISK)
             ? Optional.empty()
             : findFasterMember(
                     current,
@@ -158,7 +167,7 @@ final class LeadershipPolicy {
     Optional<LeadershipMove> plannedMove =
         sustained.millis()
                     < Math.max(getMinDelayMillis(leader), DELAY_FACTOR * inheritedDelayMillis)
-                || (!settled && sustained.resource() != Resource.DISK)
+                || (recovering && sustained.resource() != Resource.DISK)
             ? Optional.empty()
             : findFasterMember(
                     sustained,

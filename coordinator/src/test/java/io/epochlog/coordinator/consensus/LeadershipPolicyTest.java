@@ -30,6 +30,15 @@ class LeadershipPolicyTest {
   }
 
   @Test
+  void keepsBusyLeaderWhoseOwnLoadExplainsItsDelay() {
+    MemberReport.Builder leader =
+        createMember("c0", 0).setCpuDelay(DelaySummary.newBuilder().setSustainedMs(100));
+
+    assertThat(checkDelays(0, leader.setCpuPercent(30).build(), createMember("c1", 19))).isEmpty();
+    assertThat(checkDelays(0, leader.setCpuPercent(5).build(), createMember("c1", 19))).isPresent();
+  }
+
+  @Test
   void attributesDelayThatFollowsLeadershipToLoad() {
     assertThat(checkDelays(200, createMember("c0", 250).build(), createMember("c1", 2))).isEmpty();
     assertThat(checkDelays(200, createMember("c0", 650).build(), createMember("c1", 2)))
