@@ -17,7 +17,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +45,7 @@ final class IncrementWriter implements RowWriter {
   private final List<ColumnMapping> sumColumns;
   private final StagingTable staging;
   private final TableGuard guard;
-  private final BooleanSupplier isPlainTable;
+  private final TransactionPrologue prologue;
   private final Merge generalMerge;
   private @Nullable Merge directMerge;
   private @Nullable Merge unreducedMerge;
@@ -58,19 +57,15 @@ final class IncrementWriter implements RowWriter {
     }
   }
 
-  /**
-   * Creates the staging table.
-   *
-   * @param isPlainTable see {@link TransactionPrologue#isPlainTable}
-   */
+  /** Creates the staging table. */
   IncrementWriter(
-      KeyedTarget target, SqlSinkOptions options, TableGuard guard, BooleanSupplier isPlainTable)
+      KeyedTarget target, SqlSinkOptions options, TableGuard guard, TransactionPrologue prologue)
       throws SQLException, SinkException {
     this.guard = guard;
     this.connection = target.connection();
     this.target = target;
     this.options = options;
-    this.isPlainTable = isPlainTable;
+    this.prologue = prologue;
     columns = target.columns();
     keyColumns = target.keyColumns();
     sumColumns = columns.stream().filter(column -> options.isSummed(column.bufferIndex())).toList();
@@ -107,18 +102,17 @@ final class IncrementWriter implements RowWriter {
   @Override
   public void writeRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
     // A faster merge that fails where a slower one succeeds is likely to fail again.
-    if (rows.isCombined()
-        && !guard.hasChildTables()
-        && tryMergeRows(unreducedMerge, rows, rowIndexes)) {
+    boolean skipsReduction = rows.isCombined() && !guard.hasChildTables() && !prologue.seemsEmpty();
+    if (skipsReduction && tryMergeRows(unreducedMerge, rows, rowIndexes)) {
       return;
     }
-    if (!isPlainTable.getAsBoolean() || !tryMergeRows(directMerge, rows, rowIndexes)) {
+    if (!prologue.isPlainTable() || !tryMergeRows(directMerge, rows, rowIndexes)) {
       if (!mergeRows(generalMerge, rows, rowIndexes) && options.verifiesWrites()) {
         throw RejectedRowException.createUnapplied("a trigger has skipped it by returning null");
       }
       directMerge = null;
     }
-    unreducedMerge = rows.isCombined() ? null : unreducedMerge;
+    unreducedMerge = skipsReduction ? null : unreducedMerge;
   }
 
   /** Returns false, with no effect, if {@code merge} does not apply or the table refuses it. */

@@ -185,7 +185,7 @@ final class PostgresSession implements SqlSession {
     RowWriter writer =
         sqlOptions.mode() == WriteMode.UPSERT
             ? new UpsertWriter(target, sqlOptions, guard)
-            : new IncrementWriter(target, sqlOptions, guard, prologue::isPlainTable);
+            : new IncrementWriter(target, sqlOptions, guard, prologue);
     mergesKeys = sqlOptions.mergesKeys(target.listInexactKeyColumns());
     if (!sqlOptions.needsKeyTable(target.listInexactKeyColumns())) {
       return writer;

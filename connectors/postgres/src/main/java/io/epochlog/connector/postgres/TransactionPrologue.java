@@ -33,7 +33,10 @@ final class TransactionPrologue {
   private final TableName table;
   private final boolean isKeyed;
 
-  /** Selects the target's unique indexes, and whether a column outside the log has a default. */
+  /**
+   * Selects the target's unique indexes, whether a column outside the log has a default, and {@link
+   * #seemsEmpty()}.
+   */
   private final String keyedTableSql;
 
   private final String uniqueIndexIds;
@@ -42,6 +45,7 @@ final class TransactionPrologue {
   private final Map<List<String>, PreparedStatement> statements = new HashMap<>();
 
   private boolean hasDefaults;
+  private boolean seemsEmpty;
 
   /** Must precede the writer's reading of the unique index, so that any later change is noticed. */
   TransactionPrologue(
@@ -60,7 +64,8 @@ final class TransactionPrologue {
         SELECT ARRAY(SELECT indexrelid FROM pg_index
             WHERE indrelid = %1$s AND indisunique AND indisvalid ORDER BY 1)::text,
           EXISTS (SELECT FROM pg_attribute WHERE attrelid = %1$s
-            AND (atthasdef OR attidentity <> '') AND attname NOT IN (%2$s))
+            AND (atthasdef OR attidentity <> '') AND attname NOT IN (%2$s)),
+          (SELECT reltuples >= 0 AND reltuples < relpages FROM pg_class WHERE oid = %1$s)
         """
             .formatted(
                 "(SELECT " + buildRegclass(table) + ")",
@@ -130,12 +135,21 @@ final class TransactionPrologue {
     return guard.isPlainTable() && !hasDefaults;
   }
 
+  /**
+   * Returns whether the planner takes the target's pages for empty, so that a join with it may take
+   * quadratic time.
+   */
+  boolean seemsEmpty() {
+    return seemsEmpty;
+  }
+
   private void verifyKeyedTable(ResultSet row) throws SQLException {
     try (row) {
       if (!row.next() || !row.getString(1).equals(uniqueIndexIds)) {
         throw new SQLTransientException("the unique indexes of table " + table + " have changed");
       }
       hasDefaults = row.getBoolean(2);
+      seemsEmpty = row.getBoolean(3);
     }
   }
 
