@@ -117,7 +117,7 @@ class CombiningEquivalenceIT {
         type.equals("sqlite")
             ? SinkDatabase.createSqlite(directory.resolve("events.db"))
             : new SinkDatabase(List.of(postgres.getUrl()), PostgresServer.USER, null);
-    // The sinks refuse combined increments of inexact keys unless all columns are summed.
+    // Increments of inexact keys are combined only if all columns are summed.
     String valueColumns =
         mode.equals("increment") && keyType.equals("citext") ? NUMERIC_COLUMNS : ALL_COLUMNS;
     Schema schema =

@@ -150,6 +150,22 @@ public abstract class SqlUpsertContract extends SqlSinkContract {
         .containsExactly("2|c|null", "3|a|" + token);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "UNIQUE (name);true",
+        "FOREIGN KEY (extra) REFERENCES events (id);true",
+        "UNIQUE (name, id);false",
+        "UNIQUE (extra);false"
+      })
+  void requiresEveryRowIfAConstraintRelatesKeys(String constraint, boolean expected)
+      throws Exception {
+    executeSql(
+        "CREATE TABLE events (id bigint PRIMARY KEY, name text, extra bigint, " + constraint + ")");
+    assertThat(openDriver(SCHEMA, UPSERT).getConnection().requiresEveryRow()).isEqualTo(expected);
+  }
+
   @Test
   void pairsUpdateWhoseKeyChangesTheSignOfZero() throws Exception {
     executeSql("CREATE TABLE events (id double precision PRIMARY KEY, name text, extra text)");

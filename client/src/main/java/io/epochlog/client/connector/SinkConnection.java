@@ -54,6 +54,15 @@ public interface SinkConnection extends AutoCloseable {
   void writeRows(RowBatch rows) throws SinkException;
 
   /**
+   * Returns whether this table needs every row, although the sink has a {@link
+   * Sink#getCombiningRule rule}. Combined changes reach it vnode by vnode, and rows epoch by epoch.
+   * Called after the claim.
+   */
+  default boolean requiresEveryRow() {
+    return false;
+  }
+
+  /**
    * Adds changes to the open transaction, and opens one if there is none. It is called only if the
    * sink has a {@link Sink#getCombiningRule rule}. A transaction has either changes or rows, and
    * the changes of a vnode arrive in log order.

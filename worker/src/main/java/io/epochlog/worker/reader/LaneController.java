@@ -298,15 +298,18 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
     }
   }
 
-  /**
-   * Whether a sink combines rows is known once it has been created, which precedes its first claim.
-   */
+  /** A sink's rule is known before its first claim, and a claim may withdraw it. */
   private void selectCommitter() {
     Optional<CombiningRule> rule = sink.findCombiningRule();
     if (rule.isPresent()
         && committer instanceof TransactionalCommitter
         && directive != Directive.TERMINATE) {
       committer = new CombiningCommitter(lane, rule.get(), combiners, rateLimiter, this);
+    } else if (rule.isEmpty()
+        && committer instanceof CombiningCommitter
+        && state instanceof AwaitingVerdict) {
+      committer.closeCommitter();
+      committer = new TransactionalCommitter(lane, lane.getCommitInterval(), rateLimiter, this);
     }
   }
 

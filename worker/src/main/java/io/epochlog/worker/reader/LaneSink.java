@@ -74,7 +74,7 @@ final class LaneSink {
     return sink != null;
   }
 
-  /** Returns the sink's rule, once the sink is created. */
+  /** Returns the sink's rule, once the sink is created and unless its table needs every row. */
   Optional<CombiningRule> findCombiningRule() {
     return combiningRule;
   }
@@ -132,6 +132,9 @@ final class LaneSink {
       throw LaneFailure.createStopped(
           "the sink's claim returned %d entries; expected one for each vnode of %s, in order"
               .formatted(progress.size(), lane.vnodes()));
+    }
+    if (connection.requiresEveryRow()) {
+      combiningRule = Optional.empty();
     }
     return new StoreState(Objects.requireNonNull(connection.identifyStore()), progress);
   }

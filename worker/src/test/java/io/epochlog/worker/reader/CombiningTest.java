@@ -128,6 +128,19 @@ class CombiningTest extends LaneFixture {
   }
 
   @Test
+  void stopsCombiningOnceAClaimShowsThatTheTableNeedsEveryRow() {
+    sink.requiringEveryRow = true;
+    sink.refusing = true;
+    startLane();
+    ingestForSeconds(5);
+
+    sink.refusing = false;
+
+    assertDeliveredWithin(10);
+    assertThat(sink.writtenChangeCount).isZero();
+  }
+
+  @Test
   void settlesAtALagIfTheSinkIsSlowerThanTheIngest() {
     sink.changeDuration = Duration.ofMillis(10);
     startLane();

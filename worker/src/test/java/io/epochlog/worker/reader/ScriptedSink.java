@@ -52,6 +52,7 @@ final class ScriptedSink implements Sink {
   int writeCount;
   boolean combining;
   boolean refusingChanges;
+  boolean requiringEveryRow;
   Duration changeDuration = Duration.ZERO;
   long writtenChangeCount;
   boolean canReadProgress = true;
@@ -169,6 +170,11 @@ final class ScriptedSink implements Sink {
       }
       lastEpoch = epoch;
       writtenRowCount += rows.getRowCount();
+    }
+
+    @Override
+    public boolean requiresEveryRow() {
+      return requiringEveryRow;
     }
 
     @Override

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.connector.sql.ColumnMapping;
+import io.epochlog.connector.sql.SqlSession;
 import io.epochlog.connector.sql.SqlSinkOptions;
+import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableName;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -69,6 +71,32 @@ record KeyedTarget(
       }
     }
     return inexactColumns;
+  }
+
+  /**
+   * Implements {@link SqlSession#hasCrossKeyConstraint}. An expression is column 0 of its index.
+   */
+  boolean hasCrossKeyConstraint(SqlSinkOptions options) throws SQLException {
+    String sql =
+        """
+        SELECT EXISTS (SELECT FROM pg_constraint WHERE conrelid = id AND confrelid = id)
+          OR EXISTS (SELECT FROM pg_index WHERE indrelid = id AND (indisunique OR indisexclusion)
+            AND (indkey::int2[] && log_numbers OR indexprs IS NOT NULL)
+            AND (indisexclusion OR NOT (indkey::int2[])[0:indnkeyatts - 1] @> key_numbers))
+        FROM to_regclass(?) id, LATERAL (
+          SELECT array_agg(attnum) AS log_numbers,
+            array_agg(attnum) FILTER (WHERE attname = ANY (?)) AS key_numbers
+          FROM pg_attribute WHERE attrelid = id AND attname = ANY (?)) numbers
+        """;
+    List<ColumnMapping> logColumns = columns.subList(0, options.schema().getColumnCount());
+    return Statements.queryRows(
+            connection,
+            sql,
+            row -> row.getBoolean(1),
+            name.toString(),
+            ColumnMapping.listTargetNames(keyColumns).toArray(String[]::new),
+            ColumnMapping.listTargetNames(logColumns).toArray(String[]::new))
+        .getFirst();
   }
 
   StagingTable createStagingTable(String tableName, List<ColumnMapping> stagedColumns)

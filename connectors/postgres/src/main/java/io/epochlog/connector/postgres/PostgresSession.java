@@ -78,6 +78,7 @@ final class PostgresSession implements SqlSession {
   private @Nullable TransactionPrologue prologue;
   private @Nullable TableGuard guard;
   private boolean mergesKeys;
+  private boolean hasCrossKeyConstraint;
   private boolean hasWrittenRows;
 
   /** Whether lock_timeout ends a deadlock before the server looks for one. */
@@ -186,6 +187,7 @@ final class PostgresSession implements SqlSession {
         sqlOptions.mode() == WriteMode.UPSERT
             ? new UpsertWriter(target, sqlOptions, guard)
             : new IncrementWriter(target, sqlOptions, guard, prologue);
+    hasCrossKeyConstraint = target.hasCrossKeyConstraint(sqlOptions);
     mergesKeys = sqlOptions.mergesKeys(target.listInexactKeyColumns());
     if (!sqlOptions.needsKeyTable(target.listInexactKeyColumns())) {
       return writer;
@@ -209,6 +211,11 @@ final class PostgresSession implements SqlSession {
   @Override
   public boolean mergesKeys() {
     return mergesKeys;
+  }
+
+  @Override
+  public boolean hasCrossKeyConstraint() {
+    return hasCrossKeyConstraint;
   }
 
   @Override

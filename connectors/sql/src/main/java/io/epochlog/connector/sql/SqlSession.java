@@ -50,6 +50,12 @@ public interface SqlSession {
    */
   boolean mergesKeys();
 
+  /**
+   * Returns whether a unique, exclusion or foreign key constraint of that table relates the rows of
+   * different keys.
+   */
+  boolean hasCrossKeyConstraint();
+
   /** Implements {@link SinkConnection#setRecordedStore}. */
   default void setRecordedStore(StoreIdentity store) {}
 

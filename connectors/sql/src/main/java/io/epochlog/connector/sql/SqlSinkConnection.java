@@ -125,12 +125,15 @@ public final class SqlSinkConnection implements SinkConnection {
     }
   }
 
+  /** The changes of two spellings of a key do not show which has a column's later value. */
+  @Override
+  public boolean requiresEveryRow() {
+    return session.hasCrossKeyConstraint()
+        || (session.mergesKeys() && options.hasLatestValueColumn());
+  }
+
   @Override
   public boolean writeChanges(ChangeBatch changes) throws SinkException {
-    if (session.mergesKeys() && options.hasLatestValueColumn()) {
-      // The changes of two spellings do not show which has the later value of such a column.
-      return false;
-    }
     try {
       // The changes take the memory of the buffer.
       buffer.clear(0);

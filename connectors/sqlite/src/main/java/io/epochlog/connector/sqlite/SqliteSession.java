@@ -56,6 +56,7 @@ final class SqliteSession implements SqlSession {
   private @Nullable TableMarkers markers;
   private @Nullable SqliteRowWriter rowWriter;
   private boolean mergesKeys;
+  private boolean hasCrossKeyConstraint;
   private List<TableColumn> targetColumns = List.of();
   private long describedSchemaVersion = Long.MIN_VALUE;
 
@@ -161,6 +162,11 @@ final class SqliteSession implements SqlSession {
     Connection opened = requireNonNull(connection);
     targetTable = SqliteTable.readTable(opened, tables.target());
     markers = new TableMarkers(opened, tables, marksTables);
+    hasCrossKeyConstraint =
+        targetTable.hasCrossKeyConstraint(
+            opened,
+            ColumnMapping.listTargetNames(options.listKeyColumns(columns)),
+            ColumnMapping.listTargetNames(columns.subList(0, options.schema().getColumnCount())));
     rowWriter = new SqliteRowWriter(opened, targetTable, columns, options);
     RowWriter writer =
         options.mode() == WriteMode.APPEND
@@ -197,6 +203,11 @@ final class SqliteSession implements SqlSession {
   @Override
   public boolean mergesKeys() {
     return mergesKeys;
+  }
+
+  @Override
+  public boolean hasCrossKeyConstraint() {
+    return hasCrossKeyConstraint;
   }
 
   @Override

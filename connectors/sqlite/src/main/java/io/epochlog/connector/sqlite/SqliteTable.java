@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -98,6 +99,33 @@ record SqliteTable(
   /** Returns the collation with which the table tells apart the values of each key column. */
   List<String> getKeyCollations(List<ColumnMapping> keyColumns) {
     return getCollations(ColumnMapping.listTargetNames(keyColumns));
+  }
+
+  /** Returns whether a constraint on the log's columns relates the rows of different keys. */
+  boolean hasCrossKeyConstraint(Connection connection, List<String> keyNames, List<String> logNames)
+      throws SQLException {
+    // An empty name stands for an expression, or for a foreign key to the same table.
+    String sql =
+        """
+        SELECT list.seq, coalesce(info.name, '')
+        FROM pragma_index_list(?1) list, pragma_index_info(list.name) info WHERE list."unique"
+        UNION ALL SELECT -1, name FROM pragma_table_info(?1) WHERE pk
+        UNION ALL SELECT -2, '' FROM pragma_foreign_key_list(?1) WHERE "table" = ?1 COLLATE NOCASE
+        """;
+    Map<Integer, Set<String>> namesByConstraint = new HashMap<>();
+    Statements.visitRows(
+        connection,
+        sql,
+        row ->
+            namesByConstraint
+                .computeIfAbsent(row.getInt(1), _ -> new HashSet<>())
+                .add(row.getString(2)),
+        name.name());
+    return namesByConstraint.values().stream()
+        .anyMatch(
+            names ->
+                !names.containsAll(keyNames)
+                    && (names.contains("") || !Collections.disjoint(names, logNames)));
   }
 
   private static List<String> readDefinitions(Connection connection, TableName table, String type)

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
-import io.epochlog.client.connector.ChangeBatch;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.Sink;
@@ -336,11 +335,11 @@ final class SqliteSinkTest extends SqlUpsertContract {
   }
 
   @Test
-  void refusesCombinedLatestValuesOfInexactKeys() throws Exception {
+  void requiresEveryRowForLatestValuesOfInexactKeys() throws Exception {
     executeSql("CREATE TABLE events (id text COLLATE NOCASE PRIMARY KEY, hits integer, name text)");
     Schema schema = createSchema("id string", "hits int64", "name string");
     SinkDriver driver = openDriver(schema, Map.of("mode", "increment"));
-    assertThat(driver.getConnection().writeChanges(new ChangeBatch(schema))).isFalse();
+    assertThat(driver.getConnection().requiresEveryRow()).isTrue();
   }
 
   @Test
