@@ -316,8 +316,9 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
   /** A lane that starts paused may combine rows too. */
   private void createSink() {
     SinkCaller caller = new SinkCaller(lane, sink);
-    state = new Draining(caller);
+    state = new Claiming(caller);
     handleCall(caller, caller.createSink(), _ -> {});
+    disconnectSink();
   }
 
   private void connectSink() {
