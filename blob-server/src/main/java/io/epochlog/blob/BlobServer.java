@@ -69,7 +69,7 @@ public final class BlobServer {
             runtime.createExecutor("blob-append", options.appends().threadCount()),
             monitor);
     probes = new ProbeService(context, runtime.createExecutor("blob-probe", 1), monitor);
-    scheduler = new ReadScheduler(context.loop(), options.reads());
+    scheduler = new ReadScheduler(context.loop(), options.reads(), monitor::measureDiskNanos);
     int readThreadCount =
         options.reads().tailConcurrency() + options.reads().backgroundConcurrency();
     reads =

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,14 +33,20 @@ final class ReadScheduler {
       Supplier<CompletableFuture<ByteBuf>> diskRead,
       CompletableFuture<ByteBuf> result) {}
 
+  /** Slower appends reduce the bytes of historical reads in proportion. */
+  private static final double MAX_UNAFFECTED_APPEND_NANOS = 10e6;
+
   private final EventLoop loop;
+  private final LongSupplier appendNanos;
   private final BlobServerOptions.Reads options;
 
   private final Map<ReadClass, ClassQueue> queues = new EnumMap<>(ReadClass.class);
   private long maxTailWaitNanos;
   private boolean expiryScheduled;
 
-  ReadScheduler(EventLoop loop, BlobServerOptions.Reads options) {
+  /** {@code appendNanos} returns how long the disk now takes for a write with its fsync. */
+  ReadScheduler(EventLoop loop, BlobServerOptions.Reads options, LongSupplier appendNanos) {
+    this.appendNanos = appendNanos;
     this.loop = loop;
     this.options = options;
   }
@@ -82,7 +89,7 @@ final class ReadScheduler {
       tail.startRead();
     }
     ClassQueue next;
-    while ((next = selectBackgroundQueue()) != null && hasBackgroundRoom(next.getNextByteCount())) {
+    while ((next = selectBackgroundQueue()) != null && hasBackgroundRoom(next)) {
       for (ReadClass readClass : BACKGROUND_CLASSES) {
         ClassQueue queue = getQueue(readClass);
         queue.bypassCount += queue.isReady() ? 1 : 0;
@@ -102,7 +109,11 @@ final class ReadScheduler {
     return selected;
   }
 
-  private boolean hasBackgroundRoom(int byteCount) {
+  private boolean hasBackgroundRoom(ClassQueue next) {
+    double slowdown =
+        next.readClass == ReadClass.HISTORICAL
+            ? Math.max(1, appendNanos.getAsLong() / MAX_UNAFFECTED_APPEND_NANOS)
+            : 1;
     int activeCount = 0;
     long activeBytes = 0;
     for (ReadClass readClass : BACKGROUND_CLASSES) {
@@ -111,7 +122,7 @@ final class ReadScheduler {
     }
     return activeCount == 0
         || (activeCount < options.backgroundConcurrency()
-            && activeBytes + byteCount <= options.maxBackgroundBytes());
+            && activeBytes + next.getNextByteCount() <= options.maxBackgroundBytes() / slowdown);
   }
 
   private void scheduleExpiry() {

@@ -182,7 +182,8 @@ class ReadTest {
     ReadScheduler scheduler =
         new ReadScheduler(
             cluster.endpoint.getLoop(),
-            new BlobServerOptions.Reads(2, 2, 1000, 10, Duration.ofMillis(100), 150));
+            new BlobServerOptions.Reads(2, 2, 1000, 10, Duration.ofMillis(100), 150),
+            () -> 0);
     ByteBuf unsent = scheduleRead(scheduler, ReadClass.HISTORICAL).join();
 
     assertFailure(scheduleRead(scheduler, ReadClass.HISTORICAL), ErrorCode.OVERLOADED);

@@ -14,6 +14,7 @@ import io.epochlog.rpc.proto.PollWriterResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.WriterAssignment;
+import io.epochlog.worker.reader.stream.CutSchedule;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -68,6 +69,7 @@ final class BarrierWriter implements AutoCloseable {
   private final GuardedLoop loop;
   private final CutWriter cuts;
   private final EarlyFlushTimer earlyFlush;
+  private final CutSchedule.Entry schedule;
   private final AtomicBoolean statusCheckScheduled = new AtomicBoolean();
   private @Nullable InputStatus sentStatus;
   private long announcedEpoch;
@@ -75,7 +77,12 @@ final class BarrierWriter implements AutoCloseable {
   private boolean saturated;
 
   /** Creates a writer that calls {@code listener} only from later tasks of the loop. */
-  BarrierWriter(WriterContext context, WriterAssignment assignment, Listener listener) {
+  BarrierWriter(
+      WriterContext context,
+      WriterAssignment assignment,
+      CutSchedule.Entry schedule,
+      Listener listener) {
+    this.schedule = schedule;
 
     this.assignment = assignment;
     this.listener = listener;
@@ -120,6 +127,7 @@ final class BarrierWriter implements AutoCloseable {
   @Override
   public void close() {
     session.close();
+    schedule.close();
   }
 
   private void checkInputStatus() {
@@ -141,11 +149,19 @@ final class BarrierWriter implements AutoCloseable {
         delay,
         () -> {
           startBarrier();
-          earlyFlush.announceBarrier(Duration.ofNanos(nextBarrierNanos - loop.getNanoTime()));
+          announceBarrier(Duration.ofNanos(nextBarrierNanos - loop.getNanoTime()));
         });
   }
 
+  private void announceBarrier(Duration delay) {
+    earlyFlush.announceBarrier(delay);
+    if (delay.isPositive()) {
+      schedule.announceBarrier(loop.getNanoTime() + delay.toNanos());
+    }
+  }
+
   private void startBarrier() {
+    schedule.startCut(loop.getNanoTime());
     barrierEpoch = announcedEpoch;
     earlyFlush.recordBarrier();
     saturated = listener.handleBarrier(barrierEpoch);
@@ -210,13 +226,14 @@ final class BarrierWriter implements AutoCloseable {
       }
       listener.setRowRate(response.getRowsPerSecond());
       if (barrierEpoch == announcedEpoch) {
-        earlyFlush.announceBarrier(Duration.ofMillis(response.getNextBarrierInMs()));
+        announceBarrier(Duration.ofMillis(response.getNextBarrierInMs()));
       }
     }
 
     @Override
     public void handleDurableCut(ReportPhaseRequest.Builder report) {
       sendReport(report.setSaturated(saturated));
+      schedule.finishCut();
     }
 
     @Override
@@ -237,6 +254,7 @@ final class BarrierWriter implements AutoCloseable {
         LOG.warn(
             "{}: the coordinator refused a request: {}", describeWriter(), refusal.getMessage());
       }
+      schedule.close();
       listener.handleFenced();
     }
   }

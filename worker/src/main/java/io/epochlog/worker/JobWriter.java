@@ -10,6 +10,7 @@ import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SplitState;
 import io.epochlog.rpc.proto.WriterAssignment;
+import io.epochlog.worker.reader.stream.CutSchedule;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -50,13 +51,14 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
       WriterContext context,
       JobResources resources,
       WriterAssignment assignment,
-      SourceOptions options) {
+      SourceOptions options,
+      CutSchedule cuts) {
     this.context = context;
     this.resources = resources;
     this.assignment = assignment;
     this.options = options;
     loop = context.createGuardedLoop();
-    writer = new BarrierWriter(context, assignment, this);
+    writer = new BarrierWriter(context, assignment, cuts.addWriter(), this);
     actors = createActors(writer.getCuts().getActors(), assignment.getSplitsList());
     String jobName = assignment.getJob().getName();
     scheduler =

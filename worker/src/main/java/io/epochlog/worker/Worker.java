@@ -18,6 +18,7 @@ import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.worker.probe.ProbeRunner;
 import io.epochlog.worker.reader.ReaderHost;
+import io.epochlog.worker.reader.stream.CutSchedule;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +61,7 @@ public final class Worker {
     CoordinatorClient writeClient =
         clientFactory.apply(writeEndpoint, CoordinatorClient.Options.FOLLOWER);
     controlClient.addFollower(writeClient);
+    CutSchedule cuts = new CutSchedule();
     BiFunction<Endpoint, CoordinatorClient, WriterHost> hostFactory =
         (endpoint, client) ->
             new WriterHost(
@@ -73,7 +75,8 @@ public final class Worker {
                     options.uploads(),
                     this::handleFailure),
                 connectors,
-                options);
+                options,
+                cuts);
     writeLoop = new GuardedLoop(writeEndpoint.getLoop(), this::handleFailure);
     writers = hostFactory.apply(writeEndpoint, writeClient);
     warmUp =
@@ -92,6 +95,7 @@ public final class Worker {
             identity,
             options.readers(),
             connectors,
+            cuts,
             this::handleFailure);
     PollAssignmentsRequest registration =
         PollAssignmentsRequest.newBuilder()

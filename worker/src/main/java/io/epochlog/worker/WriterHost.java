@@ -10,6 +10,7 @@ import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.WriterAssignment;
+import io.epochlog.worker.reader.stream.CutSchedule;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,6 +26,7 @@ final class WriterHost {
   private final WriterContext context;
   private final ConnectorRegistry connectors;
   private final SourceOptions options;
+  private final CutSchedule cuts;
   private final ConnectorThreads threads;
   private final MemoryPool sourceMemory;
   private final MemoryPool pollMemory;
@@ -36,7 +38,9 @@ final class WriterHost {
       NodeRuntime runtime,
       WriterContext context,
       ConnectorRegistry connectors,
-      WorkerOptions options) {
+      WorkerOptions options,
+      CutSchedule cuts) {
+    this.cuts = cuts;
     this.runtime = runtime;
     this.context = context;
     this.connectors = connectors;
@@ -75,7 +79,7 @@ final class WriterHost {
             ? previous.getResources()
             : new JobResources(
                 logId, runtime, threads, sourceMemory.openAccount(), pollMemory.openAccount());
-    JobWriter writer = new JobWriter(context, resources, assignment, options);
+    JobWriter writer = new JobWriter(context, resources, assignment, options, cuts);
     if (reusable != null && threads.findRefusal(logId).isEmpty()) {
       writer.startPolling(reusable);
     } else {

@@ -4,7 +4,6 @@ import static io.epochlog.coordinator.state.Refusals.createError;
 
 import io.epochlog.coordinator.blobs.BlobService;
 import io.epochlog.coordinator.proto.Command;
-import io.epochlog.coordinator.read.ReadBudgetScheduler;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.LongPolls;
@@ -38,7 +37,7 @@ final class ClusterController {
   private final WorkerRegistry workers;
   private final BlobService blobs;
   private final HealthController health;
-  private final ReadBudgetScheduler readBudget;
+
   private final LongPolls assignmentPolls;
   private final SortedMap<String, JobController> jobsByLogId = new TreeMap<>();
   private long announcedVersion;
@@ -52,7 +51,6 @@ final class ClusterController {
     workers = new WorkerRegistry(term, backgroundCommands);
     blobs = new BlobService(term, backgroundCommands);
     health = new HealthController(term, workers, blobs.getNodes(), jobsByLogId.values());
-    readBudget = new ReadBudgetScheduler(term, blobs.getNodes(), this::getNanosUntilBarrier);
     assignmentPolls =
         new LongPolls(
             term.getLoop(),
@@ -89,7 +87,6 @@ final class ClusterController {
     removeDroppedJobs();
     blobs.getDisks().updateBudget(this::getJob);
     term.getState().getLogs().forEach(log -> getJob(log).advanceState());
-    advanceReadBudget();
     assignmentPolls.releaseExpired();
     flushBackgroundCommands();
   }
@@ -108,9 +105,7 @@ final class ClusterController {
   }
 
   private void advanceReadBudget() {
-    readBudget.advanceState(
-        log ->
-            findJob(log.getId().toString()).map(JobController::getSavedBytesPerSecond).orElse(0.0));
+    jobsByLogId.values().forEach(job -> job.getReadBudget().advanceState());
   }
 
   private void flushBackgroundCommands() {
@@ -130,7 +125,7 @@ final class ClusterController {
 
   void stop() {
     jobsByLogId.values().forEach(JobController::stop);
-    readBudget.stop();
+
     assignmentPolls.failAll();
     backgroundCommands.flushCommands();
   }
@@ -182,7 +177,7 @@ final class ClusterController {
   JobController getJob(LogState log) {
     return jobsByLogId.computeIfAbsent(
         log.getId().toString(),
-        _ -> new JobController(term, log, workers, blobs, backgroundCommands, readBudget));
+        _ -> new JobController(term, log, workers, blobs, backgroundCommands));
   }
 
   WorkerRegistry getWorkers() {
@@ -191,10 +186,6 @@ final class ClusterController {
 
   BlobService getBlobs() {
     return blobs;
-  }
-
-  ReadBudgetScheduler getReadBudget() {
-    return readBudget;
   }
 
   private long getNanosUntilBarrier() {

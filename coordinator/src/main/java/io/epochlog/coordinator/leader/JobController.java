@@ -59,19 +59,17 @@ final class JobController implements DiskController.Job {
       LogState log,
       WorkerRegistry workers,
       BlobService blobs,
-      CommandQueue backgroundCommands,
-      ReadBudgetScheduler readBudget) {
+      CommandQueue backgroundCommands) {
     this.term = term;
     this.log = log;
     this.workers = workers;
     splits = new SplitStatusTable(log);
     this.backgroundCommands = backgroundCommands;
-    this.readBudget = readBudget;
+    readBudget = new ReadBudgetScheduler(term, log);
     LogLocator logLocator = new LogLocator(term, log, blobs.getNodes());
     locator = logLocator;
     CheckpointListener listener =
         (checkpointed, latency) -> {
-          readBudget.recordCheckpoint(checkpointed, latency);
           logLocator.announceCheckpoint();
           sinksById.values().forEach(entry -> entry.readers().advanceCommits());
         };
@@ -83,6 +81,7 @@ final class JobController implements DiskController.Job {
     writers.advanceState();
     externalWriters.advanceState();
     locator.advanceState();
+    readBudget.advanceState();
     sinksById.forEach(
         (sinkId, entry) -> {
           if (log.findSink(sinkId) == null) {
@@ -107,6 +106,7 @@ final class JobController implements DiskController.Job {
     writers.stop();
     externalWriters.stop();
     locator.stop();
+    readBudget.stop();
     sinksById.values().forEach(entry -> entry.readers().stop());
   }
 
@@ -202,6 +202,10 @@ final class JobController implements DiskController.Job {
 
   ExternalController getExternalWriters() {
     return externalWriters;
+  }
+
+  ReadBudgetScheduler getReadBudget() {
+    return readBudget;
   }
 
   LogLocator getLocator() {

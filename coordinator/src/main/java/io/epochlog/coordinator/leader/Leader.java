@@ -4,6 +4,7 @@ import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.math.LongMath;
 import io.epochlog.coordinator.phase.RejectionReason;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.read.ReaderController;
@@ -276,8 +277,9 @@ public final class Leader {
       AcquireReadBudgetRequest request) {
     getReaders(request.getLane()).getLaneRange(request.getLane());
     return cluster
+        .getJob(request.getLane().getLogId())
         .getReadBudget()
-        .acquireBudget(cluster.getJob(request.getLane().getLogId()).getLog(), request)
+        .acquireBudget(request)
         .thenApply(bytes -> AcquireReadBudgetResponse.newBuilder().setGrantedBytes(bytes).build());
   }
 
@@ -320,7 +322,10 @@ public final class Leader {
     GetStatusResponse.Builder status =
         GetStatusResponse.newBuilder()
             .setLeader(self.value())
-            .setHistoricalReadBudget(cluster.getReadBudget().getBytesPerSecond())
+            .setHistoricalReadBudget(
+                term.getState().getLogs().stream()
+                    .mapToLong(log -> log.getSpec().getHistoricalReadLimit())
+                    .reduce(0, LongMath::saturatedAdd))
             .addAllNodes(nodeStatuses.describeNodes())
             .addAllEvents(term.getEvents());
     cluster.getBlobs().describeBlobs(status);

@@ -1,7 +1,11 @@
 package io.epochlog.coordinator.plan;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import com.google.common.math.Quantiles;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.WorkerIdentity;
@@ -49,6 +53,14 @@ public final class CatchUpBalancer {
    */
   private static final double MIN_ISOLATION_SECONDS = 4;
 
+  /**
+   * For this many rounds after a worker's lanes change, their rates still reflect the former ones.
+   */
+  private static final int SETTLING_ROUND_COUNT = 6;
+
+  /** A shorter catch-up, as after a fault of the writers, is left alone. */
+  private static final double MIN_CATCH_UP_SECONDS = 5;
+
   private static final int MAX_STEP_COUNT = 256;
 
   /**
@@ -58,7 +70,14 @@ public final class CatchUpBalancer {
    * @param rowsPerSecond 0 if that is not known
    */
   public record MeasuredLane(
-      PlannedLane lane, double remainingRows, double rowsPerSecond, boolean movable) {}
+      PlannedLane lane, double remainingRows, double rowsPerSecond, boolean movable) {
+    /** Returns a copy that also counts the work for other vnodes in the lane's blocks. */
+    private MeasuredLane addSharedRows(VnodeLoads loads) {
+      double factor = loads.getLaneLoad(lane.vnodes()) / loads.getLoad(lane.vnodes());
+      return new MeasuredLane(
+          lane, factor * remainingRows, (remainingRows > 0 ? factor : 1) * rowsPerSecond, movable);
+    }
+  }
 
   /** A lane of the model. {@code speed} is its rows per second with a processor to itself. */
   private record Task(
@@ -70,9 +89,14 @@ public final class CatchUpBalancer {
   /** The last measured speed of a lane on each worker, which outlasts that worker's backlog. */
   private final Map<WorkerIdentity, Double> speedsByWorker = new HashMap<>();
 
+  private final Multiset<WorkerIdentity> settlingRounds = HashMultiset.create();
+  private boolean hasMovedLanes;
+
   /** Forgets the speeds of a catch-up that has ended. */
   public void clearSpeeds() {
     speedsByWorker.clear();
+    settlingRounds.clear();
+    hasMovedLanes = false;
   }
 
   /**
@@ -88,9 +112,11 @@ public final class CatchUpBalancer {
       int[] maxLanesByShard,
       int maxLanesPerWorker) {
     Model model = new Model(workers, backlogRows, maxLanesByShard, maxLanesPerWorker);
-    model.measureLanes(lanes);
+    model.measureLanes(lanes.stream().map(lane -> lane.addSharedRows(backlogRows)).toList());
     double minSeconds =
-        Math.max(MIN_GAIN_SECONDS + RESTART_SECONDS, MIN_LATENESS * model.getMeanFinishSeconds());
+        Math.max(
+            hasMovedLanes ? MIN_GAIN_SECONDS + RESTART_SECONDS : MIN_CATCH_UP_SECONDS,
+            MIN_LATENESS * model.getMeanFinishSeconds());
     Set<VnodeRange> refused = new HashSet<>();
     for (int count = 0; count < MAX_STEP_COUNT; count++) {
       Optional<Task> last =
@@ -106,7 +132,15 @@ public final class CatchUpBalancer {
         refused.add(last.get().lane().vnodes());
       }
     }
-    return model.tasks.stream().map(Task::lane).toList();
+    List<PlannedLane> next = model.tasks.stream().map(Task::lane).toList();
+    workers.forEach(worker -> settlingRounds.remove(worker.identity()));
+    for (PlannedLane changed :
+        Sets.symmetricDifference(
+            Set.copyOf(next), Set.copyOf(Lists.transform(lanes, MeasuredLane::lane)))) {
+      settlingRounds.setCount(changed.worker(), SETTLING_ROUND_COUNT);
+      hasMovedLanes = true;
+    }
+    return next;
   }
 
   private static boolean isWorthwhile(double seconds, double newSeconds) {
@@ -154,7 +188,7 @@ public final class CatchUpBalancer {
         List<MeasuredLane> own = lanesByWorker.get(worker.identity());
         boolean isMeasured =
             own.stream().allMatch(lane -> lane.remainingRows() == 0 || lane.rowsPerSecond() > 0);
-        boolean sharesProcessors = own.size() > countProcessors(index);
+        boolean sharesProcessors = own.size() >= countProcessors(index);
         speeds[index] =
             isMeasured
                 ? speedsByWorker.getOrDefault(worker.identity(), medianSpeed * worker.weight())
@@ -189,15 +223,17 @@ public final class CatchUpBalancer {
         return;
       }
       WorkerIdentity worker = workers.get(index).identity();
-      if (own.size() > countProcessors(index)) {
-        speedsByWorker.put(
-            worker,
-            own.stream().mapToDouble(MeasuredLane::rowsPerSecond).sum()
-                / Math.min(lagging.getCount(), countProcessors(index)));
-      } else if (lagging.getCount() == own.size()) {
-        speedsByWorker.put(worker, lagging.getMax());
+      double speed =
+          own.size() > countProcessors(index)
+              ? own.stream().mapToDouble(MeasuredLane::rowsPerSecond).sum()
+                  / Math.min(lagging.getCount(), countProcessors(index))
+              : lagging.getMax();
+      if (settlingRounds.contains(worker)) {
+        speedsByWorker.putIfAbsent(worker, speed);
+      } else if (lagging.getCount() >= Math.min(own.size(), countProcessors(index))) {
+        speedsByWorker.put(worker, speed);
       } else {
-        speedsByWorker.merge(worker, lagging.getMax(), Math::max);
+        speedsByWorker.merge(worker, speed, Math::max);
       }
     }
 
@@ -227,34 +263,34 @@ public final class CatchUpBalancer {
     boolean shortenTask(Task last) {
       double seconds = getFinishSeconds(last);
       Optional<Step> step =
-          moveHotVnode(last)
-              .or(
-                  () ->
-                      findRecipient(last)
+          findRecipient(last)
+              .flatMap(
+                  recipient ->
+                      Stream.of(true, false)
                           .flatMap(
-                              recipient ->
-                                  Stream.of(true, false)
-                                      .flatMap(
-                                          givesStart ->
-                                              splitTask(last, recipient, givesStart, seconds)
-                                                  .stream())
-                                      .min(Comparator.comparingDouble(Step::finishSeconds))));
+                              givesStart ->
+                                  splitTask(last, recipient, givesStart, seconds).stream())
+                          .min(Comparator.comparingDouble(Step::finishSeconds)))
+              .or(() -> moveHotLane(last));
       step.ifPresent(best -> setTasks(best.tasks()));
       return step.isPresent();
     }
 
     /**
-     * One vnode cannot be divided, so it goes to the fastest worker. Later steps move that worker's
+     * A lane that cannot be divided goes to the fastest worker. Later steps move that worker's
      * other lanes.
      */
-    private Optional<Step> moveHotVnode(Task last) {
-      if (last.lane().vnodes().getSize() > 1
-          || last.seconds() < MIN_LATENESS * getMeanFinishSeconds()) {
+    private Optional<Step> moveHotLane(Task last) {
+      if (last.seconds() < MIN_LATENESS * getMeanFinishSeconds()) {
         return Optional.empty();
       }
       Set<Integer> pinnedWorkers =
           tasks.stream()
-              .filter(task -> !task.movable() || task.lane().vnodes().getSize() == 1)
+              .filter(
+                  task ->
+                      !task.movable()
+                          || task.seconds() * task.speed()
+                              > last.seconds() * last.speed() / MIN_LATENESS)
               .map(Task::workerIndex)
               .collect(Collectors.toSet());
       return streamRecipients()
@@ -304,9 +340,7 @@ public final class CatchUpBalancer {
                 new VnodeRange(cut, vnodes.end()),
                 givesStart ? last.workerIndex() : recipient);
         double finishSeconds = computeFinishSeconds(List.of(last), List.of(lower, upper));
-        if (finishSeconds > best.finishSeconds() + RESTART_SECONDS) {
-          break;
-        }
+
         best =
             finishSeconds < best.finishSeconds()
                 ? new Step(List.of(lower, upper), finishSeconds)
@@ -324,9 +358,8 @@ public final class CatchUpBalancer {
 
     private boolean isolatesHotVnode(Task last, Task given, double seconds) {
       VnodeRange givenVnodes = given.lane().vnodes();
-      int hot = backlogRows.findHeaviestVnode(last.lane().vnodes());
-      return (hot == givenVnodes.end() || hot + 1 == givenVnodes.start())
-          && 2 * backlogRows.getLoad(hot, hot + 1) > backlogRows.getLoad(last.lane().vnodes())
+      return backlogRows.findHotVnode(last.lane().vnodes()).stream()
+              .anyMatch(hot -> hot == givenVnodes.end() || hot + 1 == givenVnodes.start())
           && backlogRows.getLoad(givenVnodes) >= 1
           && 2 * getFinishSeconds(given.workerIndex(), given.seconds(), 0) + MIN_ISOLATION_SECONDS
               < seconds;
@@ -376,9 +409,8 @@ public final class CatchUpBalancer {
     }
 
     private boolean joinsHotVnode(Task merged) {
-      int hot = backlogRows.findHeaviestVnode(merged.lane().vnodes());
       return merged.seconds() > MIN_ISOLATION_SECONDS
-          && 2 * backlogRows.getLoad(hot, hot + 1) > backlogRows.getLoad(merged.lane().vnodes());
+          && backlogRows.findHotVnode(merged.lane().vnodes()).isPresent();
     }
 
     /** Returns when the last of {@code added} finishes, if they replace {@code removed}. */
@@ -400,7 +432,8 @@ public final class CatchUpBalancer {
     /** Vnodes that were slower than their worker are expected to stay so on another. */
     private Task createTask(Task source, VnodeRange vnodes, int workerIndex) {
       double speed = source.speed() * speeds[workerIndex] / speeds[source.workerIndex()];
-      double seconds = vnodes.isEmpty() ? 0 : RESTART_SECONDS + backlogRows.getLoad(vnodes) / speed;
+      double seconds =
+          vnodes.isEmpty() ? 0 : RESTART_SECONDS + backlogRows.getLaneLoad(vnodes) / speed;
       return new Task(
           source.lane().createSuccessor(vnodes, workers.get(workerIndex).identity()),
           workerIndex,
@@ -423,7 +456,7 @@ public final class CatchUpBalancer {
           lane,
           workerIndex,
           RESTART_SECONDS + seconds,
-          seconds > 0 ? backlogRows.getLoad(union) / seconds : speeds[workerIndex],
+          seconds > 0 ? backlogRows.getLaneLoad(union) / seconds : speeds[workerIndex],
           true);
     }
 

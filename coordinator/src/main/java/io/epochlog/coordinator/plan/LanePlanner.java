@@ -2,6 +2,8 @@ package io.epochlog.coordinator.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Ints;
 import io.epochlog.coordinator.proto.ActorGroup;
@@ -15,11 +17,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -31,8 +35,10 @@ public final class LanePlanner {
   /** A lane often waits for its sink, so even one processor keeps two busy. */
   private static final int MIN_LANES_PER_WORKER = 2;
 
-  /** Hot vnodes get lanes of their own unless that makes the heaviest lane this much heavier. */
-  private static final double MAX_ISOLATION_COST = 1.1;
+  /**
+   * A preferred way to cut lanes is used unless it takes this many times as long as the fastest.
+   */
+  private static final double MAX_PREFERENCE_COST = 1.1;
 
   /** A running lane moves only if both workers then have at most this part of its worker's load. */
   private static final double MAX_LOAD_AFTER_MOVE = 0.95;
@@ -68,7 +74,8 @@ public final class LanePlanner {
   }
 
   /**
-   * Plans new lanes for all vnodes. A vnode with more than the mean load of a lane gets its own.
+   * Plans new lanes for all vnodes. Where that costs little, lanes end where writers do, and a
+   * vnode or a writer with more than the mean load of a lane gets its own.
    */
   public List<PlannedLane> planLanes(SinkSpec sink, VnodeLoads loads) {
     List<Segment> shards =
@@ -76,11 +83,22 @@ public final class LanePlanner {
             .mapToObj(
                 shard -> new Segment(allVnodes.getPart(shard, sink.getShardCount()), shard, 1))
             .toList();
-    List<PlannedLane> plain = divideSegments(shards, countLanes(sink), sink, loads);
-    List<PlannedLane> isolated = isolateHotVnodes(shards, sink, loads);
-    boolean isolates =
-        findMaxLoad(isolated, loads) <= MAX_ISOLATION_COST * findMaxLoad(plain, loads);
-    return reassignLanes(isolates ? isolated : plain, _ -> true, loads);
+    List<List<PlannedLane>> candidates =
+        Stream.of(
+                isolateHotUnits(shards, sink, loads, true),
+                isolateHotUnits(shards, sink, loads, false),
+                divideSegments(shards, countLanes(sink), sink, loads, false))
+            .map(lanes -> reassignLanes(lanes, _ -> true, loads))
+            .toList();
+    double minDuration =
+        candidates.stream()
+            .mapToDouble(lanes -> estimateDuration(lanes, loads))
+            .min()
+            .orElseThrow();
+    return candidates.stream()
+        .filter(lanes -> estimateDuration(lanes, loads) <= MAX_PREFERENCE_COST * minDuration)
+        .findFirst()
+        .orElseThrow();
   }
 
   /**
@@ -95,7 +113,7 @@ public final class LanePlanner {
     IntStream.range(0, lanes.size())
         .filter(index -> lost.test(lanes.get(index)))
         .boxed()
-        .sorted(Comparator.comparingDouble(index -> -loads.getLoad(lanes.get(index).vnodes())))
+        .sorted(Comparator.comparingDouble(index -> -loads.getLaneLoad(lanes.get(index).vnodes())))
         .forEachOrdered(
             index -> {
               result.set(index, workerLoads.assignLane(lanes.get(index)));
@@ -121,7 +139,7 @@ public final class LanePlanner {
       PlannedLane lane = Collections.max(candidates, priority);
       candidates.remove(lane);
       PlannedLane moved = workerLoads.assignLane(lane);
-      if (workerLoads.getLoad(moved.worker(), loads.getLoad(lane.vnodes()))
+      if (workerLoads.getLoad(moved.worker(), loads.getLaneLoad(lane.vnodes()))
           > MAX_LOAD_AFTER_MOVE * workerLoads.getLoad(lane.worker(), 0)) {
         refusalCount++;
       } else {
@@ -190,8 +208,8 @@ public final class LanePlanner {
         * workers.stream().mapToLong(AvailableWorker::laneMemoryBytes).min().orElse(0);
   }
 
-  private List<PlannedLane> isolateHotVnodes(
-      List<Segment> shards, SinkSpec sink, VnodeLoads loads) {
+  private List<PlannedLane> isolateHotUnits(
+      List<Segment> shards, SinkSpec sink, VnodeLoads loads, boolean betweenWriters) {
     int laneCount = countLanes(sink);
     int[] maxCounts = countMaxLanes(sink);
     double meanLoad = loads.getLoad(allVnodes) / laneCount;
@@ -201,17 +219,17 @@ public final class LanePlanner {
     Deque<Segment> unchecked = new ArrayDeque<>(shards);
     while (!unchecked.isEmpty()) {
       Segment segment = unchecked.remove();
-      int hot = loads.findHeaviestVnode(segment.vnodes());
+      VnodeRange hot = loads.findHeaviestUnit(loads.listCuts(segment.vnodes(), betweenWriters));
       List<VnodeRange> parts =
           Stream.of(
-                  new VnodeRange(segment.vnodes().start(), hot),
-                  new VnodeRange(hot, hot + 1),
-                  new VnodeRange(hot + 1, segment.vnodes().end()))
+                  new VnodeRange(segment.vnodes().start(), hot.start()),
+                  hot,
+                  new VnodeRange(hot.end(), segment.vnodes().end()))
               .filter(part -> !part.isEmpty())
               .toList();
       int segmentCount = segments.size() + unchecked.size() + parts.size();
       if (parts.size() == 1
-          || loads.getLoad(hot, hot + 1) <= meanLoad
+          || loads.getLoad(hot) <= meanLoad
           || segmentCount > laneCount
           || parts.size() > maxCounts[segment.shardIndex()]) {
         segments.add(segment);
@@ -220,10 +238,9 @@ public final class LanePlanner {
       maxCounts[segment.shardIndex()] -= parts.size() - 1;
       parts.forEach(part -> unchecked.add(new Segment(part, segment.shardIndex(), 1)));
       // A lane with the load of two needs its processor for itself.
-      laneCount -=
-          sharesProcessors && Math.round(loads.getLoad(hot, hot + 1) / meanLoad) > 1 ? 1 : 0;
+      laneCount -= sharesProcessors && Math.round(loads.getLoad(hot) / meanLoad) > 1 ? 1 : 0;
     }
-    return divideSegments(segments, laneCount, sink, loads);
+    return divideSegments(segments, laneCount, sink, loads, betweenWriters);
   }
 
   /**
@@ -231,7 +248,11 @@ public final class LanePlanner {
    * worker yet.
    */
   private List<PlannedLane> divideSegments(
-      List<Segment> segments, int laneCount, SinkSpec sink, VnodeLoads loads) {
+      List<Segment> segments,
+      int laneCount,
+      SinkSpec sink,
+      VnodeLoads loads,
+      boolean betweenWriters) {
     int[] spareCounts = countMaxLanes(sink);
     segments.forEach(segment -> spareCounts[segment.shardIndex()]--);
     PriorityQueue<Segment> growing =
@@ -239,10 +260,15 @@ public final class LanePlanner {
             Comparator.comparingDouble(
                 segment -> -loads.getLoad(segment.vnodes()) / segment.laneCount()));
     growing.addAll(segments);
+    Map<VnodeRange, int[]> cutsByRange =
+        Maps.toMap(
+            Lists.transform(segments, Segment::vnodes),
+            vnodes -> loads.listCuts(vnodes, betweenWriters));
     List<Segment> finished = new ArrayList<>();
     for (int count = segments.size(); count < laneCount && !growing.isEmpty(); ) {
       Segment next = growing.remove();
-      if (spareCounts[next.shardIndex()] == 0 || next.laneCount() == next.vnodes().getSize()) {
+      if (spareCounts[next.shardIndex()] == 0
+          || next.laneCount() + 1 == requireNonNull(cutsByRange.get(next.vnodes())).length) {
         finished.add(next);
       } else {
         spareCounts[next.shardIndex()]--;
@@ -255,7 +281,10 @@ public final class LanePlanner {
         .sorted(Comparator.comparingInt(segment -> segment.vnodes().start()))
         .flatMap(
             segment ->
-                loads.divideRange(segment.vnodes(), segment.laneCount()).stream()
+                loads
+                    .divideRange(
+                        requireNonNull(cutsByRange.get(segment.vnodes())), segment.laneCount())
+                    .stream()
                     .map(part -> new PlannedLane(part, segment.shardIndex(), unassigned, 0)))
         .toList();
   }
@@ -268,8 +297,25 @@ public final class LanePlanner {
     return Math.clamp(worker.processorCount(), MIN_LANES_PER_WORKER, MAX_LANES_PER_WORKER);
   }
 
-  private static double findMaxLoad(List<PlannedLane> lanes, VnodeLoads loads) {
-    return lanes.stream().mapToDouble(lane -> loads.getLoad(lane.vnodes())).max().orElseThrow();
+  /** Returns the load of the busiest processor. */
+  private double estimateDuration(List<PlannedLane> lanes, VnodeLoads loads) {
+    Map<WorkerIdentity, DoubleSummaryStatistics> loadsByWorker =
+        lanes.stream()
+            .collect(
+                Collectors.groupingBy(
+                    PlannedLane::worker,
+                    Collectors.summarizingDouble(lane -> loads.getLaneLoad(lane.vnodes()))));
+    double duration = 0;
+    for (AvailableWorker worker : workers) {
+      DoubleSummaryStatistics own =
+          loadsByWorker.getOrDefault(worker.identity(), new DoubleSummaryStatistics());
+      duration =
+          Math.max(
+              duration,
+              Math.max(own.getMax(), own.getSum() / Math.max(1, worker.processorCount()))
+                  / worker.weight());
+    }
+    return duration;
   }
 
   /** The load and the number of lanes on each worker. */
@@ -291,7 +337,7 @@ public final class LanePlanner {
 
     void addLane(PlannedLane lane, int count) {
       int index = requireNonNull(indexesByWorker.get(lane.worker()));
-      loads[index] += count * vnodeLoads.getLoad(lane.vnodes());
+      loads[index] += count * vnodeLoads.getLaneLoad(lane.vnodes());
       spareCounts[index] -= count;
     }
 
@@ -306,7 +352,7 @@ public final class LanePlanner {
 
     /** Returns a successor of {@code lane} on the worker that would then have the least load. */
     PlannedLane assignLane(PlannedLane lane) {
-      double load = vnodeLoads.getLoad(lane.vnodes());
+      double load = vnodeLoads.getLaneLoad(lane.vnodes());
       int best = 0;
       for (int index = 1; index < loads.length; index++) {
         if (spareCounts[best] <= 0

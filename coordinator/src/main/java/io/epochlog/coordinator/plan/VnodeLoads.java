@@ -1,23 +1,74 @@
 package io.epochlog.coordinator.plan;
 
+import io.epochlog.coordinator.proto.Plan;
 import io.epochlog.core.id.VnodeRange;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 
-/** An amount of work for each vnode, with sums over ranges in constant time. Immutable. */
+/**
+ * An amount of work for each vnode, with sums over ranges in constant time. Immutable.
+ *
+ * <p>A block holds rows of many or all vnodes of one writer actor, and is fetched and decoded
+ * whole. So a lane that ends inside such a range also pays a part of the work for its neighbour's
+ * rows.
+ */
 public final class VnodeLoads {
+  /**
+   * A writer divides a flush into one block for each this many vnodes, up to {@link
+   * #MAX_BLOCKS_PER_FLUSH}.
+   */
+  private static final int VNODES_PER_BLOCK = 64;
+
+  private static final int MAX_BLOCKS_PER_FLUSH = 4;
+
   private final double[] loadBefore;
 
-  /** Evaluates {@code load}, which must be positive, for each vnode. */
+  /**
+   * The first vnode of each writer actor, and then the number of vnodes. Empty if those are not
+   * known.
+   */
+  private final int[] writerBoundaries;
+
+  private final double readShare;
+
+  /**
+   * Evaluates {@code load}, which must be positive, for each vnode of a log with unknown writers.
+   */
   public VnodeLoads(int vnodeCount, IntToDoubleFunction load) {
+    this(vnodeCount, load, Plan.getDefaultInstance(), 0);
+  }
+
+  /** {@code readShare} is the part of a row's work that lies in fetching and decoding it. */
+  public VnodeLoads(int vnodeCount, IntToDoubleFunction load, Plan writers, double readShare) {
+    this.readShare = readShare;
     loadBefore = new double[vnodeCount + 1];
     for (int vnode = 0; vnode < vnodeCount; vnode++) {
       loadBefore[vnode + 1] = loadBefore[vnode] + load.applyAsDouble(vnode);
     }
+    writerBoundaries =
+        writers.getGroupsList().stream()
+            .flatMap(group -> group.getActorsList().stream())
+            .flatMapToInt(
+                actor -> IntStream.of(actor.getVnodes().getStart(), actor.getVnodes().getEnd()))
+            .distinct()
+            .toArray();
   }
 
-  /** Returns the load of {@code range}. */
+  /**
+   * Returns the work of a lane for {@code range}, including that for other vnodes in its blocks.
+   */
+  public double getLaneLoad(VnodeRange range) {
+    return range.isEmpty()
+        ? 0
+        : getLoad(range)
+            + readShare * (getLoadBeyond(range.start(), true) + getLoadBeyond(range.end(), false));
+  }
+
+  /** Returns the load of the vnodes of {@code range}. */
   public double getLoad(VnodeRange range) {
     return getLoad(range.start(), range.end());
   }
@@ -26,29 +77,72 @@ public final class VnodeLoads {
     return loadBefore[end] - loadBefore[start];
   }
 
-  int findHeaviestVnode(VnodeRange range) {
-    int heaviest = range.start();
-    for (int vnode = heaviest + 1; vnode < range.end(); vnode++) {
-      heaviest = getLoad(vnode, vnode + 1) > getLoad(heaviest, heaviest + 1) ? vnode : heaviest;
+  /**
+   * Returns the ends of {@code range}, and between them every vnode or only the first of each
+   * writer.
+   */
+  int[] listCuts(VnodeRange range, boolean betweenWriters) {
+    return IntStream.rangeClosed(range.start(), range.end())
+        .filter(
+            cut ->
+                !betweenWriters
+                    || cut == range.start()
+                    || cut == range.end()
+                    || Arrays.binarySearch(writerBoundaries, cut) >= 0)
+        .toArray();
+  }
+
+  /** Returns the range between two adjacent {@code cuts} with the highest load. */
+  VnodeRange findHeaviestUnit(int[] cuts) {
+    int heaviest = 0;
+    for (int unit = 1; unit + 1 < cuts.length; unit++) {
+      heaviest =
+          getLoad(cuts[unit], cuts[unit + 1]) > getLoad(cuts[heaviest], cuts[heaviest + 1])
+              ? unit
+              : heaviest;
     }
-    return heaviest;
+    return new VnodeRange(cuts[heaviest], cuts[heaviest + 1]);
+  }
+
+  /** Returns the vnode with more than half of the load of {@code range}, if there is one. */
+  OptionalInt findHotVnode(VnodeRange range) {
+    VnodeRange heaviest = findHeaviestUnit(listCuts(range, false));
+    return 2 * getLoad(heaviest) > getLoad(range)
+        ? OptionalInt.of(heaviest.start())
+        : OptionalInt.empty();
   }
 
   /**
-   * Cuts {@code range} into {@code partCount} ranges of about equal load, of which none is empty.
+   * Uses some of {@code cuts} for {@code partCount} ranges of about equal load, of which none is
+   * empty.
    */
-  List<VnodeRange> divideRange(VnodeRange range, int partCount) {
+  List<VnodeRange> divideRange(int[] cuts, int partCount) {
+    double[] loads = Arrays.stream(cuts).mapToDouble(cut -> loadBefore[cut]).toArray();
+    int last = cuts.length - 1;
     List<VnodeRange> parts = new ArrayList<>();
-    int start = range.start();
-    for (int remainingCount = partCount; remainingCount > 1; remainingCount--) {
-      double target = loadBefore[start] + getLoad(start, range.end()) / remainingCount;
+    int start = 0;
+    for (int part = 1; part <= partCount; part++) {
+      double target = loads[0] + (loads[last] - loads[0]) * part / partCount;
       int end =
-          RangeBalancer.findNearestEnd(
-              loadBefore, start + 1, range.end() - remainingCount + 1, target);
-      parts.add(new VnodeRange(start, end));
+          part == partCount
+              ? last
+              : RangeBalancer.findNearestEnd(loads, start + 1, last - partCount + part, target);
+      parts.add(new VnodeRange(cuts[start], cuts[end]));
       start = end;
     }
-    parts.add(new VnodeRange(start, range.end()));
     return parts;
+  }
+
+  /** Returns the load on one side of {@code cut} that shares blocks with the other side. */
+  private double getLoadBeyond(int cut, boolean below) {
+    int next = -Arrays.binarySearch(writerBoundaries, cut) - 1;
+    if (next <= 0) {
+      return 0;
+    }
+    int start = writerBoundaries[next - 1];
+    int end = writerBoundaries[next];
+    int blockCount = Math.clamp((end - start) / VNODES_PER_BLOCK, 1, MAX_BLOCKS_PER_FLUSH);
+    double sideLoad = below ? getLoad(start, cut) : getLoad(cut, end);
+    return Math.min(sideLoad, getLoad(start, end) / (2 * blockCount - 1));
   }
 }

@@ -34,8 +34,9 @@ import java.util.stream.Collectors;
  *       exceed their memory.
  *   <li>A lane whose worker is gone, or that has failed, moves at once.
  *   <li>During a catch-up, {@link CatchUpBalancer} moves vnodes away from the last lanes.
- *   <li>While no lane would lose much work, all are planned again if that is clearly better, and
- *       single lanes move to workers that have joined.
+ *   <li>While no lane would lose much work, all are planned again if that is clearly better: at
+ *       once for many more lanes, and otherwise only while the sink is down or paused, and single
+ *       lanes move to workers that have joined.
  * </ol>
  */
 final class LaneScheduler {
@@ -48,6 +49,9 @@ final class LaneScheduler {
 
   /** The part of the heaviest divisible lane's load below which a new plan is clearly better. */
   private static final double MAX_LOAD_AFTER_REPLAN = 0.75;
+
+  /** The same for the load of all lanes, which falls if they share fewer blocks. */
+  private static final double MAX_TOTAL_LOAD_AFTER_REPLAN = 0.9;
 
   /**
    * The age at which a lane may be balanced. It doubles with each move of its vnodes, which may
@@ -77,10 +81,16 @@ final class LaneScheduler {
   private final LaneLimit laneLimit;
   private final ReadBudgetScheduler readBudget;
   private final CatchUpBalancer balancer = new CatchUpBalancer();
+  private final BacklogLayout layout;
   private final byte[] moveCounts;
+  private Plan writers = Plan.getDefaultInstance();
   private List<AvailableWorker> workers = List.of();
   private long workersChangedActiveNanos;
   private boolean needsSpread;
+
+  /** The part of the lanes' time that was not spent in the sink during the last catch-up. */
+  private double readShare = 0.7;
+
   private long lastReviewActiveNanos;
   private long replanActiveNanos = REPLAN_DELAY.toNanos();
 
@@ -94,6 +104,7 @@ final class LaneScheduler {
     this.log = log;
     this.sink = sink;
     this.readBudget = readBudget;
+    layout = new BacklogLayout(log);
     laneLimit = new LaneLimit(memory, sink.getId().toString());
     moveCounts = new byte[log.getSpec().getVnodeCount()];
   }
@@ -134,6 +145,7 @@ final class LaneScheduler {
       return Optional.empty();
     }
     lastReviewActiveNanos = term.getActiveNanos();
+    writers = layout.findWriters(sink.getTruncatedEpoch(log.getAllVnodes()));
     LanePlanner planner =
         new LanePlanner(
             workers, log.getSpec().getVnodeCount(), sink.getId().toString(), parallelism);
@@ -173,15 +185,24 @@ final class LaneScheduler {
       Arrays.fill(moveCounts, (byte) 0);
       balancer.clearSpeeds();
     }
-    if (sessions.stream().noneMatch(LaneSession::isCatchingUp) || readBudget.isAtCeiling(log)) {
+    if (sessions.stream().noneMatch(LaneSession::isCatchingUp) || readBudget.isAtCeiling()) {
       return Optional.empty();
     }
+    readShare =
+        1
+            - sessions.stream()
+                .filter(LaneSession::isCatchingUp)
+                .mapToDouble(session -> session.getProgress().getSinkTimeShare())
+                .average()
+                .orElseThrow();
     VnodeLoads backlogRows =
         new VnodeLoads(
             moveCounts.length,
             vnode ->
                 1.0 / (moveCounts.length + 1)
-                    + (log.getSaved().getSequence(vnode) - sink.getTruncated().getSequence(vnode)));
+                    + (log.getSaved().getSequence(vnode) - sink.getTruncated().getSequence(vnode)),
+            writers,
+            readShare);
     List<PlannedLane> next =
         balancer.balanceLanes(
             sessions.stream().map(this::measureLane).toList(),
@@ -224,15 +245,18 @@ final class LaneScheduler {
     List<PlannedLane> lanes = Lists.transform(sessions, LaneSession::getLane);
     Set<PlannedLane> movable = selectLanes(sessions, LaneSession::isCheapToRestart);
     List<PlannedLane> fresh = planner.planLanes(spec, loads);
-    // If only some lanes are held up, their backlog says nothing about where lanes are needed.
     boolean isMoreEven =
-        findMaxLoad(fresh, loads) < MAX_LOAD_AFTER_REPLAN * findMaxLoad(lanes, loads)
-            && (sink.getSpec().getCoordinated()
-                || sessions.stream().allMatch(LaneSession::hasCaughtUp)
-                || sessions.stream().allMatch(LaneSession::isWaitingForSink));
-    if (!planner.isClearlyWider(lanes.size(), fresh.size()) && !isMoreEven) {
+        findMaxLoad(fresh, loads) < MAX_LOAD_AFTER_REPLAN * findMaxLoad(lanes, loads);
+    boolean helpsNow =
+        planner.isClearlyWider(lanes.size(), fresh.size())
+            || (isMoreEven && sink.getSpec().getCoordinated());
+    boolean helpsCatchUp =
+        isMoreEven || sumLoads(fresh, loads) < MAX_TOTAL_LOAD_AFTER_REPLAN * sumLoads(lanes, loads);
+    if (!helpsNow && !helpsCatchUp) {
       delayReplan(REPLAN_DELAY);
-    } else if (term.getActiveNanos() >= replanActiveNanos && movable.size() == lanes.size()) {
+    } else if (term.getActiveNanos() >= replanActiveNanos
+        && movable.size() == lanes.size()
+        && (helpsNow || sessions.stream().allMatch(LaneSession::isWaitingForSink))) {
       delayReplan(REPLAN_DELAY_AFTER_CHANGE);
       needsSpread = false;
       return fresh;
@@ -266,15 +290,22 @@ final class LaneScheduler {
             baseBytes
                 + (vnode == 0 ? commitBytes : 0)
                 + (1 + futureShare) * log.getSaved().getStoredBytes(vnode)
-                - sink.getTruncated().getStoredBytes(vnode));
+                - sink.getTruncated().getStoredBytes(vnode),
+        writers,
+        readShare);
   }
 
   private static double findMaxLoad(List<PlannedLane> lanes, VnodeLoads loads) {
     return lanes.stream()
         .map(PlannedLane::vnodes)
         .filter(vnodes -> vnodes.getSize() > 1)
-        .mapToDouble(loads::getLoad)
+        .mapToDouble(loads::getLaneLoad)
         .reduce(MIN_UNEVEN_LOAD_BYTES, Math::max);
+  }
+
+  private static double sumLoads(List<PlannedLane> lanes, VnodeLoads loads) {
+    return MIN_UNEVEN_LOAD_BYTES
+        + lanes.stream().map(PlannedLane::vnodes).mapToDouble(loads::getLaneLoad).sum();
   }
 
   private static Set<PlannedLane> selectLanes(

@@ -29,7 +29,7 @@ public final class LogLocator {
   /** A reply covers at most this many epochs past the end of its first blob. */
   private static final int EPOCHS_PER_REPLY = 64;
 
-  /** The newest part of the tail, 2 s by default, is read without any request for budget. */
+  /** The newest part of the tail, 2 s by default, is read without any wait. */
   private static final int CURRENT_WINDOWS_PER_TAIL = 5;
 
   private final Term term;
@@ -133,8 +133,7 @@ public final class LogLocator {
             .setHeadEpoch(head)
             .setThroughEpoch(through)
             .setFirstTailEpoch(firstTailEpoch)
-            .setFirstCurrentEpoch(firstCurrentEpoch)
-            .setMaxHistoricalReadBytes(ReadBudgetScheduler.getMaxReadBytes(log));
+            .setFirstCurrentEpoch(firstCurrentEpoch);
     VnodeRange vnodes = new VnodeRange(ranges.getFirst().start(), ranges.getLast().end());
     for (BlobRecord blob : blobs.findBlobs(vnodes, after, new Epoch(through))) {
       if (!Iterables.any(ranges, VnodeRanges.fromMessage(blob.getVnodes())::overlaps)) {

@@ -324,6 +324,7 @@ public final class ReaderController {
         .setRetentionTimeMs(sink.getRetention().getTimeMillis())
         .setTruncatedEpochSum(sink.sumTruncatedEpochs(lane.getRange()))
         .setPaused(sink.isPaused() || isBetweenConfirmations(lane))
+        .setMaxHistoricalReadBytes(ReadBudgetScheduler.getMaxReadBytes(log))
         .setRowsPerSecond(computeRateLimit(lane.getRange()));
   }
 

@@ -1,6 +1,5 @@
 package io.epochlog.coordinator.read;
 
-import io.epochlog.coordinator.state.LogState;
 import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 
 /** The lanes of one sink that wait for historical read budget. */
 final class SinkBudgetQueue {
@@ -20,27 +18,14 @@ final class SinkBudgetQueue {
   record Waiter(
       AcquireReadBudgetRequest request, long deadlineNanos, CompletableFuture<Long> granted) {}
 
-  private final LogState log;
   private final List<Waiter> waiters = new ArrayList<>();
   private final Map<Integer, Long> lastGrantByLane = new HashMap<>();
   private long grantCount;
   private long servedBytes;
   private long lastRequestActiveNanos;
 
-  SinkBudgetQueue(LogState log) {
-    this.log = log;
-  }
-
-  LogState getLog() {
-    return log;
-  }
-
   boolean hasWaiters() {
     return !waiters.isEmpty();
-  }
-
-  boolean hasAdmittedWaiter(Predicate<AcquireReadBudgetRequest> admission) {
-    return waiters.stream().anyMatch(waiter -> admission.test(waiter.request()));
   }
 
   /** Returns the bytes granted so far, as raised by {@link #addWaiter}. */
@@ -62,11 +47,11 @@ final class SinkBudgetQueue {
   }
 
   /**
-   * Grants and returns an admitted request: first one that an open transaction waits for, and then
+   * Grants a request and returns its bytes: first one that an open transaction waits for, and then
    * that of the lane that is furthest behind. Lanes at the same epoch are served one after the
    * other, so that the first commits while the others wait.
    */
-  AcquireReadBudgetRequest grantNext(Predicate<AcquireReadBudgetRequest> admission) {
+  long grantNext() {
     Comparator<Waiter> leastRecentlyServed =
         Comparator.comparingLong(
             waiter -> lastGrantByLane.getOrDefault(waiter.request().getLane().getFirstVnode(), 0L));
@@ -75,7 +60,7 @@ final class SinkBudgetQueue {
     grantCount++;
     Waiter next =
         Collections.min(
-            waiters.stream().filter(waiter -> admission.test(waiter.request())).toList(),
+            waiters,
             Comparator.<Waiter, Boolean>comparing(waiter -> !waiter.request().getEpochOpen())
                 .thenComparing(
                     grantCount % GRANTS_PER_FAIR_GRANT == 0
@@ -85,7 +70,7 @@ final class SinkBudgetQueue {
     lastGrantByLane.put(next.request().getLane().getFirstVnode(), grantCount);
     servedBytes += next.request().getBytes();
     next.granted().complete(next.request().getBytes());
-    return next.request();
+    return next.request().getBytes();
   }
 
   /** Answers the requests whose deadline is at or before {@code nowNanos} with no bytes. */

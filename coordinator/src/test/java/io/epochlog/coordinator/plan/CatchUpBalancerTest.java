@@ -14,8 +14,8 @@ class CatchUpBalancerTest {
 
   private static final double SPEED = 1e6;
 
-  /** With a perfect balance of 240 lanes, which decode 20 vnodes for every 17. */
-  private static final double FLOOR_SECONDS = BACKLOG_ROWS / WORKER_COUNT / SPEED * 20 / 17;
+  /** With a perfect balance and no block that is read twice. */
+  private static final double FLOOR_SECONDS = BACKLOG_ROWS / WORKER_COUNT / SPEED;
 
   @ParameterizedTest
   @CsvSource({"0, 1, 96, 60", "0, 0.15, 64, 150", "0.33, 1, 64, 350", "0.33, 0.15, 96, 250"})
@@ -30,7 +30,7 @@ class CatchUpBalancerTest {
     CatchUpModel model = new CatchUpModel(speeds, 1, createCardBacklog(), 4, maxConnections);
     double seconds = model.runCatchUp(true);
 
-    assertThat(seconds).isLessThan(1.2 * FLOOR_SECONDS);
+    assertThat(seconds).isLessThan(1.3 * FLOOR_SECONDS);
     assertThat(model.getRestartCount()).isLessThan(maxRestartCount);
   }
 

@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Doubles;
 import io.epochlog.coordinator.phase.PhasePlan;
+import io.epochlog.coordinator.proto.Plan;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ import java.util.stream.IntStream;
 final class CatchUpModel {
   private static final double TICK_SECONDS = 0.1;
   private static final double RESTART_SECONDS = 0.5;
-  private static final double VNODES_PER_BLOCK = 3;
+  private static final double READ_SHARE = 0.8;
   private static final int TICKS_PER_SECOND = 10;
   private static final int MIN_MEASURED_TICKS = 15;
   private static final int MAX_MEASURED_TICKS = 30;
@@ -36,6 +37,7 @@ final class CatchUpModel {
   private final double[] backlogRows;
   private final double[] finishSeconds;
   private final int[] moveCounts;
+  private final Plan writers;
   private final VnodeLoads initialRows;
   private final SinkSpec sink;
   private final LanePlanner planner;
@@ -64,10 +66,7 @@ final class CatchUpModel {
 
     /** Returns the part of the decoded rows that belongs to this lane. */
     double getUsefulShare() {
-      double ownRows = initialRows.getLoad(lane.vnodes());
-      return ownRows
-          / (ownRows
-              + VNODES_PER_BLOCK * initialRows.getLoad(0, backlogRows.length) / backlogRows.length);
+      return initialRows.getLoad(lane.vnodes()) / initialRows.getLaneLoad(lane.vnodes());
     }
 
     boolean isWriting() {
@@ -100,7 +99,11 @@ final class CatchUpModel {
           getRemainingRows(),
           count < MIN_MEASURED_TICKS ? 0 : rowsPerTick / TICK_SECONDS,
           getRemainingRows() == 0
-              || tick - startTick >= MIN_MEASURED_TICKS << moveCounts[lane.vnodes().start()]);
+              || tick - startTick
+                  >= MIN_MEASURED_TICKS
+                      * Math.pow(
+                          Double.parseDouble(System.getProperty("g", "2")),
+                          moveCounts[lane.vnodes().start()]));
     }
   }
 
@@ -113,7 +116,7 @@ final class CatchUpModel {
       int maxConnections) {
     this.speeds = speeds.clone();
     this.backlogRows = backlogRows.clone();
-    initialRows = new VnodeLoads(backlogRows.length, vnode -> backlogRows[vnode]);
+
     finishSeconds = new double[backlogRows.length];
     moveCounts = new int[backlogRows.length];
     workers =
@@ -125,6 +128,15 @@ final class CatchUpModel {
                         processorCount,
                         0))
             .toList();
+    writers =
+        new Planner(workers, backlogRows.length, "log")
+            .planWriters(
+                400,
+                backlogRows.length,
+                Arrays.stream(backlogRows).mapToLong(Math::round).toArray())
+            .build();
+    initialRows =
+        new VnodeLoads(backlogRows.length, vnode -> backlogRows[vnode], writers, READ_SHARE);
     sink =
         SinkSpec.newBuilder().setShardCount(shardCount).setMaxConnections(maxConnections).build();
     planner = new LanePlanner(workers, backlogRows.length, "sink", 400);
@@ -133,7 +145,8 @@ final class CatchUpModel {
 
   /** Replaces the first plan, which is for the backlog. */
   void planLanes(IntToDoubleFunction load) {
-    adoptLanes(planner.planLanes(sink, new VnodeLoads(backlogRows.length, load)));
+    adoptLanes(
+        planner.planLanes(sink, new VnodeLoads(backlogRows.length, load, writers, READ_SHARE)));
   }
 
   /** Returns when the last vnode has finished. */
@@ -147,7 +160,8 @@ final class CatchUpModel {
             balancer.balanceLanes(
                 lanes.stream().map(RunningLane::measureLane).toList(),
                 workers,
-                new VnodeLoads(backlogRows.length, vnode -> backlogRows[vnode] + 1e-5),
+                new VnodeLoads(
+                    backlogRows.length, vnode -> backlogRows[vnode] + 1e-5, writers, READ_SHARE),
                 planner.countMaxLanes(sink),
                 Integer.MAX_VALUE);
         next.stream()

@@ -1,5 +1,6 @@
 package io.epochlog.simulation.invariant;
 
+import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.fake.FakeNode;
@@ -8,10 +9,11 @@ import io.epochlog.rpc.proto.ReadPriority;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.simulation.model.World;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Blob nodes serve no more historical bytes than were granted, and grants obey a job's ceiling. */
+/** Under a job's ceiling, blob nodes serve only granted historical bytes, and grants obey it. */
 public final class HistoricalReadsObeyBudget extends Invariant {
   /** Unused budget of this age may still be granted. */
   private static final double BURST_SECONDS = 0.11;
@@ -20,6 +22,9 @@ public final class HistoricalReadsObeyBudget extends Invariant {
    * The grants since a job's settings last changed, and the largest at the time of the last one.
    */
   private record Window(long startNanos, long grantedBytes, long lastNanos, long largestBytes) {}
+
+  /** Lanes learn of a new ceiling with their next report. */
+  private static final long ANNOUNCEMENT_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Map<String, Window> windowsByLogId = new HashMap<>();
   private long unspentBytes;
@@ -43,17 +48,26 @@ public final class HistoricalReadsObeyBudget extends Invariant {
   @Override
   public void observeResponse(FakeNode server, Request request, Response response) {
     long grantedBytes = response.getAcquireReadBudget().getGrantedBytes();
-    if (grantedBytes > 0 && !request.getAcquireReadBudget().getTail()) {
+    if (grantedBytes > 0) {
       unspentBytes += grantedBytes;
       checkCeiling(request.getAcquireReadBudget().getLane().getLogId(), grantedBytes);
     }
     ReadBlobRequest read = request.getReadBlob();
     if (request.hasReadBlob()
         && !response.hasError()
-        && read.getPriority() == ReadPriority.HISTORICAL) {
+        && read.getPriority() == ReadPriority.HISTORICAL
+        && isCeilingKnown(read.getBlobId())) {
       unspentBytes -= read.getLengthsList().stream().mapToLong(Integer::longValue).sum();
       require(unspentBytes >= 0, "%d historical bytes were read without budget", -unspentBytes);
     }
+  }
+
+  private boolean isCeilingKnown(long blobId) {
+    BlobRecord blob = world.getMetadata().getBlobs().findBlob(blobId);
+    LogState log = blob == null ? null : world.getMetadata().findLog(blob.getLogId());
+    return log != null
+        && log.getSpec().hasHistoricalReadLimit()
+        && world.getCluster().getNanoTime() > lastUpdateNanos + ANNOUNCEMENT_NANOS;
   }
 
   /**

@@ -200,6 +200,7 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
     retentionTimeMillis = response.getRetentionTimeMs();
     acknowledgedEpochSum = response.getTruncatedEpochSum();
     rateLimiter.setRowsPerSecond(response.getRowsPerSecond());
+    lane.log().setMaxHistoricalReadBytes(response.getMaxHistoricalReadBytes());
     if (state instanceof Delivering
         && !(committer instanceof CoordinatedCommitter)
         && !response.getClaimRecorded()) {

@@ -5,6 +5,7 @@ import io.epochlog.rpc.proto.LaneProgress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Measures how fast a lane delivers rows, from which the coordinator balances a catch-up. Confined
@@ -17,15 +18,23 @@ final class ProgressMeter {
   /** A lane that follows the head is behind it for a part of every epoch. */
   private static final long MAX_LAG_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private record Sample(long timeNanos, long rowCount) {}
+  private record Sample(long timeNanos, long rowCount, long sinkNanos) {}
 
   private final EventLoop loop;
+  private final LongSupplier sinkNanos;
   private final List<Sample> samples = new ArrayList<>();
   private long rowCount;
   private boolean atHead;
   private long headLeftNanos;
 
+  /** Creates the meter of rows that do not go to the sink one by one. */
   ProgressMeter(EventLoop loop) {
+    this(loop, () -> 0);
+  }
+
+  /** {@code sinkNanos} returns the total time of the calls to the sink. */
+  ProgressMeter(EventLoop loop, LongSupplier sinkNanos) {
+    this.sinkNanos = sinkNanos;
     this.loop = loop;
     headLeftNanos = loop.getNanoTime() - MAX_LAG_NANOS;
   }
@@ -34,7 +43,7 @@ final class ProgressMeter {
   void recordRows(long count) {
     rowCount += count;
     if (samples.isEmpty()) {
-      samples.add(new Sample(loop.getNanoTime(), rowCount));
+      samples.add(new Sample(loop.getNanoTime(), rowCount, sinkNanos.getAsLong()));
     }
   }
 
@@ -50,13 +59,18 @@ final class ProgressMeter {
     LaneProgress.Builder progress =
         LaneProgress.newBuilder().setCaughtUp(atHead || nowNanos - headLeftNanos < MAX_LAG_NANOS);
     if (!samples.isEmpty()) {
-      samples.add(new Sample(nowNanos, rowCount));
+      samples.add(new Sample(nowNanos, rowCount, sinkNanos.getAsLong()));
       while (nowNanos - samples.get(1).timeNanos() >= WINDOW_NANOS) {
         samples.removeFirst();
       }
       long windowNanos = nowNanos - samples.getFirst().timeNanos();
       if (windowNanos >= MIN_WINDOW_NANOS) {
         progress.setRowsPerSecond((rowCount - samples.getFirst().rowCount()) * 1e9 / windowNanos);
+        progress.setSinkTimeShare(
+            Math.min(
+                1,
+                (double) (samples.getLast().sinkNanos() - samples.getFirst().sinkNanos())
+                    / windowNanos));
       }
     }
     return progress;

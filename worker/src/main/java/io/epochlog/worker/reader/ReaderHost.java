@@ -18,8 +18,10 @@ import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.worker.reader.backlog.CombinerPool;
+import io.epochlog.worker.reader.stream.CutSchedule;
 import io.epochlog.worker.reader.stream.LaneClient;
 import io.epochlog.worker.reader.stream.ReadMemory;
+import io.epochlog.worker.reader.stream.ReadThrottle;
 import io.epochlog.worker.reader.stream.ReaderContext;
 import io.epochlog.worker.reader.stream.ReaderOptions;
 import java.util.ArrayList;
@@ -64,18 +66,21 @@ public final class ReaderHost {
       WorkerIdentity worker,
       ReaderOptions options,
       ConnectorRegistry connectors,
+      CutSchedule cuts,
       Consumer<Throwable> failureHandler) {
     this.runtime = runtime;
     this.worker = worker;
     this.connectors = connectors;
     Endpoint endpoint = runtime.createEndpoint("reader");
     GuardedLoop loop = new GuardedLoop(endpoint.getLoop(), failureHandler);
+    ReadMemory memory = new ReadMemory(loop, options.memory());
     context =
         new ReaderContext(
             loop,
             clientFactory.apply(endpoint),
             new BlobClient(endpoint),
-            new ReadMemory(loop, options.memory()),
+            memory,
+            new ReadThrottle(loop, cuts, memory, runtime.getProcessorCount()),
             options,
             runtime.createRandom());
     threads = new ConnectorThreads(loop);

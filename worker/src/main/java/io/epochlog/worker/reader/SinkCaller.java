@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,7 @@ final class SinkCaller {
   private volatile @Nullable SinkConnection connection;
   private volatile long callStartNanos;
   private volatile long batchBytes;
+  private final AtomicLong sinkNanos = new AtomicLong();
   private volatile boolean closeStarted;
   private volatile boolean closeFinished;
 
@@ -211,6 +213,11 @@ final class SinkCaller {
     return lease.tryYield();
   }
 
+  /** Returns the total time of the writes and commits that have returned. */
+  long getSinkNanos() {
+    return sinkNanos.get();
+  }
+
   boolean isBusy() {
     return watchdog != null;
   }
@@ -252,6 +259,7 @@ final class SinkCaller {
   }
 
   private void recordCommit() {
+    sinkNanos.addAndGet(getCallNanos());
     timeouts.recordCommit(slowestCallNanos);
     slowestCallNanos = 0;
   }
@@ -262,6 +270,7 @@ final class SinkCaller {
     batchBytes = rows.getAllocatedBytes();
     executor.setUsingSharedMemory(false);
     Objects.requireNonNull(connection).writeRows(rows);
+    sinkNanos.addAndGet(getCallNanos());
     executor.setUsingSharedMemory(true);
   }
 

@@ -101,7 +101,10 @@ final class TransactionalCommitter implements Committer {
     checkState(state instanceof Detached, "%s gets a connection in state %s", lane.name(), state);
     EpochStream stream = lane.openStream(range, this::advanceState);
     long[] sequences = range.held().stream().mapToLong(VnodeProgress::nextSequence).toArray();
-    state = new Idle(new Session(sink, stream, sequences, new ProgressMeter(loop)), false);
+    state =
+        new Idle(
+            new Session(sink, stream, sequences, new ProgressMeter(loop, sink::getSinkNanos)),
+            false);
   }
 
   @Override

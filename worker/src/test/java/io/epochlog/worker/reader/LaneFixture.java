@@ -22,6 +22,7 @@ import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.WorkerIdentity;
+import io.epochlog.worker.reader.stream.CutSchedule;
 import io.epochlog.worker.reader.stream.ReaderOptions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ abstract class LaneFixture {
   final ScriptedServer server =
       new ScriptedServer(cluster.createNode("server").createEndpoint("server"), log);
   final ScriptedSink sink = new ScriptedSink(cluster);
+  final CutSchedule cuts = new CutSchedule();
   ReaderOptions options = ReaderOptions.DEFAULT;
   long commitIntervalMs;
   ByteString claimedVnodes = ByteString.EMPTY;
@@ -93,6 +95,7 @@ abstract class LaneFixture {
               WorkerIdentity.getDefaultInstance(),
               options,
               ConnectorRegistry.load(),
+              cuts,
               failures::add);
     }
     if (!sinks.contains(target)) {

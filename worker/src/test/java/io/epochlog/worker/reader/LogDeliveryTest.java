@@ -192,19 +192,6 @@ class LogDeliveryTest extends LaneFixture {
   }
 
   @Test
-  void asksBeforeTailReadsOfEpochsThatAreNotCurrent() {
-    log.commitEpochs(5, 5);
-    server.firstCurrentEpoch = 6;
-    server.remainingBudgetBytes = 0;
-    startLane();
-    runForSeconds(1);
-    assertThat(server.readCount).isZero();
-    server.remainingBudgetBytes = Long.MAX_VALUE;
-    assertDeliveredWithin(2);
-    assertThat(server.historicalBytes).isZero();
-  }
-
-  @Test
   void rollsBackPartialEpochWhenBudgetEnds() {
     options = SMALL_MEMORY;
     log.commitEpochs(1, 100);

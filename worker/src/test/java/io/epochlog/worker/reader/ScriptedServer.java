@@ -36,7 +36,8 @@ final class ScriptedServer {
 
   final Set<Long> missingBlobIds = new HashSet<>();
   final Set<Long> unlistedBlobIds = new HashSet<>();
-  final ReportLaneResponse.Builder laneResponse = ReportLaneResponse.newBuilder();
+  final ReportLaneResponse.Builder laneResponse =
+      ReportLaneResponse.newBuilder().setMaxHistoricalReadBytes(4 << 20);
   String replicaAddress = ADDRESS;
   long orderBarrierEpoch = Long.MAX_VALUE;
   long firstTailEpoch;
@@ -170,6 +171,9 @@ final class ScriptedServer {
   }
 
   private ByteBuf readBlob(ReadBlobRequest request) {
+    if (request.getOffsetsCount() == 0) {
+      return Unpooled.EMPTY_BUFFER;
+    }
     if (missingBlobIds.contains(request.getBlobId())) {
       throw new RpcException(ErrorCode.NOT_FOUND, "no replica");
     }

@@ -31,6 +31,7 @@ public final class DecodeStep {
   private final RowDecoder decoder;
   private final DecodeMemory.Limit memoryLimit;
   private final long pacedRowCount;
+  private long maxDurationNanos = MAX_DURATION_NANOS;
   private final List<Item> items = new ArrayList<>();
   private int finishedItemCount;
   private long blockBytes;
@@ -62,7 +63,7 @@ public final class DecodeStep {
           decoder.finishSlice(item.slice(), consumer);
         } else if (finishedItemCount > 0
             && (rowCount >= pacedRowCount
-                || clock.getNanoTime() - startNanos >= MAX_DURATION_NANOS)) {
+                || clock.getNanoTime() - startNanos >= maxDurationNanos)) {
           break;
         } else {
           rowCount +=
@@ -137,6 +138,10 @@ public final class DecodeStep {
 
   boolean isEmpty() {
     return items.isEmpty();
+  }
+
+  void limitDuration(long nanos) {
+    maxDurationNanos = Math.min(nanos, MAX_DURATION_NANOS);
   }
 
   boolean isPaced() {

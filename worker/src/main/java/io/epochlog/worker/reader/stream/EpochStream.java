@@ -23,6 +23,7 @@ public final class EpochStream {
   private final LaneClient log;
   private final ReaderContext context;
   private final long lastEpoch;
+  private final Runnable onChange;
   private final ReadAdmission admission;
   private final FrameFetcher fetcher;
   private final BlockPrefetcher prefetcher;
@@ -55,6 +56,7 @@ public final class EpochStream {
   public EpochStream(LaneClient log, Schema schema, StreamRange range, Runnable onChange) {
     EpochPlanner planner = new EpochPlanner(log.getLogId(), range);
     this.log = log;
+    this.onChange = onChange;
     context = log.getContext();
     lastEpoch = range.lastEpoch();
     admission = new ReadAdmission(log, epoch -> !atBoundary && epoch <= epochs.element().epoch);
@@ -124,7 +126,15 @@ public final class EpochStream {
     step.setSizes(rowCount, step.getBlockBytes());
     // Last, because the scan may add an epoch at once.
     fetchAhead();
-    return step.isEmpty() || decodeMemory.isWaiting() ? null : step;
+    if (step.isEmpty() || decodeMemory.isWaiting()) {
+      return null;
+    }
+    long admittedNanos =
+        log.isCurrent(step.getFirstEpoch())
+            ? Long.MAX_VALUE
+            : context.throttle().admitDecoding(onChange);
+    step.limitDuration(admittedNanos);
+    return admittedNanos == 0 ? null : step;
   }
 
   /**

@@ -24,7 +24,8 @@ public final class LaneClient {
   /** Shorter than the 10 s for which an epoch counts as the tail. */
   private static final long TAIL_VALIDITY_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private static final long MAX_PAUSED_TAIL_READ_BYTES = 4 << 20;
+  /** Lets a catch-up start decoding soon. */
+  private static final long MAX_CATCH_UP_READ_BYTES = 4 << 20;
 
   /** The polls for the next epoch that the lanes of one sink on this worker share. */
   public static final class SharedPolls {
@@ -46,6 +47,15 @@ public final class LaneClient {
     this.context = context;
     this.laneId = laneId;
     this.sharedPolls = sharedPolls;
+  }
+
+  /** Sets the size of historical reads under the job's ceiling; 0 stands for no ceiling. */
+  public void setMaxHistoricalReadBytes(long byteCount) {
+    maxHistoricalReadBytes = byteCount;
+  }
+
+  boolean needsBudget() {
+    return maxHistoricalReadBytes > 0;
   }
 
   ReaderContext getContext() {
@@ -72,7 +82,7 @@ public final class LaneClient {
                   Longs.max(lastReadableEpoch, response.getLastReadableEpoch(), locatedEpoch);
               firstTailEpoch = Math.max(firstTailEpoch, response.getFirstTailEpoch());
               firstCurrentEpoch = response.getFirstCurrentEpoch();
-              maxHistoricalReadBytes = response.getMaxHistoricalReadBytes();
+
               lastPollNanos = context.loop().getNanoTime();
               return response;
             });
@@ -109,10 +119,10 @@ public final class LaneClient {
 
   /** Returns the coordinator's limit on a read of several frames that starts in {@code epoch}. */
   long getMaxReadBytes(long epoch) {
-    if (isHistorical(epoch) && maxHistoricalReadBytes > 0) {
+    if (isHistorical(epoch) && needsBudget()) {
       return maxHistoricalReadBytes;
     }
-    return isCurrent(epoch) ? Long.MAX_VALUE : MAX_PAUSED_TAIL_READ_BYTES;
+    return isCurrent(epoch) ? Long.MAX_VALUE : MAX_CATCH_UP_READ_BYTES;
   }
 
   /** Returns whether the last poll is recent enough to classify a read as a tail read. */

@@ -9,7 +9,9 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when each read of a stream is sent, and with which priority. Confined to the reader loop.
+ * Decides when each read of a stream is sent. One of the newest epochs goes at once. Any other
+ * passes the worker's {@link ReadThrottle}, and a historical one first its job's {@link
+ * ReadBudget}. Confined to the reader loop.
  */
 final class ReadAdmission {
   /**
@@ -22,8 +24,7 @@ final class ReadAdmission {
 
   private final LaneClient log;
   private final GuardedLoop loop;
-  private final ReadBudget historicalBudget;
-  private final ReadBudget tailBudget;
+  private final ReadBudget budget;
   private final Backoff backoff;
   private @Nullable CompletableFuture<?> tailPoll;
   private long lastGrantNanos;
@@ -34,8 +35,9 @@ final class ReadAdmission {
     this.log = log;
     loop = log.getContext().loop();
     backoff = log.getContext().createBackoff();
-    historicalBudget = new ReadBudget(log, ReadPriority.HISTORICAL, isOpenEpoch, this::recordGrant);
-    tailBudget = new ReadBudget(log, ReadPriority.TAIL, isOpenEpoch, this::recordGrant);
+    budget =
+        new ReadBudget(
+            log, isOpenEpoch, this::recordGrant, read -> sendInTurn(read, ReadPriority.HISTORICAL));
     recordGrant();
   }
 
@@ -44,13 +46,13 @@ final class ReadAdmission {
       return;
     }
     if (log.isHistorical(read.epoch())) {
-      historicalBudget.enqueueRead(read);
+      budget.enqueueRead(read);
     } else if (!log.isLastPollRecent()) {
       admitAfterTailPoll(read);
     } else if (log.isCurrent(read.epoch())) {
       CompletableFuture<?> _ = read.sender().apply(ReadPriority.TAIL);
     } else {
-      tailBudget.enqueueRead(read);
+      sendInTurn(read, ReadPriority.TAIL);
     }
   }
 
@@ -60,8 +62,14 @@ final class ReadAdmission {
 
   void close() {
     closed = true;
-    historicalBudget.cancelReads();
-    tailBudget.cancelReads();
+    budget.cancelReads();
+    log.getContext().throttle().cancelReads(this);
+  }
+
+  private void sendInTurn(Read read, ReadPriority priority) {
+    log.getContext()
+        .throttle()
+        .enqueueRead(this, read.byteCount(), () -> read.sender().apply(priority));
   }
 
   private void recordGrant() {

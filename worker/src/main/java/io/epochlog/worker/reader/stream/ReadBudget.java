@@ -1,52 +1,51 @@
 package io.epochlog.worker.reader.stream;
 
+import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.Backoff;
 import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
-import io.epochlog.rpc.proto.ReadPriority;
-import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
 /**
- * Starts the reads of one priority in order as the coordinator grants budget. It asks only for
- * reads that have their memory and can start at once, so no grant is held while the lane waits for
- * its sink. Little more than one grant is in flight, which keeps the queues of blob nodes short
- * enough to drain ahead of a barrier.
+ * Keeps historical reads within their job's {@code historical_read_limit}, if it has one. It asks
+ * the coordinator only for reads that have their memory, so no grant is held while the lane waits
+ * for its sink.
  */
 final class ReadBudget {
-  private static final long INITIAL_LATENCY_NANOS = Duration.ofMillis(100).toNanos();
-
-  private final ReaderContext context;
   private final LaneClient log;
+  private final GuardedLoop loop;
   private final LongPredicate isOpenEpoch;
-  private final ReadPriority priority;
   private final Runnable onGrant;
+  private final Consumer<ReadAdmission.Read> output;
   private final ArrayDeque<ReadAdmission.Read> waitingReads = new ArrayDeque<>();
   private final Backoff backoff;
   private long grantedBytes;
-  private long inFlightBytes;
-  private long latencyNanos = INITIAL_LATENCY_NANOS;
   private boolean requesting;
 
-  ReadBudget(LaneClient log, ReadPriority priority, LongPredicate isOpenEpoch, Runnable onGrant) {
-    this.priority = priority;
-    this.context = log.getContext();
+  ReadBudget(
+      LaneClient log,
+      LongPredicate isOpenEpoch,
+      Runnable onGrant,
+      Consumer<ReadAdmission.Read> output) {
     this.log = log;
     this.isOpenEpoch = isOpenEpoch;
     this.onGrant = onGrant;
-    this.backoff = context.createBackoff();
+    this.output = output;
+    loop = log.getContext().loop();
+    backoff = log.getContext().createBackoff();
   }
 
   void enqueueRead(ReadAdmission.Read read) {
+    if (!log.needsBudget() && waitingReads.isEmpty()) {
+      output.accept(read);
+      return;
+    }
     waitingReads.add(read);
-    scheduleRequest();
-  }
-
-  private void scheduleRequest() {
     if (!requesting) {
       requesting = true;
       // Deferred, so that one request covers all reads that the current task enqueues.
-      context.loop().execute(this::requestBudget);
+      loop.execute(this::requestBudget);
     }
   }
 
@@ -55,32 +54,19 @@ final class ReadBudget {
   }
 
   private void requestBudget() {
-    if (waitingReads.isEmpty()
-        || inFlightBytes > log.getMaxReadBytes(waitingReads.element().epoch()) / 2) {
+    if (waitingReads.isEmpty()) {
       requesting = false;
       return;
     }
     long epoch = waitingReads.element().epoch();
-    log.acquireReadBudget(
+    loop.handleOutcome(
+        log.acquireReadBudget(
             AcquireReadBudgetRequest.newBuilder()
-                .setTail(priority == ReadPriority.TAIL)
                 .setBytes(computeRequestBytes())
                 .setEpoch(epoch)
-                .setEpochOpen(isOpenEpoch.test(epoch))
-                .setExpectedLatencyMs(Duration.ofNanos(latencyNanos + latencyNanos / 4).toMillis()))
-        .whenComplete(
-            context.guardCallback(
-                (byteCount, failure) -> {
-                  if (failure == null) {
-                    backoff.resetDelay();
-                  }
-                  if (failure == null && byteCount > 0) {
-                    startReads(byteCount);
-                    requestBudget();
-                  } else {
-                    backoff.scheduleRetry(context.loop(), this::requestBudget);
-                  }
-                }));
+                .setEpochOpen(isOpenEpoch.test(epoch))),
+        this::acceptGrant,
+        _ -> acceptGrant(0));
   }
 
   /** Covers the first waiting read, and the following ones that fit in one request. */
@@ -95,29 +81,18 @@ final class ReadBudget {
     return requestBytes;
   }
 
-  private void startReads(long newlyGrantedBytes) {
-    grantedBytes += newlyGrantedBytes;
+  private void acceptGrant(long byteCount) {
+    if (byteCount == 0) {
+      backoff.scheduleRetry(loop, this::requestBudget);
+      return;
+    }
+    backoff.resetDelay();
+    grantedBytes += byteCount;
     onGrant.run();
     while (!waitingReads.isEmpty() && waitingReads.element().byteCount() <= grantedBytes) {
-      ReadAdmission.Read read = waitingReads.remove();
-      grantedBytes -= read.byteCount();
-      startRead(read);
+      grantedBytes -= waitingReads.element().byteCount();
+      output.accept(waitingReads.remove());
     }
-  }
-
-  private void startRead(ReadAdmission.Read read) {
-    long startNanos = context.loop().getNanoTime();
-    inFlightBytes += read.byteCount();
-    read.sender()
-        .apply(priority)
-        .whenComplete(
-            context.guardCallback(
-                (result, failure) -> {
-                  inFlightBytes -= read.byteCount();
-                  // Follows peaks, because a read that is slower than expected delays a checkpoint.
-                  long sampleNanos = context.loop().getNanoTime() - startNanos;
-                  latencyNanos = Math.max(sampleNanos, (3 * latencyNanos + sampleNanos) / 4);
-                  scheduleRequest();
-                }));
+    requestBudget();
   }
 }

@@ -43,6 +43,10 @@ public final class ReadMemory {
     return connections;
   }
 
+  int getLaneCount() {
+    return laneCount;
+  }
+
   /**
    * Returns the heap that combined rows may borrow, because connections and large blocks leave it
    * idle.

@@ -17,6 +17,7 @@ public record ReaderContext(
     CoordinatorClient coordinator,
     BlobClient blobClient,
     ReadMemory memory,
+    ReadThrottle throttle,
     ReaderOptions options,
     RandomGenerator random) {
   private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(40);
