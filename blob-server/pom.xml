@@ -18,5 +18,10 @@
       <groupId>io.epochlog</groupId>
       <artifactId>epochlog-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-fake-runtime</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

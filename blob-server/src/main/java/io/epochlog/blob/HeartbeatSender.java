@@ -109,7 +109,7 @@ final class HeartbeatSender {
       storeMetadataId(response.getMetadataId());
     } else if (metadataId.equals(response.getMetadataId())) {
       if (response.getNextBarrierInMs() > 0) {
-        context.disk().announceBarrier(Duration.ofMillis(response.getNextBarrierInMs()));
+        maintainer.announceBarrier(Duration.ofMillis(response.getNextBarrierInMs()));
       }
       maintainer.applyCommands(response.getDeleteBlobIdsList(), response.getRepairsList());
     } else {

@@ -1,5 +1,6 @@
 package io.epochlog.blob;
 
+import io.epochlog.blob.disk.MaintenancePause;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.rpc.proto.RepairPriority;
@@ -9,8 +10,9 @@ import java.util.function.LongSupplier;
 
 /**
  * Keeps a node's copies from delaying appends. While the node takes appends, it copies one chunk at
- * a time and then pauses for a multiple of the time that the chunk took. A busy disk, link or
- * source therefore slows the copies, with no configured rate. See journal/zones.md.
+ * a time, and none around a barrier. Where it cannot avoid the barriers, and for a blob that lacks
+ * no replica, it also pauses for as long as each chunk took. A busy disk, link or source therefore
+ * slows the copies, with no configured rate. See journal/zones.md.
  */
 final class RepairPacer {
   /** One read and write of a copy. */
@@ -25,32 +27,46 @@ final class RepairPacer {
   /** A chunk that takes longer waits for a failed source, and must not hold up the other copies. */
   private static final Duration MAX_CHUNK_DURATION = Duration.ofMillis(250);
 
+  private static final long ANNOUNCEMENT_NANOS = Duration.ofSeconds(3).toNanos();
+
   private final EventLoop loop;
+  private final MaintenancePause barrierPause;
   private final LongSupplier lastAppendNanos;
 
   /** Completes when the last admitted chunk and its pause have ended. */
   private CompletableFuture<Void> lastTurn = CompletableFuture.completedFuture(null);
 
   private long copiedChunkCount;
+  private long lastCoveredBarrierNanos;
+  private long lastUncoveredBarrierNanos;
 
   RepairPacer(EventLoop loop, LongSupplier lastAppendNanos) {
     this.loop = loop;
     this.lastAppendNanos = lastAppendNanos;
+    barrierPause = new MaintenancePause(loop.getNanoTime());
+    lastCoveredBarrierNanos = loop.getNanoTime();
+    lastUncoveredBarrierNanos = loop.getNanoTime();
+  }
+
+  /** Notes that a checkpoint starts after {@code delay}. */
+  void announceBarrier(Duration delay) {
+    long nowNanos = loop.getNanoTime();
+    if (barrierPause.scheduleAround(nowNanos + delay.toNanos())) {
+      lastCoveredBarrierNanos = nowNanos;
+    } else {
+      lastUncoveredBarrierNanos = nowNanos;
+    }
   }
 
   /** Starts the copy of {@code chunk} in its turn. */
   void scheduleChunk(RepairPriority priority, Chunk chunk) {
-    int pauseFactor =
-        switch (priority) {
-          case LAST_REPLICA, UNRECOGNIZED -> 0;
-          case MISSING_REPLICA -> 2;
-          case MOVED_REPLICA -> 5;
-        };
-    if (pauseFactor == 0
+    if (priority == RepairPriority.LAST_REPLICA
         || loop.getNanoTime() - lastAppendNanos.getAsLong() > INGEST_WINDOW_NANOS) {
       startChunk(chunk);
       return;
     }
+    int pauseFactor =
+        (priority == RepairPriority.MOVED_REPLICA ? 1 : 0) + (areBarriersCovered() ? 0 : 1);
     CompletableFuture<Void> previousTurn = lastTurn;
     CompletableFuture<Void> turn = new CompletableFuture<>();
     lastTurn = turn;
@@ -62,12 +78,24 @@ final class RepairPacer {
     return copiedChunkCount;
   }
 
+  /** Outside engines announce no barriers, and those of many jobs are too frequent for pauses. */
+  private boolean areBarriersCovered() {
+    long nowNanos = loop.getNanoTime();
+    return nowNanos - lastCoveredBarrierNanos < ANNOUNCEMENT_NANOS
+        && nowNanos - lastUncoveredBarrierNanos > ANNOUNCEMENT_NANOS;
+  }
+
   private CompletableFuture<?> startChunk(Chunk chunk) {
     return chunk.startCopy().thenRun(() -> copiedChunkCount++);
   }
 
   private void runTurn(Chunk chunk, int pauseFactor, Runnable endTurn) {
     long startNanos = loop.getNanoTime();
+    long pauseNanos = barrierPause.getRemainingNanos(startNanos);
+    if (pauseNanos > 0) {
+      loop.schedule(Duration.ofNanos(pauseNanos), () -> runTurn(chunk, pauseFactor, endTurn));
+      return;
+    }
     ScheduledTask timeout =
         loop.schedule(MAX_CHUNK_DURATION.multipliedBy(1L + pauseFactor), endTurn);
     startChunk(chunk)

@@ -79,6 +79,12 @@ final class ReplicaMaintainer {
     startRepairs();
   }
 
+  /** Keeps deletions and copies away from the checkpoint that starts after {@code delay}. */
+  void announceBarrier(Duration delay) {
+    context.disk().announceBarrier(delay);
+    pacer.announceBarrier(delay);
+  }
+
   /** Adds the progress and the recent failures of repairs to {@code heartbeat}. */
   void describeRepairs(BlobHeartbeatRequest.Builder heartbeat) {
     heartbeat.setCopiedChunkCount(pacer.getCopiedChunkCount());

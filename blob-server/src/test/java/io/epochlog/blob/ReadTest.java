@@ -98,18 +98,9 @@ class ReadTest {
 
   @Test
   void readsFromFrozenNodeOnlyOnceAndUsesItAfterItReturns() {
-    Replica frozen = cluster.createReplica();
     AtomicInteger readCount = new AtomicInteger();
     CompletableFuture<Reply> resumption = new CompletableFuture<>();
-    cluster
-        .runtime
-        .createEndpoint("frozen")
-        .listen(
-            frozen.getAddress(),
-            (request, payload) -> {
-              readCount.addAndGet(request.getReadBlob().getOffsetsCount() > 0 ? 1 : 0);
-              return resumption;
-            });
+    Replica frozen = startSilentNode(readCount, resumption).build();
     Replica healthy = cluster.startServer(disk, blob);
     for (int attempt = 0; attempt < 20 || readCount.get() == 0; attempt++) {
       assertThat(cluster.readBlob(blob, frozen, healthy).join()).isEqualTo(blob.content());
@@ -118,6 +109,41 @@ class ReadTest {
 
     resumption.complete(new Reply(Response.getDefaultInstance()));
     waitUntil(() -> cluster.readBlob(blob, frozen, healthy).join() != null && readCount.get() > 1);
+  }
+
+  @Test
+  void waitsForOnlyTwoNodesOfLostZoneAndForNoDegradedReplica() {
+    Replica healthy = cluster.startServer(disk, blob).toBuilder().setFailureDomain("b").build();
+    AtomicInteger readCount = new AtomicInteger();
+    Replica degraded =
+        startSilentNode(readCount, new CompletableFuture<>()).setDegraded(true).build();
+    for (int attempt = 0; attempt < 10; attempt++) {
+      cluster.readBlob(blob, degraded, healthy).join();
+    }
+    assertThat(readCount).hasValue(0);
+
+    for (int node = 0; node < 6; node++) {
+      Replica lost =
+          startSilentNode(readCount, new CompletableFuture<>()).setFailureDomain("a").build();
+      for (int attempt = 0; attempt < 4; attempt++) {
+        assertThat(cluster.readBlob(blob, lost, healthy).join()).isEqualTo(blob.content());
+      }
+    }
+    assertThat(readCount).hasValue(2);
+  }
+
+  private Replica.Builder startSilentNode(AtomicInteger readCount, CompletableFuture<Reply> reply) {
+    Replica node = cluster.createReplica();
+    cluster
+        .runtime
+        .createEndpoint("silent")
+        .listen(
+            node.getAddress(),
+            (request, _) -> {
+              readCount.addAndGet(request.getReadBlob().getOffsetsCount() > 0 ? 1 : 0);
+              return reply;
+            });
+    return node.toBuilder();
   }
 
   @Test

@@ -2,8 +2,10 @@ package io.epochlog.simulation;
 
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.fake.FakeNode;
 import io.epochlog.rpc.CoordinatorClient;
+import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.proto.DrainNodeRequest;
 import io.epochlog.rpc.proto.GetStatusRequest;
@@ -26,12 +28,19 @@ final class Administrator {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
   private final World world;
+  private final EventLoop loop;
   private final CoordinatorClient client;
 
   Administrator(World world, ClusterConfig config) {
     this.world = world;
     FakeNode node = world.getCluster().createNode("administrator");
-    client = new CoordinatorClient(node.createEndpoint("admin"), config, node.createRandom());
+    Endpoint endpoint = node.createEndpoint("admin");
+    loop = endpoint.getLoop();
+    client = new CoordinatorClient(endpoint, config, node.createRandom());
+  }
+
+  long getWallTimeMillis() {
+    return loop.getWallTimeMillis();
   }
 
   CompletableFuture<Response> sendRequest(Request.Builder request) {

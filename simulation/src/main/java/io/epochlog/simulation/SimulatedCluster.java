@@ -14,6 +14,7 @@ import io.epochlog.simulation.model.World;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -28,8 +29,13 @@ final class SimulatedCluster {
   private final NodeSettings settings;
 
   SimulatedCluster(World world) {
+    this(world, NodeSettings.drawSettings(world.getDraws()), SimulatedCluster::drawDomains);
+  }
+
+  /** {@code domainDrawer} gives the failure domain of each blob node. */
+  SimulatedCluster(World world, NodeSettings settings, Function<Draws, List<String>> domainDrawer) {
     Draws draws = world.getDraws();
-    settings = NodeSettings.drawSettings(draws);
+    this.settings = settings;
     int coordinatorCount = draws.drawElement(List.of(1, 3, 3, 3));
     List<String> coordinatorNames =
         IntStream.rangeClosed(1, coordinatorCount)
@@ -47,11 +53,7 @@ final class SimulatedCluster {
       coordinators.add(
           new CoordinatorHost(world, createConfig(name, name), consensus, settings.coordinator()));
     }
-    int blobNodeCount = draws.drawInt(3, 6);
-    int domainCount = draws.drawInt(3, blobNodeCount);
-    for (int number = 1; number <= blobNodeCount; number++) {
-      addBlobNode(world, "domain-" + number % domainCount);
-    }
+    domainDrawer.apply(draws).forEach(domain -> addBlobNode(world, domain));
     int workerCount = draws.drawInt(1, 4);
     for (int number = 1; number <= workerCount; number++) {
       workers.add(
@@ -86,6 +88,14 @@ final class SimulatedCluster {
         new EngineHost(
             world, createConfig("engine-" + job.getName(), "engines"), settings.worker(), job));
     engines.getLast().startIfStopped();
+  }
+
+  private static List<String> drawDomains(Draws draws) {
+    int blobNodeCount = draws.drawInt(3, 6);
+    int domainCount = draws.drawInt(3, blobNodeCount);
+    return IntStream.rangeClosed(1, blobNodeCount)
+        .mapToObj(number -> "domain-" + number % domainCount)
+        .toList();
   }
 
   private NodeConfig createConfig(String name, String failureDomain) {

@@ -60,14 +60,17 @@ final class Simulation {
   private final boolean hasInfrastructureFaults;
   private final boolean hasExternalCheckpoints;
   private final @Nullable DiskPressure diskPressure;
+  private final @Nullable BlobNodeFaults blobNodeFaults;
   private boolean offering = true;
 
-  private Simulation(World world, boolean hasExternalCheckpoints, boolean hasSmallDisks) {
-    this.hasExternalCheckpoints = hasExternalCheckpoints;
+  private Simulation(World world, long seed) {
+    boolean hasBlobNodeFaults = Math.abs(seed) >= BlobNodeFaults.FIRST_SEED;
+    boolean hasSmallDisks = Math.abs(seed) >= FIRST_SMALL_DISK_SEED && !hasBlobNodeFaults;
+    hasExternalCheckpoints = seed < 0;
     this.world = world;
     draws = world.getDraws();
-    hasInfrastructureFaults = draws.drawChance(0.85);
-    cluster = new SimulatedCluster(world);
+    hasInfrastructureFaults = hasBlobNodeFaults || draws.drawChance(0.85);
+    cluster = hasBlobNodeFaults ? BlobNodeFaults.createCluster(world) : new SimulatedCluster(world);
     admin = new Administrator(world, cluster.config);
     RowsCommitOnceInOrder output = new RowsCommitOnceInOrder(world);
     List.of(
@@ -96,6 +99,8 @@ final class Simulation {
     }
     recovery = new RecoveryCheck(world, cluster, admin, output);
     diskPressure = hasSmallDisks ? new DiskPressure(world, cluster, admin, recovery) : null;
+    blobNodeFaults =
+        hasBlobNodeFaults ? new BlobNodeFaults(seed, world, cluster, admin, recovery) : null;
   }
 
   /**
@@ -109,7 +114,7 @@ final class Simulation {
       if (seed >= RaftSimulation.FIRST_SEED) {
         RaftSimulation.runSeed(world);
       } else {
-        new Simulation(world, seed < 0, Math.abs(seed) >= FIRST_SMALL_DISK_SEED).runPhases();
+        new Simulation(world, seed).runPhases();
       }
     } catch (RuntimeException | Error failure) {
       world.recordViolation("a task threw " + Throwables.getStackTraceAsString(failure));
@@ -133,7 +138,10 @@ final class Simulation {
       submitJob();
     }
     if (world.getViolation() == null) {
-      if (diskPressure == null) {
+      if (blobNodeFaults != null) {
+        offering = false;
+        blobNodeFaults.runScenario();
+      } else if (diskPressure == null) {
         injectFaults();
       } else {
         diskPressure.startLoad();

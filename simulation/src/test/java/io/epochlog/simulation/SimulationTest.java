@@ -16,6 +16,7 @@ class SimulationTest {
   private static final int EXTERNAL_SEED_COUNT = 200;
   private static final int RAFT_SEED_COUNT = 100;
   private static final int SMALL_DISK_SEED_COUNT = 50;
+  private static final int BLOB_NODE_FAULT_SEED_COUNT = 26;
   private static final int REPLAYED_SEED_COUNT = 30;
 
   private static List<SeedResult> results;
@@ -30,6 +31,9 @@ class SimulationTest {
                     .map(index -> RaftSimulation.FIRST_SEED + index),
                 LongStream.range(0, SMALL_DISK_SEED_COUNT)
                     .map(index -> Simulation.FIRST_SMALL_DISK_SEED + index)
+                    .flatMap(seed -> LongStream.of(seed, -seed)),
+                LongStream.range(0, BLOB_NODE_FAULT_SEED_COUNT)
+                    .map(index -> BlobNodeFaults.FIRST_SEED + index)
                     .flatMap(seed -> LongStream.of(seed, -seed)))
             .parallel()
             .mapToObj(Simulation::runSeed)

@@ -1,6 +1,9 @@
 package io.epochlog.blob.disk;
 
 import com.google.common.primitives.Longs;
+import io.epochlog.blob.disk.BlobDisk.Extent;
+import io.epochlog.blob.disk.BlobDisk.StoredBlob;
+import io.epochlog.blob.disk.BlobDisk.Writer;
 import io.epochlog.core.id.BlobId;
 import io.epochlog.core.storage.DataDirectory;
 import io.epochlog.core.storage.DurableFiles;
@@ -41,7 +44,7 @@ public final class FileBlobDisk implements BlobDisk {
   private final FileStore fileStore;
   private final RedundantFile metadataIdFile;
   private final FileAccess access;
-  private final DeletionPause deletionPause = new DeletionPause(System.nanoTime());
+  private final MaintenancePause deletionPause = new MaintenancePause(System.nanoTime());
   private volatile @Nullable IOException directorySyncFailure;
 
   /**

@@ -147,7 +147,9 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   void setUnusableNodes(List<String> nodeIds) {
     policy.recordUnusableNodes(nodeIds);
     context.blobNodeReporter.recordUnusableNodes(nodeIds);
-    standbys.setUnusableNodes(nodeIds);
+    if (standbys.setUnusableNodes(nodeIds) && openBlob != null && openBlob.reducedSpread) {
+      openBlob.rotationNanos = loop.getNanoTime();
+    }
     if ((openBlob != null && openBlob.hasReplicaOn(nodeIds))
         || inFlightAppends.stream().anyMatch(append -> append.blob.hasReplicaOn(nodeIds))) {
       switchBlob("the coordinator lists " + nodeIds + " as unusable");

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -85,7 +86,13 @@ final class SlowReplicaPolicy {
   /** So many suspected nodes within the window, in several domains, have a common cause. */
   private static final int COMMON_CAUSE_NODE_COUNT = 3;
 
-  private static final long COMMON_CAUSE_WINDOW_NANOS = Duration.ofSeconds(60).toNanos();
+  /** On healthy one-core machines, a writer leaves about one node a minute. */
+  private static final long COMMON_CAUSE_WINDOW_NANOS = Duration.ofSeconds(20).toNanos();
+
+  private static final long UNEXPLAINED_NANOS = Duration.ofSeconds(60).toNanos();
+
+  /** A replica that is not silent may then lag for two retransmission timeouts in a row. */
+  private static final int COMMON_CAUSE_LAG_FACTOR = 3;
 
   private final long minDelayNanos;
   private final long maxDelayNanos;
@@ -154,13 +161,13 @@ final class SlowReplicaPolicy {
     long lagNanos = nowNanos - append.lastAcknowledgementNanos;
     long minLimitNanos =
         hasCommonCause(nowNanos)
-            ? Math.max(maxDelayNanos, 2 * (append.lastAcknowledgementNanos - append.sentNanos))
+            ? Math.max(maxDelayNanos, append.lastAcknowledgementNanos - append.sentNanos)
             : 0;
     // An overloaded replica gets the full delay, which includes the wait before a resend.
     long lagLimitNanos =
         append.missingReplicaCount
             * (Math.max(
-                    minLimitNanos,
+                    COMMON_CAUSE_LAG_FACTOR * minLimitNanos,
                     computeLagLimitNanos(checkpointWaiting && !append.wasWithheld(), nowNanos))
                 + append.getLength() * NANOS_PER_BYTE);
     long silenceLimitNanos = Math.max(minLimitNanos, computeSilenceLimitNanos(nowNanos));
@@ -242,8 +249,24 @@ final class SlowReplicaPolicy {
     if (suspicionsByNodeId.size() < COMMON_CAUSE_NODE_COUNT) {
       return false;
     }
-    Multiset<String> domains = listDomains(suspicion -> suspicion.isUnexplained(nowNanos));
-    return domains.size() >= COMMON_CAUSE_NODE_COUNT && domains.elementSet().size() > 1;
+    List<Suspicion> recent =
+        suspicionsByNodeId.values().stream()
+            .filter(suspicion -> suspicion.isUnexplained(nowNanos))
+            .toList();
+    for (Suspicion first : recent) {
+      List<String> domains =
+          recent.stream()
+              .filter(
+                  other ->
+                      other.recordedNanos - first.recordedNanos >= 0
+                          && other.recordedNanos - first.recordedNanos < COMMON_CAUSE_WINDOW_NANOS)
+              .map(other -> other.replica.getFailureDomain())
+              .toList();
+      if (domains.size() >= COMMON_CAUSE_NODE_COUNT && Set.copyOf(domains).size() > 1) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns a number that changes when a node becomes suspected, or a suspected one fails. */
@@ -395,7 +418,7 @@ final class SlowReplicaPolicy {
     }
 
     boolean isUnexplained(long nowNanos) {
-      return !confirmed && nowNanos - recordedNanos < COMMON_CAUSE_WINDOW_NANOS;
+      return !confirmed && nowNanos - recordedNanos < UNEXPLAINED_NANOS;
     }
 
     long computeScore(long nowNanos) {

@@ -153,13 +153,17 @@ final class StandbyBlobs {
     }
   }
 
-  void setUnusableNodes(List<String> nodeIds) {
-    if (!nodeIds.equals(unusableNodeIds) && !nodeIds.containsAll(unusableNodeIds)) {
-      // A third domain may be usable again.
+  /** Returns whether a node has become usable again, and with it perhaps a third domain. */
+  boolean setUnusableNodes(List<String> nodeIds) {
+    boolean hasNodeReturned =
+        !nodeIds.equals(unusableNodeIds) && !nodeIds.containsAll(unusableNodeIds);
+    if (hasNodeReturned) {
+
       discardStandbys(standby -> standby.reducedSpread);
     }
     unusableNodeIds = nodeIds;
     discardStandbysOn(nodeIds);
+    return hasNodeReturned;
   }
 
   void discardStandbysOn(Collection<String> nodeIds) {

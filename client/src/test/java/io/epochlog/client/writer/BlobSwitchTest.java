@@ -133,6 +133,39 @@ class BlobSwitchTest {
   }
 
   @Test
+  void rotatesFromReplicaThatIsAlwaysSlightlyLateAndReportsIt() {
+    fixture.delayAppendReplies(
+        message -> Duration.ofMillis(message.sender().equals("blob-0") ? 15 : 0));
+    for (int epoch = 0; epoch < 6; epoch++) {
+      fixture.appendBlocks(2);
+      fixture.completeCheckpoint();
+      fixture.runForMillis(1000);
+    }
+    fixture.appendBlocks(2);
+
+    assertThat(getBlobIds(fixture.completeCheckpoint(Duration.ofMillis(10)))).doesNotContain(1L);
+    assertThat(fixture.coordinator.getRequests(Request.BodyCase.REPORT_BLOB_NODES))
+        .flatMap(request -> request.getReportBlobNodes().getSuspectedNodeIdsList())
+        .containsOnly("blob-0");
+  }
+
+  @Test
+  void stopsSwitchingWhenRepliesOfAllNodesAreRandomlyLate() {
+    fixture = new WriterFixture(9);
+    Random random = new Random(1);
+    fixture.delayAppendReplies(message -> Duration.ofMillis(random.nextInt(10) == 0 ? 220 : 0));
+    Set<Long> blobIds = new TreeSet<>();
+    for (int epoch = 0; epoch < 50; epoch++) {
+      fixture.appendBlocks(1);
+      blobIds.addAll(getBlobIds(fixture.completeCheckpoint(Duration.ofSeconds(1))));
+      fixture.runForMillis(1000);
+    }
+
+    // Three switches show the common cause, and one blob ends at its maximum age.
+    assertThat(blobIds).hasSizeLessThanOrEqualTo(5);
+  }
+
+  @Test
   void switchesFromKilledReplicaAtOnce() {
     fixture.blobNodes.getNode("blob-1").close();
     fixture.appendBlocks(6);

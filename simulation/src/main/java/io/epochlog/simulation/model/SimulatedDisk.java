@@ -1,6 +1,9 @@
 package io.epochlog.simulation.model;
 
 import io.epochlog.blob.disk.BlobDisk;
+import io.epochlog.blob.disk.BlobDisk.Extent;
+import io.epochlog.blob.disk.BlobDisk.StoredBlob;
+import io.epochlog.blob.disk.BlobDisk.Writer;
 import io.epochlog.blob.disk.DiskFullException;
 import io.epochlog.core.id.BlobId;
 import java.io.EOFException;
@@ -46,6 +49,7 @@ public final class SimulatedDisk implements BlobDisk {
   private long busyUntilNanos;
   private long capacityBytes = LARGE_CAPACITY_BYTES;
   private int maxSyncMillis = 2;
+  private Duration syncDelay = Duration.ZERO;
   private boolean failing;
 
   SimulatedDisk(World world, String nodeId) {
@@ -64,6 +68,11 @@ public final class SimulatedDisk implements BlobDisk {
 
   public void setMaxSyncMillis(int maxSyncMillis) {
     this.maxSyncMillis = maxSyncMillis;
+  }
+
+  /** Sets the time that each sync takes in addition to its random duration. */
+  public void setSyncDelay(Duration syncDelay) {
+    this.syncDelay = syncDelay;
   }
 
   /** Makes syncs of data fail with an I/O error. */
@@ -291,7 +300,7 @@ public final class SimulatedDisk implements BlobDisk {
   /** Blocks the calling task. {@code effect} runs at the end, unless the power fails first. */
   private void runSync(Runnable effect) {
     long nowNanos = world.getCluster().getNanoTime();
-    long syncNanos = 1000L * draws.drawMagnitude(100, 1000 * maxSyncMillis);
+    long syncNanos = syncDelay.toNanos() + 1000L * draws.drawMagnitude(100, 1000 * maxSyncMillis);
     busyUntilNanos = Math.max(busyUntilNanos, nowNanos + syncNanos);
     int earlierPowerLossCount = powerLossCount;
     Runnable unblock = world.getCluster().blockCurrentTask();

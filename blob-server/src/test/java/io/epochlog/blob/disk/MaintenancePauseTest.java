@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class DeletionPauseTest {
+class MaintenancePauseTest {
   private static final long NANOS_PER_MILLI = 1_000_000;
 
-  private final DeletionPause pause = new DeletionPause(0);
+  private final MaintenancePause pause = new MaintenancePause(0);
 
   @Test
   void pausesOnlyAroundTheBarrier() {

@@ -1,0 +1,407 @@
+package io.epochlog.simulation;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
+import com.google.common.collect.TreeMultiset;
+import io.epochlog.blob.BlobServerOptions;
+import io.epochlog.client.writer.BufferOptions;
+import io.epochlog.client.writer.UploadOptions;
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.state.BlobTable;
+import io.epochlog.coordinator.term.CoordinatorOptions;
+import io.epochlog.fake.FakeCluster;
+import io.epochlog.fake.FakeNetwork.LinkConditions;
+import io.epochlog.fake.FakeNode;
+import io.epochlog.rpc.proto.GetStatusResponse;
+import io.epochlog.rpc.proto.NodeStatus;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.WriterId;
+import io.epochlog.simulation.model.Draws;
+import io.epochlog.simulation.model.Observer;
+import io.epochlog.simulation.model.SimulatedJob;
+import io.epochlog.simulation.model.SimulatedSink;
+import io.epochlog.simulation.model.World;
+import io.epochlog.worker.WorkerOptions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The scenario for a lost zone and for degraded blob nodes. One lasting fault strikes a job with a
+ * backlog and production timeouts, and its checkpoints are held to deadlines.
+ */
+final class BlobNodeFaults implements Observer {
+  /** Seeds of at least this magnitude run this scenario. */
+  static final long FIRST_SEED = 3_000_000_000L;
+
+  private enum Kind {
+    ZONE_LOST,
+    BLOB_NODES_OF_ZONE_LOST,
+    ONE_ZONE_LEFT,
+    FROZEN,
+    THROTTLED,
+    DELAYED,
+    LOSSY,
+    STARVED,
+    SLOW_DISK,
+    FLAPPING,
+    CUT_FROM_WRITERS,
+    CUT_FROM_COORDINATORS,
+    SLOW_WRITER,
+    EVERY_DISK_SLOW
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(BlobNodeFaults.class);
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(10);
+  private static final Duration RETURN_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  /** The healthy maximum of a few tiny checkpoints is too low a base by itself. */
+  private static final long SETTLED_MARGIN_MILLIS = 25;
+
+  private static final int MAX_BLOBS_PER_MINUTE = 7;
+
+  private final World world;
+  private final Draws draws;
+  private final FakeCluster clock;
+  private final SimulatedCluster cluster;
+  private final Administrator admin;
+  private final RecoveryCheck recovery;
+  private final Kind kind;
+  private final List<Runnable> faultEnds = new ArrayList<>();
+  private final Multiset<String> appendCounts = TreeMultiset.create();
+  private final Set<String> excludedNodeIds = new TreeSet<>();
+  private final Set<String> suspectedNodeIds = new TreeSet<>();
+  private final Set<WriterId> writerIds = new HashSet<>();
+  private GetStatusResponse status = GetStatusResponse.getDefaultInstance();
+  private List<String> unusableNodeIds = List.of();
+  private long maxLatencyMillis;
+  private int checkpointCount;
+  private int openedReplicaCount;
+  private int replacementCount;
+
+  /** Consecutive seeds have consecutive kinds of fault. */
+  BlobNodeFaults(
+      long seed,
+      World world,
+      SimulatedCluster cluster,
+      Administrator admin,
+      RecoveryCheck recovery) {
+    this.world = world;
+    this.cluster = cluster;
+    this.admin = admin;
+    this.recovery = recovery;
+    draws = world.getDraws();
+    clock = world.getCluster();
+    kind = Kind.values()[Math.floorMod(seed, Kind.values().length)];
+    world.addObserver(this);
+  }
+
+  static SimulatedCluster createCluster(World world) {
+    WorkerOptions drawn = NodeSettings.drawSettings(world.getDraws()).worker();
+    UploadOptions defaults = UploadOptions.DEFAULT;
+    // A probe has the size of a full append, which must suit the tiny rows.
+    UploadOptions uploads =
+        new UploadOptions(
+            4096,
+            defaults.lingerDelay(),
+            defaults.appendTimeout(),
+            defaults.minHedgeDelay(),
+            defaults.maxHedgeDelay(),
+            defaults.maxBlobBytes(),
+            defaults.maxBlobAge(),
+            defaults.maxCutsPerBlob());
+    WorkerOptions worker =
+        new WorkerOptions(drawn.sources(), BufferOptions.DEFAULT, uploads, drawn.readers());
+    return new SimulatedCluster(
+        world,
+        new NodeSettings(CoordinatorOptions.DEFAULTS, BlobServerOptions.DEFAULTS, worker),
+        BlobNodeFaults::drawDomains);
+  }
+
+  /** Draws three equal zones, or the four blob nodes of a local cluster. */
+  private static List<String> drawDomains(Draws draws) {
+    int nodeCount = draws.drawElement(List.of(4, 6, 9, 15));
+    return IntStream.range(0, nodeCount)
+        .mapToObj(index -> "zone-" + index % (nodeCount == 4 ? 4 : 3))
+        .toList();
+  }
+
+  @Override
+  public void observeAppliedCommand(Command command) {
+    if (command.hasCommitCheckpoint()) {
+      recordCheckpoint(admin.getWallTimeMillis() - command.getCommitCheckpoint().getDueAtMs());
+    }
+    replacementCount += command.hasReplaceReplica() ? 1 : 0;
+  }
+
+  @Override
+  public void observeResponse(FakeNode server, Request request, Response response) {
+    if (request.hasStageCut()) {
+      recordCheckpoint(request.getStageCut().getUploadMicros() / 1_000);
+    }
+    suspectedNodeIds.addAll(request.getReportBlobNodes().getSuspectedNodeIdsList());
+    if (response.hasPollWriter()) {
+      writerIds.add(request.getPollWriter().getWriter());
+      unusableNodeIds = response.getPollWriter().getUnusableNodeIdsList();
+    }
+    if (response.hasAppendBlob()) {
+      appendCounts.add(server.getName());
+      openedReplicaCount += request.getAppendBlob().getOffset() == 0 ? 1 : 0;
+    }
+  }
+
+  /** Runs the fault and the checks, and ends the fault. */
+  void runScenario() {
+    runLoadFor(SETTLING_TIME);
+    long healthyMillis = measureCheckpoints("HealthyCheckpoints", SETTLING_TIME, 3_000);
+    require("BlobsSpanThreeUsableDomains", status.getReducedSpreadBlobs() == 0, "some span two");
+    BlobHost node =
+        Collections.max(
+            cluster.blobNodes, Comparator.comparingInt(host -> appendCounts.count(host.getName())));
+    LOG.info("FAULT {} of {}", kind, node.getName());
+    startFault(node);
+    if (kind == Kind.SLOW_WRITER || kind == Kind.EVERY_DISK_SLOW) {
+      checkCommonCause();
+    } else if (kind == Kind.ONE_ZONE_LEFT) {
+      runLoadFor(SETTLING_TIME.multipliedBy(2));
+      String error = status.getJobs(0).getLastError();
+      require("StatusExplainsTheWait", error.contains("2 failure domains"), error);
+    } else {
+      long maxMillis =
+          switch (kind) {
+            case FROZEN -> 500;
+            case BLOB_NODES_OF_ZONE_LOST -> 1_000;
+            default -> 3_000;
+          };
+      measureCheckpoints("CheckpointsSurviveTheFault", SETTLING_TIME, maxMillis);
+      measureCheckpoints(
+          "CheckpointsSettle",
+          SETTLING_TIME.multipliedBy(3),
+          2 * healthyMillis + SETTLED_MARGIN_MILLIS);
+      checkVerdict(node);
+    }
+    List<Runnable> ends = List.copyOf(faultEnds);
+    faultEnds.clear();
+    ends.forEach(Runnable::run);
+    checkReturn(node);
+  }
+
+  private void checkCommonCause() {
+    openedReplicaCount = 0;
+    writerIds.clear();
+    runLoadFor(Duration.ofMinutes(1));
+    // A writer's blobs end every 30 s, and it tries three nodes before it blames none.
+    int blobCount = openedReplicaCount / BlobTable.REPLICA_COUNT;
+    require(
+        "WritersKeepTheirBlobs",
+        blobCount <= MAX_BLOBS_PER_MINUTE * writerIds.size(),
+        "%d writers opened %d blobs in a minute".formatted(writerIds.size(), blobCount));
+    require("NoBlobNodeIsBlamed", excludedNodeIds.isEmpty(), excludedNodeIds + " were excluded");
+  }
+
+  private void checkVerdict(BlobHost node) {
+    Set<String> expectedNodeIds = Set.of();
+    switch (kind) {
+      case ZONE_LOST, BLOB_NODES_OF_ZONE_LOST, FROZEN -> {
+        runLoadUntil("LostReplicasAreRepaired", () -> status.getUnderReplicatedBlobs() == 0);
+        boolean lacksThirdZone = kind != Kind.FROZEN && cluster.blobNodes.size() > 4;
+        require(
+            "StatusShowsTheSpread",
+            lacksThirdZone == (status.getReducedSpreadBlobs() > 0)
+                && lacksThirdZone
+                    == status.getSpreadWarning().contains(node.config.failureDomain()),
+            status.getReducedSpreadBlobs() + " blobs; " + status.getSpreadWarning());
+      }
+      case CUT_FROM_COORDINATORS -> {
+        waitForAppend("ReachableNodeStaysInUse", node);
+        require(
+            "ReachableNodeKeepsItsReplicas",
+            replacementCount == 0 && status.getUnderReplicatedBlobs() == 0,
+            replacementCount + " were replaced");
+      }
+      case FLAPPING -> expectedNodeIds = Set.of(node.getName());
+      // The writers may have left the node before they could notice its fault.
+      default -> expectedNodeIds = Sets.intersection(Set.of(node.getName()), suspectedNodeIds);
+    }
+    require(
+        "OnlyDegradedNodeIsExcluded",
+        excludedNodeIds.equals(expectedNodeIds),
+        excludedNodeIds + " were excluded");
+  }
+
+  private void checkReturn(BlobHost node) {
+    runLoadUntil(
+        "RepairedNodeReturns",
+        () ->
+            status.getNodesList().stream()
+                .anyMatch(
+                    other ->
+                        other.getId().equals(node.getName())
+                            && other.getHealth().equals("healthy")));
+    waitForAppend("RepairedNodeIsUsed", node);
+    runLoadUntil(
+        "SpreadIsRestored",
+        () ->
+            status.getReducedSpreadBlobs() + status.getUnderReplicatedBlobs() == 0
+                && status.getSpreadWarning().isEmpty());
+  }
+
+  /** A few writers on many nodes may not choose a usable node for minutes. */
+  private void waitForAppend(String name, BlobHost node) {
+    appendCounts.clear();
+    runLoadUntil(
+        name,
+        () ->
+            appendCounts.contains(node.getName())
+                || (cluster.blobNodes.size() > 4 && !unusableNodeIds.contains(node.getName())));
+  }
+
+  private void startFault(BlobHost node) {
+    List<SimulatedHost> writers =
+        ImmutableList.copyOf(Iterables.concat(cluster.engines, cluster.workers));
+    List<SimulatedHost> zone = new ArrayList<>(cluster.blobNodes);
+    zone.removeIf(host -> !host.config.failureDomain().equals(node.config.failureDomain()));
+    switch (kind) {
+      case ZONE_LOST -> {
+        Stream.of(cluster.workers, cluster.coordinators)
+            .filter(hosts -> hosts.size() >= 3)
+            .forEach(hosts -> zone.add(draws.drawElement(hosts)));
+        zone.forEach(this::freezeHost);
+      }
+      case BLOB_NODES_OF_ZONE_LOST -> zone.forEach(this::freezeHost);
+      case ONE_ZONE_LEFT ->
+          cluster.blobNodes.stream().filter(host -> !zone.contains(host)).forEach(this::freezeHost);
+      case FROZEN -> freezeHost(node);
+      case THROTTLED ->
+          degradeLink(node, new LinkConditions(draws.drawInt(1_000, 5_000), Duration.ZERO, 0));
+      case DELAYED ->
+          degradeLink(node, new LinkConditions(Long.MAX_VALUE, draws.drawMillis(40, 600), 0));
+      case LOSSY -> degradeLink(node, new LinkConditions(Long.MAX_VALUE, Duration.ZERO, 0.3));
+      case STARVED -> repeatFreezes(node, Duration.ofMillis(190), Duration.ofMillis(2));
+      case FLAPPING -> repeatFreezes(node, Duration.ofSeconds(3), draws.drawMillis(1_000, 4_000));
+      case SLOW_DISK -> slowDisk(node);
+      case CUT_FROM_WRITERS -> cutOneWay(node, writers);
+      case CUT_FROM_COORDINATORS -> cutOneWay(node, cluster.coordinators);
+      case SLOW_WRITER ->
+          degradeLink(
+              writers.getFirst(),
+              new LinkConditions(
+                  draws.drawInt(1_000_000, 4_000_000), draws.drawMillis(1, 200), 0.1));
+      case EVERY_DISK_SLOW -> cluster.blobNodes.forEach(this::slowDisk);
+    }
+  }
+
+  private void freezeHost(SimulatedHost host) {
+    host.getProcess().freeze();
+    faultEnds.add(host.getProcess()::resume);
+  }
+
+  private void repeatFreezes(BlobHost node, Duration frozenTime, Duration runningTime) {
+    freezeHost(node);
+    faultEnds.add(clock.schedule(frozenTime, node.getProcess()::resume)::cancel);
+    faultEnds.add(
+        clock.schedule(
+                frozenTime.plus(runningTime), () -> repeatFreezes(node, frozenTime, runningTime))
+            ::cancel);
+  }
+
+  private void degradeLink(SimulatedHost host, LinkConditions conditions) {
+    clock.getNetwork().setConditions(host.getName(), conditions);
+    faultEnds.add(() -> clock.getNetwork().setConditions(host.getName(), LinkConditions.NONE));
+  }
+
+  private void slowDisk(BlobHost node) {
+    node.getDisk().setSyncDelay(Duration.ofMillis(300));
+    node.getDisk().setMaxSyncMillis(200);
+    faultEnds.add(
+        () -> {
+          node.getDisk().setSyncDelay(Duration.ZERO);
+          node.getDisk().setMaxSyncMillis(2);
+        });
+  }
+
+  private void cutOneWay(BlobHost node, List<? extends SimulatedHost> peers) {
+    boolean outbound = draws.drawChance(0.5);
+    for (SimulatedHost peer : peers) {
+      faultEnds.add(
+          outbound
+              ? clock.getNetwork().cutLink(node.getName(), peer.getName())
+              : clock.getNetwork().cutLink(peer.getName(), node.getName()));
+    }
+  }
+
+  /** Returns the longest checkpoint that completes within {@code duration}. */
+  private long measureCheckpoints(String name, Duration duration, long maxMillis) {
+    maxLatencyMillis = 0;
+    checkpointCount = 0;
+    appendCounts.clear();
+    runLoadFor(duration);
+    require(
+        name,
+        checkpointCount > 0 && maxLatencyMillis <= maxMillis && !appendCounts.isEmpty(),
+        "%d checkpoints with %d appends took up to %d ms; the limit is %d ms"
+            .formatted(checkpointCount, appendCounts.size(), maxLatencyMillis, maxMillis));
+    return maxLatencyMillis;
+  }
+
+  private void recordCheckpoint(long latencyMillis) {
+    checkpointCount++;
+    maxLatencyMillis = Math.max(maxLatencyMillis, latencyMillis);
+  }
+
+  private void runLoadFor(Duration duration) {
+    runLoad(duration, () -> false);
+  }
+
+  private void runLoadUntil(String name, BooleanSupplier condition) {
+    runLoad(RETURN_TIMEOUT, condition);
+    require(name, condition.getAsBoolean(), "not within " + RETURN_TIMEOUT.toSeconds() + " s");
+  }
+
+  private void runLoad(Duration timeout, BooleanSupplier endCondition) {
+    long endNanos = clock.getNanoTime() + timeout.toNanos();
+    while (world.getViolation() == null
+        && clock.getNanoTime() < endNanos
+        && !endCondition.getAsBoolean()) {
+      for (SimulatedJob job : world.getJobs()) {
+        recovery.removeLimits(job, SimulatedJob.UNREACHABLE_CAP_BYTES);
+        job.getSinks().forEach(sink -> sink.setMode(SimulatedSink.Mode.REFUSING));
+        IntStream.range(0, 4).forEach(_ -> job.getSource().offerRows(1));
+      }
+      cluster.engines.forEach(engine -> engine.completesEveryCheckpoint = true);
+      admin.fetchStatus().thenAccept(this::recordStatus);
+      clock.runFor(POLL_INTERVAL);
+    }
+  }
+
+  private void recordStatus(GetStatusResponse fetched) {
+    status = fetched;
+    for (NodeStatus node : status.getNodesList()) {
+      if (node.getRole().equals("blob")
+          && node.getState().equals("up")
+          && Set.of("excluded", "probing").contains(node.getHealth())) {
+        excludedNodeIds.add(node.getId());
+      }
+    }
+  }
+
+  private void require(String name, boolean condition, String details) {
+    if (!condition) {
+      world.recordViolation("%s: %s, with the fault %s".formatted(name, details, kind));
+    }
+  }
+}
