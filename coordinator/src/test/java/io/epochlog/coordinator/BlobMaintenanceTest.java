@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import io.epochlog.rpc.proto.BlobPlacement;
 import io.epochlog.rpc.proto.DropJobRequest;
+import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.RepairTask;
 import io.epochlog.rpc.proto.Replica;
 import io.epochlog.rpc.proto.Request;
@@ -57,6 +58,17 @@ class BlobMaintenanceTest {
 
     coordinator.runFor(Duration.ofSeconds(21));
     assertThat(coordinator.getBlobReply(spareNodeId).getRepairsList()).isEmpty();
+  }
+
+  @Test
+  void newLeaderListsOnlySilentNodesAsDown() {
+    coordinator.stopNode(spareNodeId);
+    coordinator.restartLeadership();
+
+    assertThat(coordinator.getStatus().getNodesList())
+        .filteredOn(node -> node.getState().equals("down"))
+        .map(NodeStatus::getId)
+        .containsExactly(spareNodeId);
   }
 
   @Test

@@ -45,12 +45,16 @@ import io.epochlog.rpc.proto.ReportPhaseResponse;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.WriterId;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Serves requests for one term of leadership. */
 public final class Leader {
+  /** Below the timeout of a client's first attempt. */
+  private static final Duration FIRST_HEARTBEAT_TIMEOUT = Duration.ofMillis(700);
+
   private final NodeId self;
   private final Term term;
   private final ClusterController cluster;
@@ -140,7 +144,11 @@ public final class Leader {
       case REMOVE_NODE -> removeNode(request.getRemoveNode());
       case PROBE_LEADER -> term.readLinearizably(Leader::createEmptyResponse);
       case GET_STATUS ->
-          term.readLinearizably(() -> response.setGetStatus(getStatus(request.getGetStatus())));
+          waitForFirstHeartbeats()
+              .thenCompose(
+                  _ ->
+                      term.readLinearizably(
+                          () -> response.setGetStatus(getStatus(request.getGetStatus()))));
       case CHANGE_JOB -> runCommand(command.setChangeJob(request.getChangeJob()));
       case GET_JOB_CATALOG ->
           term.readLinearizably(
@@ -316,6 +324,22 @@ public final class Leader {
 
   private static Response.Builder createEmptyResponse() {
     return Response.newBuilder().setEmpty(Empty.getDefaultInstance());
+  }
+
+  /** A new leader would otherwise list the live nodes that have not found it yet as down. */
+  private CompletableFuture<Void> waitForFirstHeartbeats() {
+    if (term.hasElapsed(0, FIRST_HEARTBEAT_TIMEOUT)
+        || (term.getState().getWorkers().keySet().stream().allMatch(cluster.getWorkers()::isUp)
+            && term.getState().getBlobNodes().keySet().stream()
+                .allMatch(cluster.getBlobs().getNodes()::isUp))) {
+      return completedFuture(null);
+    }
+    if (term.isStopped()) {
+      return CompletableFuture.failedFuture(Term.createNotLeaderError());
+    }
+    CompletableFuture<Void> tick = new CompletableFuture<>();
+    term.getLoop().schedule(term.getOptions().tickInterval(), () -> tick.complete(null));
+    return tick.thenCompose(_ -> waitForFirstHeartbeats());
   }
 
   private GetStatusResponse getStatus(GetStatusRequest request) {
