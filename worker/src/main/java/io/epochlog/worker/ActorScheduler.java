@@ -34,8 +34,17 @@ final class ActorScheduler {
   /** Wake-ups are rounded to about this part of their delay, so that actors share them. */
   private static final int WAKE_PRECISION = 8;
 
-  /** Polls that have waited without a break for n times this long run on 1 + n * n threads. */
+  /** Turns that have waited without a break for n times this long run on 1 + n * n threads. */
   private static final long THREAD_RAMP_NANOS = 4_000_000;
+
+  /**
+   * A barrier encodes this many buffered bytes on the loop, which is faster than waking a thread. A
+   * smaller cut is not flushed early, so its rows and its index share one append.
+   */
+  private static final long SMALL_CUT_BYTES = 64 << 10;
+
+  /** Cuts and flushes start on one more thread for each this many bytes of an epoch. */
+  private static final long EPOCH_BYTES_PER_THREAD = 2 << 20;
 
   private static final long NO_BURST = -1;
 
@@ -59,6 +68,8 @@ final class ActorScheduler {
       new TreeSet<>(ScheduledActor.WAKE_ORDER);
   private @Nullable CreatedSource source;
   private long barrierEpoch;
+  private long cutBytes;
+  private long previousCutBytes;
   private int taskCount;
   private int runningTurnCount;
   private int pollingTurnCount;
@@ -125,13 +136,23 @@ final class ActorScheduler {
   synchronized boolean requestCuts(long epoch) {
     boolean saturated = false;
     barrierEpoch = epoch;
+    previousCutBytes = cutBytes;
+    cutBytes = 0;
+    long inlineBytes = SMALL_CUT_BYTES;
     onFlushed = null;
     for (ScheduledActor actor : actors) {
       saturated |= actor.saturated && !throttled;
       actor.saturated = actor.hasInput();
-      actor.cutDue = true;
       actor.flushDue = false;
-      queueIfUrgent(actor);
+      long bufferedBytes =
+          actor.running || actor.urgent ? Long.MAX_VALUE : actor.actor.getBufferedBytes();
+      if (bufferedBytes <= inlineBytes) {
+        inlineBytes -= bufferedBytes;
+        actor.actor.endCuts(epoch);
+      } else {
+        actor.cutDue = true;
+        queueIfUrgent(actor);
+      }
     }
     throttled = false;
     dispatchTasks();
@@ -157,8 +178,7 @@ final class ActorScheduler {
     memory.chargeExcessFrames();
     int pollCount =
         readyActors.isEmpty() ? 0 : Math.min(readyActors.getSize(), countAllowedPolls());
-    int requiredCount =
-        Math.min(threadCount, runningTurnCount + urgentActors.size() + limitNewPolls(pollCount));
+    int requiredCount = Math.min(threadCount, runningTurnCount + limitNewTurns(pollCount));
     for (; taskCount < requiredCount; taskCount++) {
       executor.execute(() -> loop.runGuarded(this::runTurns));
     }
@@ -178,25 +198,31 @@ final class ActorScheduler {
   }
 
   /**
-   * Returns how many of {@code pollCount} waiting polls get a thread of their own. A short burst is
-   * left to the thread that is running, because its buffers are in its core's cache.
+   * Returns how many of the urgent turns and {@code pollCount} waiting polls get a thread of their
+   * own. A short burst is left to the thread that is running, because waking another costs more
+   * than many small turns.
    */
-  private int limitNewPolls(int pollCount) {
-    long nowNanos = getElapsedNanos();
-    if (pollCount == 0) {
+  private int limitNewTurns(int pollCount) {
+    int waitingCount = pollCount + urgentActors.size();
+    if (waitingCount == 0) {
       burstStartNanos = NO_BURST;
       return 0;
     }
+    long nowNanos = getElapsedNanos();
     if (burstStartNanos == NO_BURST) {
       burstStartNanos = nowNanos;
     }
     long elapsedSteps = Math.min(threadCount, (nowNanos - burstStartNanos) / THREAD_RAMP_NANOS);
-    long newCount = Math.max(0, 1 + elapsedSteps * elapsedSteps - pollingTurnCount);
-    if (newCount < pollCount && 1 + elapsedSteps * elapsedSteps < threadCount) {
+    long rampCount = 1 + elapsedSteps * elapsedSteps;
+    long urgentLimit = rampCount + Math.max(cutBytes, previousCutBytes) / EPOCH_BYTES_PER_THREAD;
+    int newCount =
+        Math.clamp(rampCount - pollingTurnCount, 0, pollCount)
+            + Math.clamp(urgentLimit - runningTurnCount, 0, urgentActors.size());
+    if (newCount < waitingCount && rampCount < threadCount) {
       // The running turns may block.
       scheduleWakeUp(burstStartNanos + (elapsedSteps + 1) * THREAD_RAMP_NANOS);
     }
-    return (int) Math.min(pollCount, newCount);
+    return newCount;
   }
 
   private void runTurns() {
@@ -229,10 +255,14 @@ final class ActorScheduler {
     Turn.Poll poll = turn.poll();
     PollResult result =
         poll == null ? null : actor.pollSource(poll.source(), poll.maxRowCount(), inputListener);
-    if (turn.flush()) {
+    if (turn.flush() && !isCutSmall(result == null ? 0 : result.byteCount())) {
       actor.flushRows();
     }
     return result;
+  }
+
+  private synchronized boolean isCutSmall(long addedBytes) {
+    return cutBytes + addedBytes <= SMALL_CUT_BYTES;
   }
 
   private synchronized @Nullable Turn startTurn() {
@@ -376,6 +406,7 @@ final class ActorScheduler {
   }
 
   private void scheduleNextPoll(ScheduledActor actor, PollResult result) {
+    cutBytes += result.byteCount();
     actor.recordPolledBytes(result.byteCount());
     readyActors.chargePoll(actor, result.byteCount());
     actor.saturated &= result.outcome() == PollOutcome.MORE_AVAILABLE;

@@ -148,6 +148,10 @@ final class SourceActor {
     return unfinishedSplitCount == 0 && !canReopenSplits ? PollOutcome.ENDED : PollOutcome.FAILED;
   }
 
+  synchronized long getBufferedBytes() {
+    return writer.getBufferedBytes();
+  }
+
   synchronized void flushRows() {
     writer.flushRows();
   }

@@ -52,17 +52,33 @@ class WorkerTest {
   }
 
   @Test
-  void flushesPartialBuffersShortlyBeforeAnnouncedBarrier() {
-    source.rowsPerSplit = 1;
+  void flushesPartialBuffersOfLargeCutShortlyBeforeAnnouncedBarrier() {
+    source.rowsPerSplit = 10_000;
     fixture.startGeneration(1, 1);
+    fixture.runForMillis(2000);
+    long appendCount = fixture.blobNodes.getAppendCount();
+    source.rowsPerSplit++;
     fixture.coordinator.announceBarrier(Duration.ofMillis(900));
     fixture.runForMillis(800);
-    assertThat(fixture.blobNodes.getAppendCount()).isZero();
+    assertThat(fixture.blobNodes.getAppendCount()).isEqualTo(appendCount);
 
     fixture.runForMillis(99);
 
-    assertThat(fixture.blobNodes.getAppendCount()).isEqualTo(3);
+    assertThat(fixture.blobNodes.getAppendCount()).isEqualTo(appendCount + 3);
     fixture.completeCheckpoint();
+  }
+
+  @Test
+  void storesSmallCutWithOneAppendForEachReplica() {
+    source.rowsPerSplit = 1;
+    fixture.startGeneration(1, 20);
+    fixture.coordinator.announceBarrier(Duration.ofMillis(900));
+    fixture.runForMillis(900);
+
+    fixture.completeCheckpoint();
+
+    assertThat(fixture.getSavedRowCount()).isEqualTo(40);
+    assertThat(fixture.blobNodes.getAppendCount()).isEqualTo(3);
   }
 
   @Test

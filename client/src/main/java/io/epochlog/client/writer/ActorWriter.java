@@ -60,6 +60,11 @@ public final class ActorWriter {
     return tag.cutNumber();
   }
 
+  /** Returns the bytes of the rows that the next flush encodes. */
+  public long getBufferedBytes() {
+    return bufferedBytes;
+  }
+
   /** Returns the size of a full buffer. One call that appends most of it is the cheapest input. */
   public long getFlushBytes() {
     return flushBytes;
