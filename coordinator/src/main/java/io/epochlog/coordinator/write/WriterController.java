@@ -59,6 +59,7 @@ public final class WriterController {
   private final WriterPolls polls;
   private final BarrierSchedule schedule;
   private final VnodeLoadMeter loads;
+  private final CheckpointTimer timer;
   private final WriterFailureDetector failureDetector;
   private final LongPolls reportReplies;
   private WriterState state = new WriterState.Idle();
@@ -87,6 +88,7 @@ public final class WriterController {
     reportReplies = new LongPolls(term.getLoop(), PollTimeouts.SHORT_TIMEOUT);
     schedule = new BarrierSchedule(term.getLoop(), log);
     loads = new VnodeLoadMeter(term, log);
+    timer = new CheckpointTimer(term.getLoop(), log);
     failureDetector = new WriterFailureDetector(term, log, workers, blobNodes);
   }
 
@@ -155,6 +157,7 @@ public final class WriterController {
     ReportResult result = current.recordReport(report);
     if (result instanceof ReportResult.Accepted) {
       failureDetector.recordReport(report);
+      timer.recordReport(report.getWorker().getNodeId());
       if (current.findOpenPhase() == null || current.areReportsComplete()) {
         advanceState();
       }
@@ -342,6 +345,7 @@ public final class WriterController {
     if (current.needsFinalBarrier() || waitNanos <= 0 || needsRescale()) {
       long cutNanos = schedule.chooseCutNanos(writerCount);
       schedule.recordBarrier(cutNanos);
+      timer.recordBarrier(cutNanos);
       current.openCheckpoint(cutNanos);
       failureDetector.recordBarrier(cutNanos);
       changeState(new WriterState.Cutting(current));
@@ -369,6 +373,7 @@ public final class WriterController {
 
   private void completeCheckpoint(WriterGeneration current) {
     completions.recordCompletion(current.getBarrierEpoch());
+    timer.recordCommit();
     current.closeCheckpoint(polls);
     changeState(new WriterState.Running(current));
     schedule.recordCheckpoint();
