@@ -42,6 +42,7 @@ final class ClusterController {
   private final SortedMap<String, JobController> jobsByLogId = new TreeMap<>();
   private long announcedVersion;
   private long lastFlushActiveNanos;
+  private long lastStorageUpdateActiveNanos;
   private boolean initializing;
   private boolean tickDeferred;
 
@@ -72,7 +73,12 @@ final class ClusterController {
     if (tickDeferred) {
       advanceReadBudget();
     } else {
-      advanceState();
+      advanceState(
+          term.hasElapsed(
+              lastStorageUpdateActiveNanos,
+              term.getOptions()
+                  .pollTimeouts()
+                  .getStorageUpdateInterval(blobs.getNodes().getUpNodeCount())));
     }
   }
 
@@ -80,12 +86,19 @@ final class ClusterController {
    * Compares what is running with the replicated state and the live nodes, and acts on the rest.
    */
   void advanceState() {
+    advanceState(/* updateStorage= */ true);
+  }
+
+  private void advanceState(boolean updateStorage) {
     initializeMetadata();
     health.advanceState();
     workers.updateWorkers();
-    blobs.advanceState();
     removeDroppedJobs();
-    blobs.getDisks().updateBudget(this::getJob);
+    if (updateStorage) {
+      lastStorageUpdateActiveNanos = term.getActiveNanos();
+      blobs.advanceState();
+      blobs.getDisks().updateBudget(this::getJob);
+    }
     term.getState().getLogs().forEach(log -> getJob(log).advanceState());
     assignmentPolls.releaseExpired();
     flushBackgroundCommands();

@@ -56,6 +56,11 @@ public record PollTimeouts(Duration periodPerCaller) {
     return scalePeriod(nodeCount, Duration.ZERO, MAX_BLOB_HEARTBEAT_INTERVAL);
   }
 
+  /** Returns the least time between two ticks that recompute the blob nodes' states and space. */
+  public Duration getStorageUpdateInterval(int nodeCount) {
+    return getBlobHeartbeatInterval(nodeCount).dividedBy(3);
+  }
+
   private Duration scalePeriod(int callerCount, Duration minimum, Duration maximum) {
     return Comparators.max(
         minimum, Comparators.min(maximum, periodPerCaller.multipliedBy(callerCount)));
