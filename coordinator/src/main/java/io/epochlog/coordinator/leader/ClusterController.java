@@ -5,6 +5,7 @@ import static io.epochlog.coordinator.state.Refusals.createError;
 import io.epochlog.coordinator.blobs.BlobService;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.term.BarrierWindow;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.LongPolls;
 import io.epochlog.coordinator.term.Term;
@@ -40,6 +41,7 @@ final class ClusterController {
 
   private final LongPolls assignmentPolls;
   private final SortedMap<String, JobController> jobsByLogId = new TreeMap<>();
+  private final BarrierWindow barrierWindow = new BarrierWindow();
   private long announcedVersion;
   private long lastFlushActiveNanos;
   private long lastStorageUpdateActiveNanos;
@@ -100,6 +102,10 @@ final class ClusterController {
       blobs.getDisks().updateBudget(this::getJob);
     }
     term.getState().getLogs().forEach(log -> getJob(log).advanceState());
+    if (term.getOptions().pollTimeouts().isLargeGroup(workers.getAvailableWorkers().size())
+        && barrierWindow.shouldReleaseHeartbeats(getNanosUntilBarrier())) {
+      assignmentPolls.releaseAll();
+    }
     assignmentPolls.releaseExpired();
     flushBackgroundCommands();
   }
@@ -171,9 +177,11 @@ final class ClusterController {
     return blobs.recordHeartbeat(heartbeat).toBuilder()
         .setNextBarrierInMs(delay.compareTo(MAX_ANNOUNCED_BARRIER_DELAY) > 0 ? 0 : delay.toMillis())
         .setMinHeartbeatIntervalMs(
-            term.getOptions()
-                .pollTimeouts()
-                .getBlobHeartbeatInterval(blobs.getNodes().getUpNodeCount())
+            BarrierWindow.shortenInterval(
+                    term.getOptions()
+                        .pollTimeouts()
+                        .getBlobHeartbeatInterval(blobs.getNodes().getUpNodeCount()),
+                    delay.toNanos())
                 .toMillis())
         .build();
   }

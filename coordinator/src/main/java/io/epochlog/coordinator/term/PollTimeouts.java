@@ -19,7 +19,7 @@ public record PollTimeouts(Duration periodPerCaller) {
   public static final Duration LANE_TIMEOUT = Duration.ofMillis(450);
 
   /** With two ticks, it ends before a client starts to probe. */
-  private static final Duration MAX_HEARTBEAT_TIMEOUT = Duration.ofMillis(250);
+  private static final Duration MAX_HEARTBEAT_TIMEOUT = Duration.ofMillis(310);
 
   private static final Duration MAX_BLOB_HEARTBEAT_INTERVAL = Duration.ofMillis(500);
 
@@ -38,7 +38,7 @@ public record PollTimeouts(Duration periodPerCaller) {
 
   /** Returns whether so many writers report that the replies would delay a checkpoint. */
   public boolean shouldHoldReportReplies(int writerCount) {
-    return getWriterTimeout(writerCount).equals(MAX_PERIOD);
+    return isLargeGroup(writerCount);
   }
 
   /** Returns how long a lane's poll for the next epoch is held. */
@@ -59,6 +59,11 @@ public record PollTimeouts(Duration periodPerCaller) {
   /** Returns the least time between two ticks that recompute the blob nodes' states and space. */
   public Duration getStorageUpdateInterval(int nodeCount) {
     return getBlobHeartbeatInterval(nodeCount).dividedBy(3);
+  }
+
+  /** Returns whether the messages of {@code callerCount} callers would delay a checkpoint. */
+  public boolean isLargeGroup(int callerCount) {
+    return getHeartbeatTimeout(callerCount).equals(MAX_HEARTBEAT_TIMEOUT);
   }
 
   private Duration scalePeriod(int callerCount, Duration minimum, Duration maximum) {

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 final class CheckpointTimer {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointTimer.class);
   private static final long PERIOD_NANOS = Duration.ofSeconds(30).toNanos();
-  private static final long SLOW_NANOS = Duration.ofMillis(Long.getLong("slow", 50)).toNanos();
+  private static final long SLOW_NANOS = Duration.ofMillis(50).toNanos();
 
   /** Times from the barrier. */
   private record Sample(

@@ -37,7 +37,12 @@ final class ClientConnection extends Connection {
   /** Longer than a long poll that returns once a second. */
   private static final int BUSY_PING_TICKS = 3;
 
-  private static final int IDLE_PING_TICKS = 10;
+  /** While calls are open, the server must hear from this side even if it sends all the time. */
+  private static final int UNSENT_PING_TICKS = 10;
+
+  /** Most connections of a large cluster are idle ones, to followers and to standby replicas. */
+  private static final int IDLE_PING_TICKS = 60;
+
   private static final int PONG_TICKS = 6;
 
   private final String address;
@@ -181,7 +186,7 @@ final class ClientConnection extends Connection {
       if (++pingTicks >= PONG_TICKS) {
         closeAsSilent();
       }
-    } else if (unsentTicks >= IDLE_PING_TICKS
+    } else if (unsentTicks >= (openCalls.isEmpty() ? IDLE_PING_TICKS : UNSENT_PING_TICKS)
         || (silentTicks >= BUSY_PING_TICKS && (calledSinceRead || !openCalls.isEmpty()))) {
       pingTicks = 0;
       sendMessage(new OutboundMessage(MessageType.PING, 0, NO_ENVELOPE));

@@ -23,13 +23,21 @@ import org.slf4j.LoggerFactory;
 final class ServerConnection extends Connection {
   private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
 
-  /** Three times a client's idle ping interval. A frozen peer holds memory no longer than this. */
-  private static final int IDLE_TICKS = 30;
+  /** Three times an idle client's ping interval. */
+  private static final int IDLE_TICKS = 180;
+
+  /**
+   * Three times a calling client's ping interval. A frozen peer holds memory no longer than this.
+   */
+  private static final int BUSY_TICKS = 30;
 
   private final Channel channel;
   private final RequestHandler handler;
   private final Consumer<ServerConnection> onClosed;
   private int idleTicks;
+
+  /** The open requests and the unsent replies. */
+  private int heldMessageCount;
 
   /** The requests with a payload that are being received or handled. */
   private int payloadRequestCount;
@@ -70,6 +78,7 @@ final class ServerConnection extends Connection {
       return false;
     }
     budget.addMessage(header.getBodyBytes());
+    heldMessageCount++;
     if (header.payloadBytes() > 0) {
       payloadRequestCount++;
       scheduleKeepalive();
@@ -79,6 +88,7 @@ final class ServerConnection extends Connection {
 
   private void releaseRequest(WireHeader header) {
     context.requestBudget().removeMessage(header.getBodyBytes());
+    heldMessageCount--;
     if (header.payloadBytes() > 0) {
       payloadRequestCount--;
     }
@@ -204,6 +214,7 @@ final class ServerConnection extends Connection {
 
   private void queueReply(OutboundMessage message) {
     context.replyBudget().addMessage(message.getBodyBytes());
+    heldMessageCount++;
     sendMessage(message);
     if (queueBudget.isExceeded()) {
       channel.config().setAutoRead(false);
@@ -213,6 +224,7 @@ final class ServerConnection extends Connection {
   @Override
   void handleDequeued(OutboundMessage message) {
     context.replyBudget().removeMessage(message.getBodyBytes());
+    heldMessageCount--;
     if (!channel.config().isAutoRead() && !isClosed()) {
       // Pings are not being read, so this is the only sign of life.
       idleTicks = 0;
@@ -227,7 +239,7 @@ final class ServerConnection extends Connection {
 
   @Override
   void checkLiveness() {
-    if (++idleTicks > IDLE_TICKS) {
+    if (++idleTicks > (heldMessageCount > 0 || !isEstablished() ? BUSY_TICKS : IDLE_TICKS)) {
       close(new IOException("the peer is silent"));
     }
   }
