@@ -28,10 +28,11 @@ final class IncrementWriter implements RowWriter {
   private static final String OUT_OF_RANGE_STATE = "22003";
 
   /**
-   * The planner expects a tenth of the rows from a limit that it cannot evaluate. It then looks the
-   * keys up in the index, where it would otherwise scan a large table in every statement.
+   * Every row passes, but the planner expects 0.5% of them from a range without statistics. It then
+   * looks the keys up in the index, where it would otherwise scan the whole table in every
+   * statement.
    */
-  private static final String UNKNOWN_LIMIT = " LIMIT (SELECT NULL::bigint)";
+  private static final String ALL_ROWS_FILTER = ROW_INDEX + " BETWEEN 0 AND " + Integer.MAX_VALUE;
 
   /** It holds only if each key is in the target at most once, which child tables do not ensure. */
   private static final String HAS_NEW_KEYS_SQL =
@@ -78,13 +79,13 @@ final class IncrementWriter implements RowWriter {
     directMerge =
         new Merge(hasRetractions -> buildDirectIncrementSql(buildDeltaQuery(hasRetractions)));
     String changesQuery =
-        "SELECT %s FROM %s ORDER BY %s"
+        "SELECT %s FROM %s WHERE %s ORDER BY %s"
             .formatted(
                 ColumnMapping.joinNames(columns),
                 staging.getName(),
+                ALL_ROWS_FILTER,
                 ColumnMapping.joinNames(keyColumns));
-    unreducedMerge =
-        new Merge(_ -> buildIncrementSql(changesQuery + UNKNOWN_LIMIT, HAS_NEW_KEYS_SQL));
+    unreducedMerge = new Merge(_ -> buildIncrementSql(changesQuery, HAS_NEW_KEYS_SQL));
     // On the empty staging table, this fails the claim if a privilege is missing.
     Statements.executeSql(connection, generalMerge.changesSql());
   }
