@@ -252,7 +252,7 @@ final class SqliteRowWriter implements RowWriter {
         WHEN typeof(%1$s) = 'integer' AND typeof(%2$s) = 'integer'
           AND typeof(%1$s + %2$s * %3$s) = 'integer' THEN %1$s + %2$s * %3$s
         """
-            .formatted(storedValue, value, sign);
+            .formatted("coalesce(" + storedValue + ", 0)", value, sign);
     return "CASE WHEN %s IS NULL THEN %s %s ELSE %s END"
         .formatted(value, storedValue, integerCase, sum);
   }
