@@ -8,13 +8,14 @@ import io.epochlog.coordinator.proto.NodeHealthRecord;
 import io.epochlog.rpc.VnodeRanges;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -26,9 +27,9 @@ import org.jspecify.annotations.Nullable;
  * Keeps a source's splits or a sink's lanes off a worker on which that connector fails while it
  * works on others. The worker keeps its other work.
  *
- * <p>If another worker uses the same shard without an error, the work moves at once, and the
- * verdict is withdrawn if the error follows the vnodes. Otherwise probes decide, so an outage moves
- * nothing.
+ * <p>A source's splits move as soon as another worker reads without an error, because rows are
+ * waiting. A sink's lanes may be idle, so a probe on another worker must first show that it is no
+ * outage. The verdict is withdrawn if the error follows the vnodes.
  */
 public final class ConnectorHealth {
   /** A probe of the connector of {@code use}, to be run on {@code nodeId}. */
@@ -73,17 +74,23 @@ public final class ConnectorHealth {
     }
   }
 
-  /** The probe must fail on the suspect, pass on a peer, and fail on the suspect again. */
-  private record Comparison(ConnectorUse use, String error, List<String> remainingNodeIds) {}
+  /** A series of probes, which must fail on the suspect and pass on any other worker. */
+  private record Comparison(
+      ConnectorUse use, String error, Set<String> workingNodeIds, List<String> remainingNodeIds) {}
 
   private static final class Owner {
     private final Map<ConnectorUse, UseState> uses = new LinkedHashMap<>();
     private final SortedMap<String, Exclusion> exclusions = new TreeMap<>();
     private @Nullable Comparison comparison;
     private long nextComparisonNanos;
+    private long nextSearchNanos;
     private int comparisonCount;
     private long lastErrorNanos = -MOVE_NANOS;
     private boolean dataAtFault;
+    private boolean source;
+
+    /** Until then, a passed probe may only mean that the sink has no check of its access. */
+    private boolean probeHasFailed;
   }
 
   private final LongSupplier clock;
@@ -113,8 +120,15 @@ public final class ConnectorHealth {
     owner.uses.put(use, new UseState(error, firstNanos, nowNanos));
     if (!error.isEmpty()) {
       owner.dataAtFault &= nowNanos - owner.lastErrorNanos < MOVE_NANOS;
+      owner.probeHasFailed &= nowNanos - owner.lastErrorNanos < MOVE_NANOS;
       owner.lastErrorNanos = nowNanos;
     }
+  }
+
+  /** Like {@link #recordState}, for a source. */
+  public void recordSourceState(ConnectorUse use, String error) {
+    getOwner(use.ownerId()).source = true;
+    recordState(use, error);
   }
 
   /** Returns the workers that should not run the source or sink {@code ownerId}. */
@@ -185,15 +199,14 @@ public final class ConnectorHealth {
       UseState state,
       List<Map.Entry<ConnectorUse, UseState>> working) {
     for (Exclusion earlier : owner.exclusions.values()) {
-      if (earlier.probation != null
-          && state.firstNanos() - earlier.changeNanos < MOVE_NANOS
+      if (state.firstNanos() - earlier.changeNanos < MOVE_NANOS
           && earlier.workingNodeIds.contains(use.nodeId())
           && earlier.use.vnodes().overlaps(use.vnodes())) {
         owner.dataAtFault = true;
         readmitWorker(earlier, "the error has followed its vnodes to " + use.nodeId());
       }
     }
-    Set<String> workingNodeIds = new HashSet<>();
+    SortedSet<String> workingNodeIds = new TreeSet<>();
     for (Map.Entry<ConnectorUse, UseState> peer : working) {
       long overlapNanos =
           Math.min(state.lastNanos(), peer.getValue().lastNanos())
@@ -205,7 +218,19 @@ public final class ConnectorHealth {
     }
     if (!owner.dataAtFault && !workingNodeIds.isEmpty() && !workingNodeIds.contains(use.nodeId())) {
       working.forEach(peer -> workingNodeIds.add(peer.getKey().nodeId()));
-      excludeWorker(owner, use, state.error()).workingNodeIds = workingNodeIds;
+      if (owner.source) {
+        excludeWorker(owner, use, state.error()).workingNodeIds = workingNodeIds;
+      } else if (owner.comparison == null && clock.getAsLong() >= owner.nextComparisonNanos) {
+        owner.nextComparisonNanos = clock.getAsLong() + COMPARISON_INTERVAL_NANOS;
+        owner.comparison =
+            new Comparison(
+                use,
+                state.error(),
+                workingNodeIds,
+                owner.probeHasFailed
+                    ? List.of(workingNodeIds.getFirst(), use.nodeId())
+                    : List.of(workingNodeIds.getFirst()));
+      }
     }
   }
 
@@ -224,7 +249,7 @@ public final class ConnectorHealth {
         owner.comparison = null;
       }
       if (owner.comparison == null
-          && nowNanos >= owner.nextComparisonNanos
+          && nowNanos >= Math.max(owner.nextComparisonNanos, owner.nextSearchNanos)
           && nowNanos - owner.lastErrorNanos < EXPIRY_NANOS) {
         startComparison(owner, healthyNodeIds.get());
       }
@@ -255,12 +280,14 @@ public final class ConnectorHealth {
     owner.uses.keySet().stream()
         .filter(other -> other.shardIndex() == use.shardIndex())
         .forEach(other -> peerIds.remove(other.nodeId()));
-    owner.nextComparisonNanos = clock.getAsLong() + COMPARISON_INTERVAL_NANOS;
+    owner.nextSearchNanos = clock.getAsLong() + COMPARISON_INTERVAL_NANOS;
     if (!peerIds.isEmpty() && !excludedIds.contains(use.nodeId())) {
+      owner.nextComparisonNanos = owner.nextSearchNanos;
       owner.comparison =
           new Comparison(
               use,
               suspect.getValue().error(),
+              Set.of(),
               List.of(use.nodeId(), peerIds.get(index % peerIds.size()), use.nodeId()));
     }
   }
@@ -269,18 +296,25 @@ public final class ConnectorHealth {
     Owner owner = getOwner(probe.use().ownerId());
     Exclusion exclusion = owner.exclusions.get(probe.nodeId());
     Comparison comparison = owner.comparison;
+    owner.probeHasFailed |= !passed;
     if (comparison != null && comparison.remainingNodeIds().getFirst().equals(probe.nodeId())) {
       List<String> remaining = comparison.remainingNodeIds().stream().skip(1).toList();
-      boolean confirmsSuspicion = passed != probe.nodeId().equals(comparison.use().nodeId());
+      UseState state = owner.uses.get(comparison.use());
+      boolean confirmsSuspicion =
+          state != null
+              && !state.error().isEmpty()
+              && passed != probe.nodeId().equals(comparison.use().nodeId());
       owner.nextComparisonNanos = clock.getAsLong() + COMPARISON_INTERVAL_NANOS;
       owner.comparison =
           confirmsSuspicion && !remaining.isEmpty()
-              ? new Comparison(comparison.use(), comparison.error(), remaining)
+              ? new Comparison(
+                  comparison.use(), comparison.error(), comparison.workingNodeIds(), remaining)
               : null;
       if (confirmsSuspicion
           && remaining.isEmpty()
           && (exclusion == null || exclusion.probation == null)) {
-        excludeWorker(owner, comparison.use(), comparison.error());
+        excludeWorker(owner, comparison.use(), comparison.error()).workingNodeIds =
+            comparison.workingNodeIds();
       }
     } else if (exclusion != null
         && exclusion.probation != null

@@ -60,7 +60,7 @@ final class SlownessScores {
   private static final double MAX_POINTS = 3;
   private static final double SEVERE_POINTS = 2.1;
   private static final double MAX_SCORE = 5.5;
-  private static final double CONTENTION_POINTS = 4;
+  private static final double CORROBORATED_POINTS = 4;
   private static final double HALF_LIFE_SECONDS = 8;
   private static final double NEGLIGIBLE_SCORE = 0.001;
 
@@ -74,6 +74,9 @@ final class SlownessScores {
     private double stallCount;
     private double points;
     private double slowSeconds;
+
+    /** The mean over the slow checkpoints, because a late cut takes rows from the next one. */
+    private double relativeRate;
   }
 
   /** The writers with which one is compared. */
@@ -87,12 +90,16 @@ final class SlownessScores {
               .toList();
       List<WriterSample> unsaturated =
           samples.stream().filter(sample -> !sample.saturated()).toList();
-      boolean saturated = 2 * unsaturated.size() < samples.size();
-      return new Peers(
-          others.size(),
+      long delayNanos =
           others.isEmpty()
               ? DEFAULT_DELAY_NANOS
-              : Quantiles.findUpperValue(others.stream().mapToLong(WriterSample::delayNanos)),
+              : Quantiles.findUpperValue(others.stream().mapToLong(WriterSample::delayNanos));
+      // Peers that are slow themselves share a bottleneck, even if they happen to keep up.
+      boolean saturated =
+          2 * unsaturated.size() < samples.size() || delayNanos > DEFAULT_DELAY_NANOS;
+      return new Peers(
+          others.size(),
+          delayNanos,
           Quantiles.findMedian(
               (saturated ? samples : unsaturated).stream().mapToLong(WriterSample::storedBytes)),
           saturated);
@@ -111,10 +118,10 @@ final class SlownessScores {
   }
 
   private final Map<String, Score> scores = new HashMap<>();
-  private final Predicate<String> hasCpuContention;
+  private final NodeHealth health;
 
-  SlownessScores(Predicate<String> hasCpuContention) {
-    this.hasCpuContention = hasCpuContention;
+  SlownessScores(NodeHealth health) {
+    this.health = health;
   }
 
   /**
@@ -151,6 +158,8 @@ final class SlownessScores {
       Score score = scores.computeIfAbsent(sample.nodeId(), _ -> new Score());
       score.points += points * seconds;
       score.slowSeconds += seconds;
+      score.relativeRate +=
+          (peers.computeRelativeRate(sample) - score.relativeRate) * seconds / score.slowSeconds;
       double peerStallCount = (totalStallCount - score.stallCount) / Math.max(1, peers.count());
       if (computeExcessNanos(sample, peers, diskNanos) > STALL_EXCESS_NANOS
           && peers.count() > 0
@@ -165,7 +174,10 @@ final class SlownessScores {
       if (score.points >= MAX_SCORE || stallsOften) {
         findings.add(
             createFinding(
-                sample, peers, stallsOften || score.points >= SEVERE_POINTS * score.slowSeconds));
+                sample,
+                peers,
+                score.relativeRate,
+                stallsOften ? MAX_POINTS : score.points / score.slowSeconds));
         // A worker that stays slow with less work reaches the limit again in half the time.
         score.slowSeconds *= MAX_SCORE / 3 / score.points;
         score.points = MAX_SCORE / 3;
@@ -179,7 +191,7 @@ final class SlownessScores {
     double allowedNanos =
         Math.max(
             2 * Math.clamp(relativeRate, 1, MAX_SIZE_FACTOR) * (double) peers.delayNanos()
-                + (double) MARGIN_NANOS / (hasCpuContention.test(sample.nodeId()) ? 4 : 1),
+                + (double) MARGIN_NANOS / (health.hasCpuContention(sample.nodeId()) ? 4 : 1),
             (double) (SYNCS_PER_CUT * diskNanos));
     return (double) sample.delayNanos() - allowedNanos;
   }
@@ -197,24 +209,32 @@ final class SlownessScores {
                   ? MIN_POINTS / 2
                   : interpolatePoints((1 - relativeRate) / SEVERE_SHORTFALL));
     }
-    // The scheduler favors threads that have slept, so a starved worker is only sometimes late.
-    return points > 0 && hasCpuContention.test(sample.nodeId()) ? CONTENTION_POINTS : points;
+    // A starved worker is only sometimes late, because the scheduler favors threads that have
+    // slept.
+    boolean isCorroborated =
+        health.hasCpuContention(sample.nodeId())
+            || (!health.isHealthy(sample.nodeId()) && excessNanos > STALL_EXCESS_NANOS);
+    return points > 0 && isCorroborated ? CORROBORATED_POINTS : points;
   }
 
   private static double interpolatePoints(double fraction) {
     return MIN_POINTS + (MAX_POINTS - MIN_POINTS) * Math.min(1, fraction);
   }
 
-  private Finding createFinding(WriterSample sample, Peers peers, boolean severe) {
-    double relativeRate = peers.computeRelativeRate(sample);
+  private Finding createFinding(
+      WriterSample sample, Peers peers, double relativeRate, double meanPoints) {
     boolean behind = peers.isAheadOf(sample);
     Severity severity = Severity.SLOW;
-    if (severe) {
+    if (meanPoints >= SEVERE_POINTS) {
       severity = Severity.VERY_SLOW;
     } else if (relativeRate >= (behind ? 1 : OVERLOAD_RATE)) {
       severity = Severity.OVERLOADED;
     } else if (peers.saturated()) {
       severity = Severity.LOW_CAPACITY;
+    } else if (!behind
+        && meanPoints >= interpolatePoints(STALL_EXCESS_NANOS / SEVERE_EXCESS_NANOS)) {
+      // Less work would not shorten its stalls.
+      severity = Severity.VERY_SLOW;
     }
     String evidence =
         "its checkpoint report took " + TimeUnit.NANOSECONDS.toMillis(sample.delayNanos()) + " ms";
@@ -228,7 +248,7 @@ final class SlownessScores {
               + Math.round(100 * relativeRate)
               + "% of their rate";
     }
-    if (hasCpuContention.test(sample.nodeId())) {
+    if (health.hasCpuContention(sample.nodeId())) {
       evidence += ", while other processes take most of its processor time";
     }
     return new Finding(sample, severity, behind ? relativeRate : LATE_WORKER_RATE, evidence);

@@ -59,7 +59,7 @@ public final class WriterMonitor {
   public WriterMonitor(NodeHealth health, String logId, Duration maxPhaseDuration) {
     this.health = health;
     this.logId = logId;
-    this.scores = new SlownessScores(health::hasCpuContention);
+    this.scores = new SlownessScores(health);
     this.maxPhaseNanos = maxPhaseDuration.toNanos();
   }
 

@@ -136,7 +136,7 @@ final class WriterFailureDetector {
           (nodeId, vnodes) ->
               term.getHealth()
                   .getConnectors()
-                  .recordState(
+                  .recordSourceState(
                       new ConnectorUse(logId, 0, nodeId, vnodes),
                       sourceErrors.getOrDefault(nodeId, "")));
     }

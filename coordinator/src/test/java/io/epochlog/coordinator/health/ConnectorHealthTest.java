@@ -43,6 +43,16 @@ class ConnectorHealthTest {
   }
 
   @Test
+  void doesNotTakeAnIdleLaneAsProofThatTheSinkWorks() {
+    reportStates(
+        60,
+        Map.of(createUse(0, LOW), "refused", createUse(1, HIGH), ""),
+        Set.copyOf(fixture.workerIds));
+
+    assertThat(fixture.events).isEmpty();
+  }
+
+  @Test
   void movesTheOnlyLaneIfAProbePassesOnAnotherWorker() {
     reportStates(5, Map.of(createUse(0, LOW), "login failed"), Set.of("worker-0"));
 
@@ -52,6 +62,7 @@ class ConnectorHealthTest {
   @Test
   void clearsAWorkerWhoseErrorFollowsItsVnodes() {
     Set<String> allIds = Set.copyOf(fixture.workerIds);
+    connectors.recordSourceState(createUse(1, HIGH), "");
     reportStates(3, Map.of(createUse(0, LOW), "missing file", createUse(1, HIGH), ""), allIds);
     reportStates(120, Map.of(createUse(1, LOW), "missing file", createUse(2, HIGH), ""), allIds);
 
