@@ -309,7 +309,9 @@ public final class GroupMonitor {
             : getSession(new NodeId(leader.getMemberId())).getSilenceNanos(sampler.getActiveNanos())
                 >= LATE_REPORT_NANOS;
     boolean searched = !ownReport.getSearchingNodes().equals(NodeCounts.getDefaultInstance());
-    return delayed || searched || leader.getSurveyNumber() != 0 ? TickRate.ALERT : TickRate.STEADY;
+    return delayed || searched || leader.hasMove() || leader.getSurveyNumber() != 0
+        ? TickRate.ALERT
+        : TickRate.STEADY;
   }
 
   private String nominateMember(List<MemberReport> members) {
@@ -384,7 +386,7 @@ public final class GroupMonitor {
     term = newTerm;
     if (leading && leaderMonitor == null) {
       LeadershipMove move = lastLeaderReport.getMove();
-      leaderMonitor = new LeaderMonitor(term, engine, sampler, move.getDelayMs(), random);
+      leaderMonitor = new LeaderMonitor(engine, sampler, move.getDelayMs(), random);
       moveDescription =
           lastLeaderReport.hasMove()
               ? lastLeaderReport.getMemberId() + " gave up the leadership: " + move.getReason()

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,30 +20,28 @@ import org.slf4j.LoggerFactory;
 final class LeaderMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderMonitor.class);
 
-  /** Includes the wait for the end of a checkpoint. */
-  private static final Duration TRANSFER_TIMEOUT = Duration.ofMillis(2500);
+  private static final long MAX_HANDOVER_WAIT_NANOS = Duration.ofMillis(1500).toNanos();
+
+  /** Lets the last entry reach the successor ahead of the resignation. */
+  private static final long LAST_ENTRY_NANOS = Duration.ofMillis(30).toNanos();
 
   private static final long FAST_SAMPLING_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long EVIDENCE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
-  private final long term;
   private final RaftEngine engine;
   private final MemberSampler sampler;
   private final LeadershipPolicy policy;
   private final ReachSurvey survey;
   private final SortedMap<String, String> evidenceByMemberId = new TreeMap<>();
   private @Nullable LeadershipMove move;
+  private CompletableFuture<?> handover = new CompletableFuture<>();
   private long moveDeadlineNanos;
   private long fastSamplingEndNanos;
   private long nextEvidenceNanos;
 
   LeaderMonitor(
-      long term,
-      RaftEngine engine,
-      MemberSampler sampler,
-      int inheritedDelayMillis,
-      RandomGenerator random) {
-    this.term = term;
+      RaftEngine engine, MemberSampler sampler, int inheritedDelayMillis, RandomGenerator random) {
+
     this.engine = engine;
     this.sampler = sampler;
     policy = new LeadershipPolicy(sampler.getRunningNanos(), inheritedDelayMillis);
@@ -97,15 +96,16 @@ final class LeaderMonitor {
     moveDeadlineNanos = sampler.getRunningNanos();
     sampler.recordOutage(true);
     if (!decided.getUrgent()) {
-      moveDeadlineNanos += TRANSFER_TIMEOUT.toNanos();
-      engine.transferLeadership(term, new NodeId(decided.getSuccessorId()));
+      moveDeadlineNanos += MAX_HANDOVER_WAIT_NANOS;
+      handover = engine.prepareHandover();
     }
   }
 
-  /**
-   * A transfer takes round trips and the disk of the degraded leader, so an urgent move has none.
-   */
+  /** Raft's own transfer would take three trips over a degraded link, so the leader resigns. */
   boolean shouldResign() {
+    if (handover.isDone()) {
+      moveDeadlineNanos = Math.min(moveDeadlineNanos, sampler.getRunningNanos() + LAST_ENTRY_NANOS);
+    }
     return move != null && sampler.getRunningNanos() >= moveDeadlineNanos;
   }
 

@@ -1,7 +1,7 @@
 package io.epochlog.coordinator.consensus;
 
-import io.epochlog.core.id.NodeId;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * What {@link GroupMonitor} needs of a Raft implementation: Ratis, or the simulator's. Any thread
@@ -21,8 +21,8 @@ public interface RaftEngine {
   /** Makes a follower a candidate of the next term, without a pre-vote. */
   void startElection(long term);
 
-  /** Makes a leader pass its leadership to {@code successor}, between two checkpoints. */
-  void transferLeadership(long term, NodeId successor);
+  /** See {@link ReplicatedStateMachine#prepareHandover}. The future completes on any thread. */
+  CompletableFuture<?> prepareHandover();
 
   /** Makes a leader a follower. */
   void stepDown(long term);

@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
@@ -418,10 +419,9 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
     }
 
     @Override
-    public void transferLeadership(long term, NodeId successor) {
-      Runnable transfer =
-          () -> findSession(term).ifPresent(session -> session.transferLeadership(successor));
-      loop.execute(() -> getStateMachine().prepareHandover().thenRun(transfer));
+    public CompletableFuture<?> prepareHandover() {
+      return CompletableFuture.supplyAsync(() -> getStateMachine().prepareHandover(), loop)
+          .thenCompose(Function.identity());
     }
 
     @Override

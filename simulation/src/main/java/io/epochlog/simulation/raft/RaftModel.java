@@ -51,8 +51,6 @@ final class RaftModel implements RaftEngine {
   /** {@code entryCount} is the matched prefix, or after a mismatch the one to try next. */
   private record AppendReply(long term, boolean matched, int entryCount, long bootId) {}
 
-  private record TransferRequest(long term) {}
-
   /** A leader's view of one boot of a follower. */
   private static final class Progress {
     int matchedCount;
@@ -70,7 +68,7 @@ final class RaftModel implements RaftEngine {
   private final Map<NodeId, Progress> progressByPeer = new TreeMap<>();
   private final Deque<Long> writeStartNanos = new ArrayDeque<>();
   private RaftRole role = RaftRole.FOLLOWER;
-  private @Nullable NodeId successor;
+
   private int committedCount;
   private int flushedCount;
   private long lastLeaderContactNanos;
@@ -108,14 +106,9 @@ final class RaftModel implements RaftEngine {
   }
 
   CompletableFuture<Object> handleMessage(NodeId sender, Object message) {
-    return switch (message) {
-      case VoteRequest request -> handleVoteRequest(sender, request);
-      case AppendRequest request -> handleAppendRequest(request);
-      default -> {
-        startElection(((TransferRequest) message).term());
-        yield CompletableFuture.completedFuture(message);
-      }
-    };
+    return message instanceof VoteRequest request
+        ? handleVoteRequest(sender, request)
+        : handleAppendRequest((AppendRequest) message);
   }
 
   @Override
@@ -154,9 +147,9 @@ final class RaftModel implements RaftEngine {
   }
 
   @Override
-  public void transferLeadership(long term, NodeId newSuccessor) {
+  public CompletableFuture<?> prepareHandover() {
     group.world.recordCoverage(Coverage.SLOW_LEADER_REPLACED);
-    runInTerm(term, RaftRole.LEADER, () -> successor = newSuccessor);
+    return CompletableFuture.completedFuture(true);
   }
 
   @Override
@@ -177,9 +170,7 @@ final class RaftModel implements RaftEngine {
   private void runTick() {
     process.scheduleStep(TICK_INTERVAL, this::runTick);
     if (role == RaftRole.LEADER) {
-      if (successor == null) {
-        appendEntry();
-      }
+      appendEntry();
       peers.forEach(this::replicateEntries);
     } else if (loop.getNanoTime() - electionDeadlineNanos >= 0) {
       becomeFollower();
@@ -288,7 +279,6 @@ final class RaftModel implements RaftEngine {
     LOG.info("{} leads in term {}", process.host.id, disk.term);
     group.recordLeader(disk.term, process);
     role = RaftRole.LEADER;
-    successor = null;
     flushedCount = 0;
     peers.forEach(this::resetProgress);
     appendEntry();
@@ -319,14 +309,7 @@ final class RaftModel implements RaftEngine {
 
   private void replicateEntries(NodeId peer) {
     Progress progress = Objects.requireNonNull(progressByPeer.get(peer));
-    if (peer.equals(successor) && progress.matchedCount == disk.entries.size()) {
-      process.callPeer(
-          peer,
-          RaftRequest.Kind.START_LEADER_ELECTION,
-          new TransferRequest(disk.term),
-          Object.class,
-          _ -> {});
-    } else if (!progress.callOpen) {
+    if (!progress.callOpen) {
       progress.callOpen = true;
       AppendRequest request =
           new AppendRequest(
