@@ -203,11 +203,16 @@ final class LeadershipPolicy {
    */
   static Optional<LeadershipMove> checkLostRole(
       MemberReport leader, List<MemberReport> followers, List<MemberReport> lastSurvey) {
+    // If nodes were searching then, the highest count is not the role's, and each leader would
+    // move.
+    if (leader.getLoopDelayed()
+        || lastSurvey.stream().anyMatch(member -> needsSurvey(member, lastSurvey))) {
+      return Optional.empty();
+    }
     for (MemberReport follower : listSuccessors(followers).toList()) {
       for (NodeRole role : NodeRole.values()) {
         int searchingCount = role.getCount(follower.getSearchingNodes());
-        if (!leader.getLoopDelayed()
-            && searchingCount > role.getHighestCount(lastSurvey) * (1 + COVERAGE_MARGIN) / 2
+        if (searchingCount > role.getHighestCount(lastSurvey) * (1 + COVERAGE_MARGIN) / 2
             && lastSurvey.stream()
                 .anyMatch(
                     member ->
