@@ -160,6 +160,49 @@ class KafkaTopicChangesIT {
     }
   }
 
+  @Test
+  void stoppedJobWarnsOfRetentionAndContinuesAfterOneSkipCommand() throws Exception {
+    try (KafkaTopic topic = new KafkaTopic(kafka, 1)) {
+      topic.setConfigs(Map.of("retention.ms", "4000000"));
+      long oldMillis = System.currentTimeMillis() - 3_000_000;
+      topic.sendRecords(
+          IntStream.rangeClosed(0, 2000)
+              .mapToObj(
+                  id ->
+                      new ProducerRecord<>(
+                          topic.getName(),
+                          0,
+                          oldMillis,
+                          "key",
+                          id % 2000 == 0 ? formatRow(id, 1) : "invalid"))
+              .toList());
+      cluster.runCommand(
+          "job",
+          "submit",
+          writeJob("skipping", topic, ", end: latest, consumer_group: tools", "mode: append"));
+      waitForJob(
+          "skipping", job -> job.getSavedRows() == 1 && job.getLastError().contains("job skip"));
+      cluster.runCommand("job", "pause", "skipping");
+      waitForJob("skipping", job -> job.getSplitsCount() == 1 && job.getSplits(0).getOffset() == 1);
+
+      assertThat(cluster.runCommand("status"))
+          .contains("offset 1, lag 2,000, on worker-", "% of the source's retention");
+      assertThat(cluster.runCommand("status", "--json")).contains("\"offset\":1,\"lag\":2000,");
+      assertThat(
+              cluster.tryCommand("job", "skip", "skipping", topic.getName() + ":0:2001").errors())
+          .contains("must end at an unread record");
+
+      cluster.runCommand("job", "skip", "skipping", topic.getName() + ":0:1-1999");
+      cluster.runCommand("job", "resume", "skipping");
+      cluster.runCommand("job", "wait", "skipping");
+
+      assertThat(queryLongs("SELECT id FROM skipping")).containsExactlyInAnyOrder(0L, 2000L);
+      await("the final offset")
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> topic.fetchGroupOffsets("tools").equals(Map.of(0, 2001L)));
+    }
+  }
+
   private static void sendVersion(KafkaTopic topic, int version) throws Exception {
     topic.sendRecords(
         IntStream.range(0, KEY_COUNT)

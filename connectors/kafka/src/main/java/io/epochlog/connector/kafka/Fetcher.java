@@ -25,6 +25,10 @@ final class Fetcher {
   private final long maxBufferedBytes;
   private final Set<ChunkQueue> queues = new LinkedHashSet<>();
   private long bufferedBytes;
+
+  /** Freed since the listener last ran for a removed chunk. */
+  private long unannouncedBytes;
+
   private boolean running;
   private Runnable changeListener = () -> {};
   private volatile MemoryAccount account = MemoryAccount.UNLIMITED;
@@ -40,7 +44,7 @@ final class Fetcher {
     account = newAccount;
   }
 
-  /** Sets what runs when a queue is opened or closed, or a chunk is removed. */
+  /** Sets what runs when a queue is opened or closed, or chunks have been removed. */
   synchronized void setChangeListener(Runnable listener) {
     changeListener = listener;
   }
@@ -71,8 +75,14 @@ final class Fetcher {
   }
 
   synchronized void removeChunk(ChunkQueue queue) {
-    bufferedBytes -= queue.removeChunk().getMemoryBytes();
-    changeListener.run();
+    long chunkBytes = queue.removeChunk().getMemoryBytes();
+    bufferedBytes -= chunkBytes;
+    unannouncedBytes += chunkBytes;
+    // The fetch thread wakes once for half of the buffer; see journal/kafka-fetch-cost.md.
+    if (unannouncedBytes >= bufferedBytes || queue.peekChunk() == null) {
+      unannouncedBytes = 0;
+      changeListener.run();
+    }
   }
 
   /** Returns whether the queue is open. Tells the reader of an empty one, without the lock. */

@@ -74,7 +74,9 @@ public final class KafkaSourceFactory implements SourceFactory {
             resolved =
                 resolved.withOption(
                     KafkaOptions.Stage.END_OFFSETS, KafkaOptions.formatNumbers(startOffsets));
-          } else if (!ends.equals(startOffsets) && partitionCount > 1) {
+          } else if (!ends.equals(startOffsets)
+              && partitionCount > 1
+              && parsed.end() != KafkaOptions.End.LATEST) {
             resolved = resolved.withOption(ORDER_BARRIER_KEY, KafkaOptions.formatNumbers(ends));
           }
           return resolved;

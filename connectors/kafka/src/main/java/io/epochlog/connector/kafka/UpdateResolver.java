@@ -133,6 +133,15 @@ final class UpdateResolver {
     KafkaOptions resolved = KafkaOptions.parse(updated);
     if (!resolved.endOffsets().equals(stored.endOffsets())) {
       current.splits().forEach(split -> checkEnd(resolved, split));
+      // A job that was to end with the records of its submission has had no barrier after them.
+      if (stored.end() == KafkaOptions.End.LATEST
+          && stored.endOffsets().size() > 1
+          && stored.endOffsets().equals(stored.baseline().endOffsets())
+          && resolved.baseline().getLossCount() == 0) {
+        updated =
+            updated.withOption(
+                SourceFactory.ORDER_BARRIER_KEY, KafkaOptions.formatNumbers(stored.endOffsets()));
+      }
     }
   }
 

@@ -419,6 +419,20 @@ class TopicChangesTest {
   }
 
   @Test
+  void laterEndPutsABarrierAfterTheRecordsOfTheSubmission() throws Exception {
+    sendRows(0, 1, 1);
+    topic.addPartitions(2);
+    setup.setOption("end", "latest");
+    SourceJob job = submitJob(KEY_ORDER);
+    sendRows(1, 1, 2);
+
+    job.updateJob(setup.setOption("end"));
+
+    assertThat(job.resumeJob().pollToEnd().getLongs(1)).containsExactly(1L);
+    assertThat(job.resumeJob().pollRows(1).getLongs(1)).containsExactly(2L);
+  }
+
+  @Test
   void historyCheckEndsEarlyOnlyUnderAStandardPartitioner() throws Exception {
     for (boolean hasUnkeyedRecord : List.of(false, true)) {
       topic.recreateTopic(2);
