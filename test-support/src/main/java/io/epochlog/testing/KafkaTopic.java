@@ -24,6 +24,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -106,18 +107,35 @@ public final class KafkaTopic implements AutoCloseable {
     sendRecords(values.stream().map(value -> createRecord(partition, null, value)).toList());
   }
 
-  /** Returns the committed records of partition 0, up to its first open transaction. */
-  public List<ConsumerRecord<String, String>> readRecords() {
+  /** Returns the committed records of partition 0, once its open transactions have ended. */
+  public List<ConsumerRecord<String, String>> readRecords()
+      throws ExecutionException, InterruptedException {
     TopicPartition partition = new TopicPartition(name, 0);
     List<ConsumerRecord<String, String>> records = new ArrayList<>();
     try (KafkaConsumer<String, String> consumer = createConsumer(partition)) {
       consumer.seekToBeginning(List.of(partition));
-      long end = requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
+      // A commit returns before its markers are written, so the last stable offset may precede it.
+      long end =
+          admin
+              .listOffsets(Map.of(partition, OffsetSpec.latest()))
+              .partitionResult(partition)
+              .get()
+              .offset();
       while (consumer.position(partition) < end) {
         consumer.poll(Duration.ofMillis(100)).forEach(records::add);
       }
     }
     return records;
+  }
+
+  /** Sets a consumer group's offset in one partition. */
+  public void commitGroupOffset(String group, int partition, long offset)
+      throws ExecutionException, InterruptedException {
+    admin
+        .alterConsumerGroupOffsets(
+            group, Map.of(new TopicPartition(name, partition), new OffsetAndMetadata(offset)))
+        .all()
+        .get();
   }
 
   /** Returns by partition the offsets of a consumer group in this topic. */

@@ -174,27 +174,29 @@ final class PartitionReader {
       return true;
     } catch (InputException e) {
       rejectedOffset = chunk.getEntry(recordIndex).offset();
-      if (!options.deadLetters().isEnabled()) {
+      boolean hasTopic = options.deadLetters().isEnabled();
+      if (!hasTopic || letters.isReused(rejectedOffset)) {
         String choices =
             RecordCorrection.locateFiles(options, partition, rejectedOffset).describeChoices();
         rejection =
             new SplitError(
-                "%s: %s; to continue, run epochlog job skip JOB %s:%d:%d, or set dead_letter_topic, or %s"
+                "%s: %s; to continue, run epochlog job skip JOB %s:%d:%d%s, or %s"
                     .formatted(
                         describeRecord(chunk),
                         e.getMessage(),
                         options.topic(),
                         partition,
                         rejectedOffset,
+                        hasTopic
+                            ? " (an offset that a truncated log has reused cannot have a dead letter)"
+                            : ", or set dead_letter_topic",
                         choices),
                 /* inputRejected= */ true);
         rejectionNanos = System.nanoTime();
         closeQueue();
-      } else if (!letters.isFull()) {
-        letters.addOffset(rejectedOffset);
-        return true;
+        return false;
       }
-      return false;
+      return letters.tryAddOffset(rejectedOffset);
     }
   }
 

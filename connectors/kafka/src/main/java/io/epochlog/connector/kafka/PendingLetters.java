@@ -97,13 +97,29 @@ final class PendingLetters {
     return offsets.isEmpty();
   }
 
-  boolean isFull() {
+  private boolean isFull() {
     return !offsets.isEmpty() && offsets.asRanges().size() >= maxRangeCount;
   }
 
-  void addOffset(long offset) {
+  /**
+   * Returns whether a truncated log has reused {@code offset}, so that it would count as published.
+   */
+  boolean isReused(long offset) {
+    return options.baseline().getLossCount() > 0
+        && (offset < published.pollEndOffset(partition)
+            || (!offsets.isEmpty() && offset < offsets.span().upperEndpoint()));
+  }
+
+  /** Returns false if the reader must wait. */
+  boolean tryAddOffset(long offset) {
+    if (isFull()
+        || (options.baseline().getLossCount() > 0 && published.pollEndOffset(partition) < 0)
+        || isReused(offset)) {
+      return false;
+    }
     offsets.add(Range.closedOpen(offset, offset + 1));
     changeNanos = System.nanoTime();
+    return true;
   }
 
   /** Returns whether any were removed. It does not block. */

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,20 +19,22 @@ final class PublishedOffsets {
 
   private final KafkaOptions options;
   private final AtomicBoolean querying = new AtomicBoolean();
-  private volatile Map<Integer, Long> endsByPartition = Map.of();
+  private volatile @Nullable Map<Integer, Long> endsByPartition;
 
   PublishedOffsets(KafkaOptions options) {
     this.options = options;
   }
 
   /**
-   * Returns an offset below which all dead letters are published, and starts a query if one is due.
+   * Returns an offset below which all dead letters are published, or -1 before the first answer,
+   * and starts a query if one is due.
    */
   long pollEndOffset(int partition) {
     if (querying.compareAndSet(false, true)) {
       Thread.ofPlatform().daemon().name("dead-letters-" + options.topic()).start(this::runQuery);
     }
-    return endsByPartition.getOrDefault(partition, 0L);
+    Map<Integer, Long> ends = endsByPartition;
+    return ends == null ? -1 : ends.getOrDefault(partition, 0L);
   }
 
   private void runQuery() {

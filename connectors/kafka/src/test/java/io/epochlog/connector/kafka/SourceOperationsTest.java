@@ -195,6 +195,27 @@ class SourceOperationsTest {
     assertThat(getHeader(letters.get(2), "epochlog.error")).contains("\"id\" (int64)");
   }
 
+  /** A truncation leaves the group of the dead letters ahead of the partition. */
+  @Test
+  void stopsAtARejectedRecordWhoseOffsetCountsAsPublished() throws Exception {
+    setup.setOption("dead_letter_topic", other.getName());
+    try (SourceJob job = submitJob(InputRequirement.EVERY_RECORD)) {
+      String group =
+          job.updateJob(setup.setOption("accept_loss", "1"))
+              .options()
+              .getString(DeadLetterOptions.ID);
+      topic.commitGroupOffset(group, 0, 1);
+      topic.sendValues(0, List.of("reused", "new", SourceJob.formatRow(1, 1)));
+
+      assertThat(job.resumeJob().pollUntilError().message()).contains("offset 0", "has reused");
+
+      job.skipRecords(topic.getName() + ":0:0");
+      job.resumeJob().pollRows(1);
+      job.runMonitor();
+      assertThat(other.readRecords()).map(ConsumerRecord::value).containsExactly("new");
+    }
+  }
+
   @Test
   void measuresLagAgainstBothRetentionLimitsAndPublishesOffsets() throws Exception {
     topic.setConfigs(Map.of("retention.ms", "4000000", "retention.bytes", "100000"));
