@@ -20,3 +20,7 @@ All figures are CPU nanoseconds for each record of 647 bytes, from three alterna
 | Also hand a full chunk's array over without a copy (same) | 700, 720, 770 | 730, 680, 790 | No gain; removed |
 
 I expected the streams and the copy to matter most, and they did not. The release's fetch threads took 1,400, 1,313 and 1,313 in the same runs.
+
+## The whole job
+
+With the new parser, and after two warm-up jobs, all processes took 5,393, 4,873 and 5,223 against the release's 8,120, 8,650 and 8,760: 1.65 times the rows per core-second, short of the target of 2. The records imitate the benchmark row and are not that row. The fetch threads took 700 and the parsing and encoding threads 2,300. The coordinator and the blob nodes took about 1,200, at this job's low rate of two actors.

@@ -42,3 +42,5 @@ The first check sampled 32 MiB. A moved key behind 40 MB in each partition passe
 | An order barrier at the submitted end offsets | Chosen for keys that move later. It reuses the end-of-input phase: the splits end there, and the same Raft command removes the option and reopens the input. It costs one generation, and needs no operator. |
 
 A sharded sink cannot use a barrier, so there the partitioner's evidence refuses the job. With a custom partitioner and no moved key yet, nothing shows the growth.
+
+The check of 3M distinct keys in 1.9 GB of JSON raised `job submit --dry-run` from 1.6 s to 5.3 s (one run, 8 threads, a busy machine).
