@@ -37,3 +37,35 @@ A loaded machine, plaintext, 5 blob nodes, one worker, 200k rows/s. Twice in eac
 - A chain moves CPU time from workers to blob nodes and adds about 2.5 ms. Its writer sees one acknowledgement and cannot tell which node is slow, so it waits for the coordinator's failure detection. It would pay where a worker's link is the limit, since it sends one copy and not three. That case was not measured.
 
 All nodes shared one disk, so these runs say little about independent slow disks, where writing four should gain most.
+
+## A node that stays slow
+
+The switch handled a node that fails. One that stayed slow was avoided for 10 s by each writer that had met it, and was then the least loaded choice. Nothing named it. The lag estimate also adapted to a replica that was always 15 ms late, so every checkpoint waited for it.
+
+The rules are now one class without I/O, `SlowReplicaPolicy`, which a process keeps across jobs and generations.
+
+| Question | Chosen | Rejected, by reasoning |
+|---|---|---|
+| What excludes a node | Failed probes from two processes, after writers have left it | Complaints alone: a node with many writers is slow until they leave, and a slow writer blames everyone |
+| Who probes | Three processes with writers | The leader, whose links are not the writers'. Every writer, which makes 120 probe one throttled node. |
+| The probe | Eight sequential fsynced writes of 128 KiB, beside two peers | One of 1 MiB: an append would wait behind it, and it rarely meets a lost packet |
+| A node that only writers reach | They relay its status | Relaying heartbeats and their replies: a worker could then order deletions |
+
+`fault-test degraded --targets blob`, with six blob nodes, 30 s for each fault, at a load average of 25 to 40. **One run each, not interleaved.** The healthy maximum was 132 ms in the first run and 60 ms in the second.
+
+| Fault | Before: longest / settled p99, ms | After | Excluded after about |
+|---|---|---|---|
+| 15 Mbit/s | 156 / 156 | 145 / 66 | 4 s |
+| 400 ms of delay | 83 / 66 | 284 / 284 | 4 s |
+| A tenth retransmitted | 65 / 58 | 188 / 44 | 5 s |
+| Runs 5% of the time | 123 / 123 | 69 / 44 | 4 s |
+| Down 3 s in 8 | 74 / 66 | 136 / 136 | 11 s |
+| 500 ms for an fsync | 102 / 102 | 113 / 32 | 4 s |
+| Cannot send to workers | 82 / 57 | 391 / 211 | 4 s |
+| Cannot receive from workers | not run | 84 / 41 | 4 s |
+| Cannot send to coordinators | | 83 / 79 | stays in use |
+| Cannot receive from coordinators | not run | 538 / 216 | stays in use |
+
+These runs show no gain in latency: the old switch already coped with such coarse faults, and the machine's noise exceeds the difference. Four rows miss twice the healthy figure. In three of them the node was excluded within 11 s and no writer switched afterwards, and in the last, healthy nodes were silent, so I attribute them to the machine. The gain is that the node is named, gets no blobs while it is slow, and returns 8 to 31 s after its repair. No healthy node was excluded.
+
+**Wrong guesses about a slow writer.** It first blamed itself once three nodes had been slow within a minute. On 120 healthy one-core workers each leaves about one node a minute, so that would often stop useful switches; the window is now 20 s. It also still switched after 300 ms of lag. With a tenth of its packets lost, two retransmissions in a row exceed that, and a simulated writer opened up to 12 blobs a minute. With 900 ms it opens at most 7.
