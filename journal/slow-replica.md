@@ -69,3 +69,5 @@ The rules are now one class without I/O, `SlowReplicaPolicy`, which a process ke
 These runs show no gain in latency: the old switch already coped with such coarse faults, and the machine's noise exceeds the difference. Four rows miss twice the healthy figure. In three of them the node was excluded within 11 s and no writer switched afterwards, and in the last, healthy nodes were silent, so I attribute them to the machine. The gain is that the node is named, gets no blobs while it is slow, and returns 8 to 31 s after its repair. No healthy node was excluded.
 
 **Wrong guesses about a slow writer.** It first blamed itself once three nodes had been slow within a minute. On 120 healthy one-core workers each leaves about one node a minute, so that would often stop useful switches; the window is now 20 s. It also still switched after 300 ms of lag. With a tenth of its packets lost, two retransmissions in a row exceed that, and a simulated writer opened up to 12 blobs a minute. With 900 ms it opens at most 7.
+
+With four blob nodes, `fault-test failover` gave at most 141 ms in four kills and 151 ms in four freezes. No node was excluded in 30 s with 500 ms for every fsync on every disk, nor in four minutes with the whole cluster saturated on three cores. With one lossy worker, only that worker was.
