@@ -274,7 +274,9 @@ final class CombiningCommitter implements Committer {
     int maxTableCount =
         getBacklog().hasSealedTables() ? policy.getMaxRetriedTableCount() : Integer.MAX_VALUE;
     CombinedBacklog.Selection selection =
-        current.selectTables(policy.getMaxChangeCount(), maxTableCount);
+        current.selectTables(
+            policy.getMaxChangeCount(current.hasRepeatingKeys() || getBacklog().hasSealedTables()),
+            maxTableCount);
     updatePosition(current);
     if (selection.tables().isEmpty()) {
       scheduleAdvance(0);

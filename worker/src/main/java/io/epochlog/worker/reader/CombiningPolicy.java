@@ -1,5 +1,6 @@
 package io.epochlog.worker.reader;
 
+import com.google.common.math.LongMath;
 import io.epochlog.core.runtime.BatchSizer;
 import io.epochlog.worker.reader.backlog.CombinedBacklog;
 import io.epochlog.worker.reader.backlog.Combiner;
@@ -26,6 +27,8 @@ final class CombiningPolicy {
 
   private static final long MIN_CATCH_UP_IDLE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long MAX_CATCH_UP_IDLE_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private static final int UNIQUE_KEYS_DURATION_FACTOR = 3;
 
   /** A table that has failed this often by itself may be too large for the sink. */
   private static final int MAX_TABLE_FAILURE_COUNT = 3;
@@ -63,6 +66,16 @@ final class CombiningPolicy {
   long getMaxChangeCount() {
     return Math.min(
         sizer.getLimit(), rateLimiter.countAllowedRows(options.maxTransactionDuration()));
+  }
+
+  /**
+   * Keys that do not repeat often ascend, so that all vnodes insert into the same pages. A
+   * transaction of only some vnodes writes those pages again, so such a transaction may take
+   * longer.
+   */
+  long getMaxChangeCount(boolean keysRepeat) {
+    return LongMath.saturatedMultiply(
+        getMaxChangeCount(), keysRepeat ? 1 : UNIQUE_KEYS_DURATION_FACTOR);
   }
 
   int getMaxRetriedTableCount() {

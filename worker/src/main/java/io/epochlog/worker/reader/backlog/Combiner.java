@@ -271,6 +271,11 @@ public final class Combiner {
     return getScannedEpoch() < log.findLastReadableEpoch().orElse(Long.MAX_VALUE);
   }
 
+  /** Returns whether larger tables would save the sink writes. */
+  public boolean hasRepeatingKeys() {
+    return repeats.hasRepeatingKeys(1);
+  }
+
   /** Returns the age of the oldest table, or 0. */
   public Duration getTableAge() {
     return Duration.ofNanos(
@@ -347,7 +352,7 @@ public final class Combiner {
     long lastReadableEpoch = log.findLastReadableEpoch().orElse(0);
     while (sumAllocatedBytes(passes.getVnodes()) >= limitBytes
         && passes.canNarrow()
-        && repeats.hasRepeatingKeys(1)
+        && hasRepeatingKeys()
         && (!connected || isCatchingUp())) {
       closeStream();
       backlog
