@@ -41,9 +41,18 @@ public final class LongPolls {
     return released.thenApply(_ -> response.get());
   }
 
+  public int getPollCount() {
+    return polls.size();
+  }
+
   /** Answers every poll. */
   public void releaseAll() {
-    for (int remaining = polls.size(); remaining > 0 && !polls.isEmpty(); remaining--) {
+    releaseOldest(polls.size());
+  }
+
+  /** Answers up to {@code count} of the oldest polls. */
+  public void releaseOldest(int count) {
+    for (int remaining = count; remaining > 0 && !polls.isEmpty(); remaining--) {
       polls.remove().released().complete(null);
     }
   }

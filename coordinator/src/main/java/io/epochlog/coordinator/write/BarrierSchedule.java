@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
 final class BarrierSchedule {
   private static final long BASE_LEAD_NANOS = Duration.ofMillis(5).toNanos();
 
-  /** Covers answering a writer's poll and receiving its next one. */
-  private static final long LEAD_NANOS_PER_WRITER = 100_000;
+  /** Covers answering a writer's poll and receiving its next one on a slow core, twice over. */
+  private static final long LEAD_NANOS_PER_WRITER = 2_000_000;
 
   private final EventLoop loop;
   private final LogState log;

@@ -65,6 +65,7 @@ public final class WriterController {
   private WriterState state = new WriterState.Idle();
   private @Nullable ScheduledTask barrierTimer;
   private long rollbackCount;
+  private boolean deadlineStarted;
 
   /** Creates a controller that starts a generation on a later {@link #advanceState}. */
   public WriterController(
@@ -102,6 +103,9 @@ public final class WriterController {
     polls.releaseDuePolls();
     reportReplies.releaseExpired();
     loads.sampleLoads();
+    if (getNanosUntilBarrier() == 0) {
+      startDeadline();
+    }
     if (state instanceof WriterState.Active active && !(state instanceof WriterState.Committing)) {
       failureDetector.detectFailure(active.generation()).ifPresent(this::abortGeneration);
     }
@@ -156,6 +160,7 @@ public final class WriterController {
     }
     ReportResult result = current.recordReport(report);
     if (result instanceof ReportResult.Accepted) {
+      startDeadline();
       failureDetector.recordReport(report);
       timer.recordReport(report.getWorker().getNodeId());
       if (current.findOpenPhase() == null || current.areReportsComplete()) {
@@ -175,14 +180,18 @@ public final class WriterController {
         ReportPhaseResponse::getDefaultInstance);
   }
 
-  /** Returns whether a checkpoint is between its barrier and its commit. */
+  /** Returns whether a checkpoint is between the last tick before its cut and its commit. */
   public boolean isCheckpointOpen() {
+    return isBarrierIssued() && getNanosUntilBarrier() < term.getOptions().tickInterval().toNanos();
+  }
+
+  private boolean isBarrierIssued() {
     return state instanceof WriterState.Cutting || state instanceof WriterState.Committing;
   }
 
   /** Returns whether the open checkpoint's barrier is about to be cut, or has just been cut. */
   public boolean isCutInProgress() {
-    if (!isCheckpointOpen()) {
+    if (!isBarrierIssued()) {
       return false;
     }
     long elapsedNanos =
@@ -196,7 +205,11 @@ public final class WriterController {
     if (!isRunning()) {
       return Long.MAX_VALUE;
     }
-    return isCheckpointOpen() ? 0 : Math.max(0, schedule.getNanosUntilDue());
+    return Math.max(
+        0,
+        isBarrierIssued()
+            ? requireNonNull(findGeneration()).getBarrierCutNanos() - term.getLoop().getNanoTime()
+            : schedule.getNanosUntilDue());
   }
 
   /** Adds the completion time of {@code checkpoint}, whose replication may still be pending. */
@@ -206,7 +219,7 @@ public final class WriterController {
 
   /** Returns whether the writers of a generation have all started. */
   public boolean isRunning() {
-    return state instanceof WriterState.Running || isCheckpointOpen();
+    return state instanceof WriterState.Running || isBarrierIssued();
   }
 
   /** Adds the missing actors and the writers' conditions to {@code status}. */
@@ -216,6 +229,14 @@ public final class WriterController {
       status.addAllWaitingFor(
           PhaseReports.describeMissingActors(active.generation().findOpenPhase(), "writer"));
       polls.getCreditHolders().forEach(session -> session.describeWriter(status));
+    }
+  }
+
+  /** A checkpoint's deadline counts from its cut, and not from its announcement. */
+  private void startDeadline() {
+    if (!deadlineStarted && state instanceof WriterState.Cutting(WriterGeneration current)) {
+      deadlineStarted = true;
+      failureDetector.recordBarrier(current.getBarrierCutNanos());
     }
   }
 
@@ -347,9 +368,9 @@ public final class WriterController {
       schedule.recordBarrier(cutNanos);
       timer.recordBarrier(cutNanos);
       current.openCheckpoint(cutNanos);
-      failureDetector.recordBarrier(cutNanos);
+      deadlineStarted = false;
       changeState(new WriterState.Cutting(current));
-      polls.releaseAll();
+      polls.releaseGradually((cutNanos - term.getLoop().getNanoTime()) / 2);
     } else if (barrierTimer == null) {
       barrierTimer =
           term.getLoop()

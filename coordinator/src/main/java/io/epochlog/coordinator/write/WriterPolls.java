@@ -44,6 +44,9 @@ final class WriterPolls {
   /** More than a writer stores during the longest poll. */
   private static final long LONG_POLL_CREDIT_BYTES = 256L << 20;
 
+  private static final Duration BATCH_INTERVAL = Duration.ofMillis(5);
+  private static final int MIN_BATCH_SIZE = 5;
+
   private final Term term;
   private final LogState log;
   private final BlobNodeRegistry blobNodes;
@@ -121,6 +124,27 @@ final class WriterPolls {
   void releaseAll() {
     shortPolls.releaseAll();
     longPolls.releaseAll();
+  }
+
+  /**
+   * Answers the held polls in batches within {@code durationNanos}. A barrier's delay is relative,
+   * so a writer whose response waits in a burst would cut late.
+   */
+  void releaseGradually(long durationNanos) {
+    int batchCount = (int) Math.max(1, durationNanos / BATCH_INTERVAL.toNanos());
+    int batchSize = Math.max(MIN_BATCH_SIZE, Math.ceilDiv(creditHolders.size(), batchCount));
+    releaseBatches(shortPolls, shortPolls.getPollCount(), batchSize);
+    releaseBatches(longPolls, longPolls.getPollCount(), batchSize);
+  }
+
+  private void releaseBatches(LongPolls polls, int pollCount, int batchSize) {
+    for (int start = batchSize; start < pollCount; start += batchSize) {
+      int count = Math.min(batchSize, pollCount - start);
+      term.getLoop()
+          .schedule(
+              BATCH_INTERVAL.multipliedBy(start / batchSize), () -> polls.releaseOldest(count));
+    }
+    polls.releaseOldest(Math.min(batchSize, pollCount));
   }
 
   void failAll() {
