@@ -23,11 +23,11 @@ final class LeadershipPolicy {
   /** The shortest delay that is evidence against a member. */
   static final int MIN_DELAY_MILLIS = 60;
 
-  /** A delay of this length blocks checkpoints, so it need not be sustained. */
-  static final int STALL_MILLIS = 700;
+  /** While a delay exceeds the minimum by this much, checkpoints leave no gap to wait for. */
+  private static final int STALL_MILLIS = 240;
 
   /** Lets the followers report a stall that began at the same time. */
-  static final Duration STALL_CONFIRMATION = Duration.ofMillis(300);
+  static final Duration STALL_CONFIRMATION = Duration.ofMillis(700);
 
   /** Lets the followers measure their processors under load. */
   static final Duration DELAY_CONFIRMATION = Duration.ofSeconds(1);
@@ -46,7 +46,7 @@ final class LeadershipPolicy {
   private static final int DELAY_FACTOR = 3;
 
   /** One sample varies more than a sustained delay, above all when every machine is overloaded. */
-  private static final int STALL_FACTOR = 8;
+  private static final int STALL_FACTOR = 5;
 
   private static final int FLAPPING_OUTAGE_COUNT = 3;
 
@@ -148,7 +148,8 @@ final class LeadershipPolicy {
     Delay current = findLongestDelay(leader, DelaySummary::getCurrentMs);
     Delay sustained = findLongestDelay(leader, DelaySummary::getSustainedMs);
     boolean settled = nowNanos - termStartNanos >= SETTLING_DURATION.toNanos();
-    if (settled && DELAY_FACTOR * sustained.millis() <= inheritedDelayMillis) {
+    if (nowNanos - termStartNanos >= SETTLING_DURATION.toNanos() / 2
+        && DELAY_FACTOR * sustained.millis() <= inheritedDelayMillis) {
       inheritedDelayMillis = 0;
     }
     boolean recovering =
@@ -156,14 +157,18 @@ final class LeadershipPolicy {
             && (leader.getCpuPercent() >= BUSY_CPU_PERCENT
                 || nowNanos - termStartNanos < MIN_RECOVERY_DURATION.toNanos());
     Optional<LeadershipMove> urgentMove =
-        current.millis() < STALL_MILLIS || (recovering && current.resource() != Resource.DISK)
+        current.millis()
+                    < getMinDelayMillis(leader)
+                        + STALL_MILLIS
+                        + Math.min(inheritedDelayMillis, 2 * STALL_MILLIS)
+                || (recovering && current.resource() != Resource.DISK)
             ? Optional.empty()
             : findFasterMember(
                     current,
                     listSuccessors(followers)
                         .filter(
                             follower -> current.millis() >= STALL_FACTOR * getPeakMillis(follower)))
-                .map(move -> move.setUrgent(true).build());
+                .map(move -> move.setUrgent(true).setDelayMs(current.millis()).build());
     Optional<LeadershipMove> plannedMove =
         sustained.millis()
                     < Math.max(getMinDelayMillis(leader), DELAY_FACTOR * inheritedDelayMillis)
