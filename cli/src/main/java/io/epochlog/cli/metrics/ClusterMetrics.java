@@ -51,7 +51,7 @@ final class ClusterMetrics {
         (double) status.getUnavailableBlobs());
     metrics.addGauge(
         "historical_read_budget_bytes_per_second",
-        "The rate at which lagging sinks may read.",
+        "The sum of the jobs' historical read limits; 0 if none has one.",
         labels,
         (double) status.getHistoricalReadBudget());
     metrics.addGauge(

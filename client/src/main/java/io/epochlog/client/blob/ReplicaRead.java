@@ -1,8 +1,6 @@
 package io.epochlog.client.blob;
 
 import io.epochlog.core.frame.CorruptDataException;
-import io.epochlog.core.frame.FrameHeader;
-import io.epochlog.core.frame.Frames;
 import io.epochlog.core.id.BlobId;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -94,22 +92,12 @@ final class ReplicaRead {
     int index = payload.readerIndex();
     for (FrameRange range : ranges) {
       try {
-        verifyChecksum(range, Frames.verifyFrames(payload.nioBuffer(index, range.length())));
+        range.verifyFrames(payload.nioBuffer(index, range.length()));
       } catch (CorruptDataException failure) {
         throw new CorruptDataException(
             "range at offset " + range.offset() + ": " + failure.getMessage(), failure);
       }
       index += range.length();
-    }
-  }
-
-  private static void verifyChecksum(FrameRange range, List<FrameHeader> headers) {
-    if (range.expectedChecksum().isPresent()) {
-      int checksum = range.expectedChecksum().getAsInt();
-      if (headers.size() != 1 || headers.get(0).checksum() != checksum) {
-        throw new CorruptDataException(
-            "checksum mismatch: expected one frame with checksum 0x%08x".formatted(checksum));
-      }
     }
   }
 

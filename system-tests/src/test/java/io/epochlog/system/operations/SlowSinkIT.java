@@ -7,24 +7,21 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.base.Stopwatch;
 import io.epochlog.rpc.proto.JobStatus;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Each job has one large epoch, which its sink takes slowly. */
+/** Each job has a backlog that its sink takes slowly. */
 class SlowSinkIT extends WarehouseFixture {
   private static final String SESSIONS_SQL =
       "SELECT pid FROM pg_stat_activity WHERE application_name LIKE 'epochlog/%' AND datname = current_database()";
 
   @Test
   void commitsPartsOfAnEpochAndKeepsOtherLanesWhenAWorkerRestarts() throws Exception {
-    executeSql(
-        url,
-        """
-        CREATE TABLE events (id bigint, name text, _vnode int, _seq bigint, PRIMARY KEY (_vnode, _seq));
-        CREATE FUNCTION delay() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(0.01); RETURN NEW; END';
-        CREATE TRIGGER delay BEFORE INSERT ON events FOR EACH ROW EXECUTE FUNCTION delay()
-        """);
+    createSlowTable("0.01");
     submitRows(6000, 4, formatWarehouse());
     JobStatus first = cluster.waitForJob("a commit", job -> job.getSinks(0).getCommittedRows() > 0);
     assertThat(first.getSinks(0).getCommittedRows()).isLessThan(1000);
@@ -42,6 +39,29 @@ class SlowSinkIT extends WarehouseFixture {
     assertThat(executeSql(url, SESSIONS_SQL)).containsAnyElementsOf(sessions);
     waitForCompletion(JOB_NAME);
     assertThat(executeSql(url, "SELECT count(*) FROM events")).containsExactly("6000");
+  }
+
+  @Test
+  void deliversTheNeighboursOfAHotVnodeWithoutWaitingForIt() throws Exception {
+    createSlowTable("0.002");
+    writeInput(
+        "a.csv",
+        IntStream.range(0, 10_000).mapToObj(id -> (id % 3 == 0 ? id : 1) + ",2026-01-01").toList());
+    submitJob(
+        formatJob(SOURCE + ", rows_per_second: 5000", formatWarehouse())
+            .replace("parallelism: 2", "parallelism: 4"));
+    cluster.waitForJob("the saved rows", job -> job.getSavedRows() == 10_000);
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () ->
+                executeSql(
+                    url,
+                    "SELECT count(*) FROM events WHERE _vnode <> (SELECT min(_vnode) FROM events WHERE id = 1)"),
+            List.of(countColdRows())::equals);
+
+    assertThat(executeSql(url, "SELECT count(*) < 9500 FROM events")).containsExactly("t");
   }
 
   @Test
@@ -79,6 +99,22 @@ class SlowSinkIT extends WarehouseFixture {
     }
 
     assertThat(cluster.getJob().getSinks(0).getCommittedRows()).isEqualTo(200_000);
+  }
+
+  private String countColdRows() {
+    JobStatus job = cluster.getAdmin().getDetailedJobStatus(JOB_NAME);
+    return Long.toString(job.getSavedRows() - Collections.max(job.getNextSequencesList()));
+  }
+
+  private void createSlowTable(String secondsPerRow) throws SQLException {
+    executeSql(
+        url,
+        """
+        CREATE TABLE events (id bigint, name text, day date, _vnode int, _seq bigint, PRIMARY KEY (_vnode, _seq));
+        CREATE FUNCTION delay() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(%s); RETURN NEW; END';
+        CREATE TRIGGER delay BEFORE INSERT ON events FOR EACH ROW EXECUTE FUNCTION delay()
+        """
+            .formatted(secondsPerRow));
   }
 
   private void submitRows(int rowCount, int parallelism, String sink) throws IOException {

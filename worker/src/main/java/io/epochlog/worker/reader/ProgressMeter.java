@@ -39,12 +39,14 @@ final class ProgressMeter {
     headLeftNanos = loop.getNanoTime() - MAX_LAG_NANOS;
   }
 
-  /** The measurement starts after the first rows, so that it leaves out the time to connect. */
+  /**
+   * Records finished work. Rates are measured between such calls, because a sink that buffers rows
+   * takes them at once and works on them later.
+   */
   void recordRows(long count) {
     rowCount += count;
-    if (samples.isEmpty()) {
-      samples.add(new Sample(loop.getNanoTime(), rowCount, sinkNanos.getAsLong()));
-    }
+    samples.add(new Sample(loop.getNanoTime(), rowCount, sinkNanos.getAsLong()));
+    dropOldSamples();
   }
 
   /** Sets whether the lane has no rows that are due. */
@@ -53,26 +55,33 @@ final class ProgressMeter {
     atHead = isAtHead;
   }
 
-  /** Takes a sample, and returns the rate and whether the lane has caught up. */
+  /** Returns the rate and whether the lane has caught up. */
   LaneProgress.Builder measureProgress() {
     long nowNanos = loop.getNanoTime();
     LaneProgress.Builder progress =
         LaneProgress.newBuilder().setCaughtUp(atHead || nowNanos - headLeftNanos < MAX_LAG_NANOS);
-    if (!samples.isEmpty()) {
-      samples.add(new Sample(nowNanos, rowCount, sinkNanos.getAsLong()));
-      while (nowNanos - samples.get(1).timeNanos() >= WINDOW_NANOS) {
-        samples.removeFirst();
-      }
-      long windowNanos = nowNanos - samples.getFirst().timeNanos();
-      if (windowNanos >= MIN_WINDOW_NANOS) {
-        progress.setRowsPerSecond((rowCount - samples.getFirst().rowCount()) * 1e9 / windowNanos);
-        progress.setSinkTimeShare(
-            Math.min(
-                1,
-                (double) (samples.getLast().sinkNanos() - samples.getFirst().sinkNanos())
-                    / windowNanos));
-      }
+    dropOldSamples();
+    if (samples.size() < 2) {
+      return progress;
+    }
+    Sample first = samples.getFirst();
+    Sample last = samples.getLast();
+    long windowNanos = last.timeNanos() - first.timeNanos();
+    // A wait for the next call counts once it is longer than twice the usual one.
+    windowNanos +=
+        Math.max(0, nowNanos - last.timeNanos() - 2 * windowNanos / (samples.size() - 1));
+    if (windowNanos >= MIN_WINDOW_NANOS) {
+      progress
+          .setRowsPerSecond((last.rowCount() - first.rowCount()) * 1e9 / windowNanos)
+          .setSinkTimeShare(
+              Math.min(1, (double) (last.sinkNanos() - first.sinkNanos()) / windowNanos));
     }
     return progress;
+  }
+
+  private void dropOldSamples() {
+    while (samples.size() > 2 && loop.getNanoTime() - samples.get(1).timeNanos() >= WINDOW_NANOS) {
+      samples.removeFirst();
+    }
   }
 }

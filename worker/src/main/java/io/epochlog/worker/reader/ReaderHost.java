@@ -24,6 +24,7 @@ import io.epochlog.worker.reader.stream.ReadMemory;
 import io.epochlog.worker.reader.stream.ReadThrottle;
 import io.epochlog.worker.reader.stream.ReaderContext;
 import io.epochlog.worker.reader.stream.ReaderOptions;
+import io.epochlog.worker.reader.stream.TailCache;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -73,12 +74,14 @@ public final class ReaderHost {
     this.connectors = connectors;
     Endpoint endpoint = runtime.createEndpoint("reader");
     GuardedLoop loop = new GuardedLoop(endpoint.getLoop(), failureHandler);
+    BlobClient blobClient = new BlobClient(endpoint);
     ReadMemory memory = new ReadMemory(loop, options.memory());
     context =
         new ReaderContext(
             loop,
             clientFactory.apply(endpoint),
-            new BlobClient(endpoint),
+            blobClient,
+            new TailCache(loop, blobClient),
             memory,
             new ReadThrottle(loop, cuts, memory, runtime.getProcessorCount()),
             options,

@@ -241,7 +241,7 @@ final class TransactionalCommitter implements Committer {
         session.sink().writeRows(step::decodeRows),
         _ -> {
           session.stream().finishStep(step);
-          session.meter().recordRows(step.getRowCount());
+
           rateLimiter.chargeRows(step.getRowCount());
           transaction.lastStepNanos = loop.getNanoTime();
           transaction.rowCount += step.getSliceRowCount();
@@ -290,6 +290,7 @@ final class TransactionalCommitter implements Committer {
           Arrays.setAll(
               session.sequences(),
               index -> Math.max(session.sequences()[index], end.getNextSequences(index)));
+          session.meter().recordRows(transaction.rowCount);
           policy.recordCommit(
               transaction.rowCount, transaction.startNanos, getAgeNanos(transaction), isFull);
           state = state instanceof Committing ? new Idle(session, true) : state;

@@ -46,6 +46,7 @@ final class ScriptedServer {
   long maxGrantBytes = Long.MAX_VALUE;
   long maxEpochsPerPoll = Integer.MAX_VALUE;
   boolean fencing;
+  boolean reportsLengths;
   boolean recordingClaims = true;
 
   ReportLaneRequest lastReport = ReportLaneRequest.getDefaultInstance();
@@ -164,7 +165,11 @@ final class ScriptedServer {
     Replica replica = Replica.newBuilder().setNodeId("blob-1").setAddress(replicaAddress).build();
     for (ScriptedLog.Blob blob : log.blobs) {
       if (blob.lastEpoch > afterEpoch && !unlistedBlobIds.contains(blob.location.getBlobId())) {
-        response.addBlobs(blob.location.clone().addReplicas(replica));
+        response.addBlobs(
+            blob.location
+                .clone()
+                .setCommittedLength(reportsLengths ? blob.bytes.size() : 0)
+                .addReplicas(replica));
       }
     }
     return response.build();

@@ -127,7 +127,8 @@ class TransactionSizeTest extends LaneFixture {
   }
 
   @Test
-  void sendsOnePollAndOneReportForAllLanesOfAWorker() {
+  void sendsOnePollOneReadAndOneReportForAllLanesOfAWorker() {
+    server.reportsLengths = true;
     for (int part = 0; part < 8; part++) {
       startLane(sink, log.getPoints(log.vnodes.getPart(part, 8), 0));
     }
@@ -140,6 +141,7 @@ class TransactionSizeTest extends LaneFixture {
     }
 
     assertThat(sink.commitCount).isEqualTo(80);
+    assertThat(server.readCount).isEqualTo(10);
     assertThat(server.requestCounts.count(Request.BodyCase.REPORT_LANES)).isBetween(10, 11);
     // The scripted server holds a poll for 50 ms.
     assertThat(server.requestCounts.count(Request.BodyCase.POLL_LOG)).isLessThanOrEqualTo(80);

@@ -10,7 +10,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,9 +105,15 @@ final class FrameFetcher {
     }
 
     private CompletableFuture<?> sendRead(ReadPriority priority) {
-      return context
-          .blobClient()
-          .readFrames(blob.getId(), blob.getReplicas(), ranges, priority)
+      Supplier<CompletableFuture<ByteBuf>> directRead =
+          () -> context.blobClient().readFrames(blob.getId(), blob.getReplicas(), ranges, priority);
+      Optional<CompletableFuture<ByteBuf>> cachedRead =
+          priority == ReadPriority.TAIL
+              ? context.tailCache().readFrames(blob, ranges)
+              : Optional.empty();
+      return cachedRead
+          .map(read -> read.exceptionallyCompose(_ -> directRead.get()))
+          .orElseGet(directRead)
           .whenComplete(
               context.guardCallback(
                   (frames, failure) -> {

@@ -74,6 +74,13 @@ public final class LaneClient {
     return (isHead(afterEpoch) ? joinSharedPoll(afterEpoch) : sendPoll(afterEpoch, false))
         .thenApply(
             response -> {
+              response
+                  .getBlobsList()
+                  .forEach(
+                      blob ->
+                          context
+                              .tailCache()
+                              .recordLength(blob.getBlobId(), blob.getCommittedLength()));
               headEpoch = response.getHeadEpoch();
               // An earlier release does not send last_readable_epoch.
               long locatedEpoch =

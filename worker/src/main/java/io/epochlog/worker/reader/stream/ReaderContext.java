@@ -16,6 +16,7 @@ public record ReaderContext(
     GuardedLoop loop,
     CoordinatorClient coordinator,
     BlobClient blobClient,
+    TailCache tailCache,
     ReadMemory memory,
     ReadThrottle throttle,
     ReaderOptions options,
