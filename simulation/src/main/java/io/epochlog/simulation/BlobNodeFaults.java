@@ -5,12 +5,9 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import com.google.common.collect.TreeMultiset;
-import io.epochlog.blob.BlobServerOptions;
 import io.epochlog.client.writer.BufferOptions;
-import io.epochlog.client.writer.UploadOptions;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.state.BlobTable;
-import io.epochlog.coordinator.term.CoordinatorOptions;
 import io.epochlog.fake.FakeCluster;
 import io.epochlog.fake.FakeNetwork.LinkConditions;
 import io.epochlog.fake.FakeNode;
@@ -81,7 +78,7 @@ final class BlobNodeFaults implements Observer {
   private final Administrator admin;
   private final RecoveryCheck recovery;
   private final Kind kind;
-  private final List<Runnable> faultEnds = new ArrayList<>();
+  private final LastingFaults faults;
   private final Multiset<String> appendCounts = TreeMultiset.create();
   private final Set<String> excludedNodeIds = new TreeSet<>();
   private final Set<String> suspectedNodeIds = new TreeSet<>();
@@ -106,29 +103,17 @@ final class BlobNodeFaults implements Observer {
     this.recovery = recovery;
     draws = world.getDraws();
     clock = world.getCluster();
+    faults = new LastingFaults(world);
     kind = Kind.values()[Math.floorMod(seed, Kind.values().length)];
     world.addObserver(this);
   }
 
   static SimulatedCluster createCluster(World world) {
     WorkerOptions drawn = NodeSettings.drawSettings(world.getDraws()).worker();
-    UploadOptions defaults = UploadOptions.DEFAULT;
-    // A probe has the size of a full append, which must suit the tiny rows.
-    UploadOptions uploads =
-        new UploadOptions(
-            4096,
-            defaults.lingerDelay(),
-            defaults.appendTimeout(),
-            defaults.minHedgeDelay(),
-            defaults.maxHedgeDelay(),
-            defaults.maxBlobBytes(),
-            defaults.maxBlobAge(),
-            defaults.maxCutsPerBlob());
-    WorkerOptions worker =
-        new WorkerOptions(drawn.sources(), BufferOptions.DEFAULT, uploads, drawn.readers());
     return new SimulatedCluster(
         world,
-        new NodeSettings(CoordinatorOptions.DEFAULTS, BlobServerOptions.DEFAULTS, worker),
+        NodeSettings.createWithProductionTimeouts(
+            drawn.sources(), BufferOptions.DEFAULT, 4096, drawn.readers()),
         BlobNodeFaults::drawDomains);
   }
 
@@ -194,9 +179,7 @@ final class BlobNodeFaults implements Observer {
           2 * healthyMillis + SETTLED_MARGIN_MILLIS);
       checkVerdict(node);
     }
-    List<Runnable> ends = List.copyOf(faultEnds);
-    faultEnds.clear();
-    ends.forEach(Runnable::run);
+    faults.endFaults();
     checkReturn(node);
   }
 
@@ -280,67 +263,34 @@ final class BlobNodeFaults implements Observer {
         Stream.of(cluster.workers, cluster.coordinators)
             .filter(hosts -> hosts.size() >= 3)
             .forEach(hosts -> zone.add(draws.drawElement(hosts)));
-        zone.forEach(this::freezeHost);
+        zone.forEach(faults::freezeHost);
       }
-      case BLOB_NODES_OF_ZONE_LOST -> zone.forEach(this::freezeHost);
+      case BLOB_NODES_OF_ZONE_LOST -> zone.forEach(faults::freezeHost);
       case ONE_ZONE_LEFT ->
-          cluster.blobNodes.stream().filter(host -> !zone.contains(host)).forEach(this::freezeHost);
-      case FROZEN -> freezeHost(node);
+          cluster.blobNodes.stream()
+              .filter(host -> !zone.contains(host))
+              .forEach(faults::freezeHost);
+      case FROZEN -> faults.freezeHost(node);
       case THROTTLED ->
-          degradeLink(node, new LinkConditions(draws.drawInt(1_000, 5_000), Duration.ZERO, 0));
+          faults.degradeLink(
+              node, new LinkConditions(draws.drawInt(1_000, 5_000), Duration.ZERO, 0));
       case DELAYED ->
-          degradeLink(node, new LinkConditions(Long.MAX_VALUE, draws.drawMillis(40, 600), 0));
-      case LOSSY -> degradeLink(node, new LinkConditions(Long.MAX_VALUE, Duration.ZERO, 0.3));
-      case STARVED -> repeatFreezes(node, Duration.ofMillis(190), Duration.ofMillis(2));
-      case FLAPPING -> repeatFreezes(node, Duration.ofSeconds(3), draws.drawMillis(1_000, 4_000));
-      case SLOW_DISK -> slowDisk(node);
-      case CUT_FROM_WRITERS -> cutOneWay(node, writers);
-      case CUT_FROM_COORDINATORS -> cutOneWay(node, cluster.coordinators);
+          faults.degradeLink(
+              node, new LinkConditions(Long.MAX_VALUE, draws.drawMillis(40, 600), 0));
+      case LOSSY ->
+          faults.degradeLink(node, new LinkConditions(Long.MAX_VALUE, Duration.ZERO, 0.3));
+      case STARVED -> faults.repeatFreezes(node, Duration.ofMillis(190), Duration.ofMillis(2));
+      case FLAPPING ->
+          faults.repeatFreezes(node, Duration.ofSeconds(3), draws.drawMillis(1_000, 4_000));
+      case SLOW_DISK -> faults.slowDisk(node);
+      case CUT_FROM_WRITERS -> faults.cutOneWay(node, writers);
+      case CUT_FROM_COORDINATORS -> faults.cutOneWay(node, cluster.coordinators);
       case SLOW_WRITER ->
-          degradeLink(
+          faults.degradeLink(
               writers.getFirst(),
               new LinkConditions(
                   draws.drawInt(1_000_000, 4_000_000), draws.drawMillis(1, 200), 0.1));
-      case EVERY_DISK_SLOW -> cluster.blobNodes.forEach(this::slowDisk);
-    }
-  }
-
-  private void freezeHost(SimulatedHost host) {
-    host.getProcess().freeze();
-    faultEnds.add(host.getProcess()::resume);
-  }
-
-  private void repeatFreezes(BlobHost node, Duration frozenTime, Duration runningTime) {
-    freezeHost(node);
-    faultEnds.add(clock.schedule(frozenTime, node.getProcess()::resume)::cancel);
-    faultEnds.add(
-        clock.schedule(
-                frozenTime.plus(runningTime), () -> repeatFreezes(node, frozenTime, runningTime))
-            ::cancel);
-  }
-
-  private void degradeLink(SimulatedHost host, LinkConditions conditions) {
-    clock.getNetwork().setConditions(host.getName(), conditions);
-    faultEnds.add(() -> clock.getNetwork().setConditions(host.getName(), LinkConditions.NONE));
-  }
-
-  private void slowDisk(BlobHost node) {
-    node.getDisk().setSyncDelay(Duration.ofMillis(300));
-    node.getDisk().setMaxSyncMillis(200);
-    faultEnds.add(
-        () -> {
-          node.getDisk().setSyncDelay(Duration.ZERO);
-          node.getDisk().setMaxSyncMillis(2);
-        });
-  }
-
-  private void cutOneWay(BlobHost node, List<? extends SimulatedHost> peers) {
-    boolean outbound = draws.drawChance(0.5);
-    for (SimulatedHost peer : peers) {
-      faultEnds.add(
-          outbound
-              ? clock.getNetwork().cutLink(node.getName(), peer.getName())
-              : clock.getNetwork().cutLink(peer.getName(), node.getName()));
+      case EVERY_DISK_SLOW -> cluster.blobNodes.forEach(faults::slowDisk);
     }
   }
 

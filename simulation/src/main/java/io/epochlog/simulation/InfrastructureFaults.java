@@ -1,7 +1,5 @@
 package io.epochlog.simulation;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.fake.FakeNetwork;
 import io.epochlog.fake.FakeNode;
@@ -32,7 +30,6 @@ final class InfrastructureFaults {
   private final Draws draws;
   private final SimulatedCluster cluster;
   private final List<BlobHost> unreliableNodes;
-  private final Multiset<Link> cutLinks = HashMultiset.create();
 
   InfrastructureFaults(World world, SimulatedCluster cluster) {
     this.world = world;
@@ -95,10 +92,6 @@ final class InfrastructureFaults {
     retireIf(cluster.hasReplicaDomains(host -> !host.equals(blobNode)), blobNode);
     retireIf(cluster.workers.size() > 1, draws.drawElement(cluster.workers));
     retireIf(cluster.coordinators.size() > 1, drawCoordinator());
-  }
-
-  boolean isCut(FakeNetwork.Message message) {
-    return !cutLinks.isEmpty() && cutLinks.contains(new Link(message.sender(), message.receiver()));
   }
 
   private void retireIf(boolean isSpare, SimulatedHost host) {
@@ -196,8 +189,10 @@ final class InfrastructureFaults {
   }
 
   private Runnable cutLinks(List<Link> links) {
-    cutLinks.addAll(links);
-    return () -> links.forEach(cutLinks::remove);
+    FakeNetwork network = world.getCluster().getNetwork();
+    List<Runnable> repairs =
+        links.stream().map(link -> network.cutLink(link.sender(), link.receiver())).toList();
+    return () -> repairs.forEach(Runnable::run);
   }
 
   private Runnable degradeNetwork() {

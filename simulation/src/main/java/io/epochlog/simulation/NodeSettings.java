@@ -31,6 +31,29 @@ record NodeSettings(CoordinatorOptions coordinator, BlobServerOptions blob, Work
             drawReaderOptions(draws)));
   }
 
+  /**
+   * A probe of a blob node has the size of a full append, so {@code appendBytes} must suit the
+   * rows.
+   */
+  static NodeSettings createWithProductionTimeouts(
+      SourceOptions sources, BufferOptions buffers, int appendBytes, ReaderOptions readers) {
+    UploadOptions defaults = UploadOptions.DEFAULT;
+    UploadOptions uploads =
+        new UploadOptions(
+            appendBytes,
+            defaults.lingerDelay(),
+            defaults.appendTimeout(),
+            defaults.minHedgeDelay(),
+            defaults.maxHedgeDelay(),
+            defaults.maxBlobBytes(),
+            defaults.maxBlobAge(),
+            defaults.maxCutsPerBlob());
+    return new NodeSettings(
+        CoordinatorOptions.DEFAULTS,
+        BlobServerOptions.DEFAULTS,
+        new WorkerOptions(sources, buffers, uploads, readers));
+  }
+
   private static CoordinatorOptions drawCoordinatorOptions(Draws draws) {
     CoordinatorOptions defaults = CoordinatorOptions.DEFAULTS;
     return new CoordinatorOptions(

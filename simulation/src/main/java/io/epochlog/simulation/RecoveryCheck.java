@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /** What a cluster must reach, in this order, once its faults have ended. */
 final class RecoveryCheck {
-  /** Covers the coordinator's 30 s timeouts for a repair and for a worker's quarantine. */
+  /** Covers the coordinator's 30 s timeout for a repair. */
   static final Duration STEP_DEADLINE = Duration.ofSeconds(75);
 
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryCheck.class);

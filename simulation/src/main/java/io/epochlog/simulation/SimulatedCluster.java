@@ -56,8 +56,7 @@ final class SimulatedCluster {
     domainDrawer.apply(draws).forEach(domain -> addBlobNode(world, domain));
     int workerCount = draws.drawInt(1, 4);
     for (int number = 1; number <= workerCount; number++) {
-      workers.add(
-          new WorkerHost(world, createConfig("worker-" + number, "workers"), settings.worker()));
+      addWorker(world);
     }
   }
 
@@ -70,6 +69,13 @@ final class SimulatedCluster {
     NodeConfig node = createConfig("blob-" + (blobNodes.size() + 1), failureDomain);
     blobNodes.add(new BlobHost(world, node, settings.blob()));
     return blobNodes.getLast();
+  }
+
+  /** Adds a worker, and does not start it. */
+  void addWorker(World world) {
+    workers.add(
+        new WorkerHost(
+            world, createConfig("worker-" + (workers.size() + 1), "workers"), settings.worker()));
   }
 
   /** Returns whether the blob nodes that match {@code isRemaining} can hold three replicas. */

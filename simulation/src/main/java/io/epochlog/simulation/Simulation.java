@@ -61,16 +61,24 @@ final class Simulation {
   private final boolean hasExternalCheckpoints;
   private final @Nullable DiskPressure diskPressure;
   private final @Nullable BlobNodeFaults blobNodeFaults;
+  private final @Nullable WorkerFaults workerFaults;
   private boolean offering = true;
 
   private Simulation(World world, long seed) {
-    boolean hasBlobNodeFaults = Math.abs(seed) >= BlobNodeFaults.FIRST_SEED;
-    boolean hasSmallDisks = Math.abs(seed) >= FIRST_SMALL_DISK_SEED && !hasBlobNodeFaults;
+    boolean hasLastingFault = Math.abs(seed) >= BlobNodeFaults.FIRST_SEED;
+    boolean hasWorkerFaults = seed >= WorkerFaults.FIRST_SEED;
+    boolean hasBlobNodeFaults = hasLastingFault && !hasWorkerFaults;
+    boolean hasSmallDisks = Math.abs(seed) >= FIRST_SMALL_DISK_SEED && !hasLastingFault;
     hasExternalCheckpoints = seed < 0;
     this.world = world;
     draws = world.getDraws();
-    hasInfrastructureFaults = hasBlobNodeFaults || draws.drawChance(0.85);
-    cluster = hasBlobNodeFaults ? BlobNodeFaults.createCluster(world) : new SimulatedCluster(world);
+    hasInfrastructureFaults = hasLastingFault || draws.drawChance(0.85);
+    if (hasWorkerFaults) {
+      cluster = WorkerFaults.createCluster(world, seed);
+    } else {
+      cluster =
+          hasBlobNodeFaults ? BlobNodeFaults.createCluster(world) : new SimulatedCluster(world);
+    }
     admin = new Administrator(world, cluster.config);
     RowsCommitOnceInOrder output = new RowsCommitOnceInOrder(world);
     List.of(
@@ -99,6 +107,7 @@ final class Simulation {
     }
     recovery = new RecoveryCheck(world, cluster, admin, output);
     diskPressure = hasSmallDisks ? new DiskPressure(world, cluster, admin, recovery) : null;
+    workerFaults = hasWorkerFaults ? new WorkerFaults(seed, world, cluster, admin) : null;
     blobNodeFaults =
         hasBlobNodeFaults ? new BlobNodeFaults(seed, world, cluster, admin, recovery) : null;
   }
@@ -133,6 +142,10 @@ final class Simulation {
   private void runPhases() {
     world.getCluster().getNetwork().setObserver(this::observeResponse);
     cluster.getHosts().forEach(SimulatedHost::startIfStopped);
+    if (workerFaults != null) {
+      workerFaults.runScenario(recovery);
+      return;
+    }
     int jobCount = drawJobCount();
     for (int number = 1; number <= jobCount; number++) {
       submitJob();
@@ -221,7 +234,7 @@ final class Simulation {
         .setInterceptor(
             message -> {
               injector.observeMessage(message);
-              return infrastructure.isCut(message) ? null : Duration.ZERO;
+              return Duration.ZERO;
             });
     injector.scheduleNextFault();
     world.getCluster().runUntil(() -> world.getViolation() != null, draws.drawMillis(5000, 30_000));

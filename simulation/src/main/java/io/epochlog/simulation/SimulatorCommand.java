@@ -27,7 +27,7 @@ public final class SimulatorCommand implements Callable<Integer> {
       names = "--first-seed",
       paramLabel = "N",
       description =
-          "The first seed. Negative seeds have external checkpoints. Those of magnitude 1000000000 and more have small disks, and from 3000000000 a lost zone or a degraded blob node.")
+          "The first seed. Negative seeds have external checkpoints. Those of magnitude 1000000000 and more have small disks, and from 3000000000 a lost zone or a degraded blob node. Seeds from 4000000000 have a degraded worker.")
   private long firstSeed = 1;
 
   @Option(names = "--seeds", paramLabel = "N", description = "How many consecutive seeds to run.")

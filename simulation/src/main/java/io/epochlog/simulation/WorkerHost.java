@@ -36,6 +36,10 @@ final class WorkerHost extends SimulatedHost {
                     getName() + " failed: " + Throwables.getStackTraceAsString(failure)));
   }
 
+  SimulatedConnectors getConnectors() {
+    return Objects.requireNonNull(connectors);
+  }
+
   /** Starts the stop that SIGTERM causes. */
   void leaveCluster() {
     Objects.requireNonNull(worker).stop().thenRun(getProcess()::close);

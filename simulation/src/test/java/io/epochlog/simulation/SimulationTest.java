@@ -32,6 +32,8 @@ class SimulationTest {
                 LongStream.range(0, SMALL_DISK_SEED_COUNT)
                     .map(index -> Simulation.FIRST_SMALL_DISK_SEED + index)
                     .flatMap(seed -> LongStream.of(seed, -seed)),
+                LongStream.range(0, WorkerFaults.getKindCount())
+                    .map(index -> WorkerFaults.FIRST_SEED + index),
                 LongStream.range(0, BLOB_NODE_FAULT_SEED_COUNT)
                     .map(index -> BlobNodeFaults.FIRST_SEED + index)
                     .flatMap(seed -> LongStream.of(seed, -seed)))

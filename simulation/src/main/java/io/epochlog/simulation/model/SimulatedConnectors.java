@@ -7,6 +7,7 @@ import io.epochlog.client.connector.CoordinatedSink;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
+import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.SinkFactory;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceFactory;
@@ -21,9 +22,25 @@ public final class SimulatedConnectors implements SourceFactory, SinkFactory {
   private final World world;
   private final List<SimulatedConnection> connections = new ArrayList<>();
 
+  private boolean sourcesFail;
+  private boolean sinksFail;
+
   /** Creates connectors for the jobs of {@code world}. */
   public SimulatedConnectors(World world) {
     this.world = world;
+  }
+
+  /** Makes this worker's source readers fail until the returned action runs. */
+  public Runnable failSources() {
+    sourcesFail = true;
+    return () -> sourcesFail = false;
+  }
+
+  /** Breaks this worker's sink connections, and refuses new ones until the returned action runs. */
+  public Runnable failSinks() {
+    sinksFail = true;
+    connections.forEach(SimulatedConnection::abort);
+    return () -> sinksFail = false;
   }
 
   /** Returns the number of sink connections that the worker has not closed. */
@@ -38,7 +55,7 @@ public final class SimulatedConnectors implements SourceFactory, SinkFactory {
 
   @Override
   public Source createSource(ConnectorOptions options, Schema schema, int vnodeCount) {
-    return getJob(options).getSource();
+    return getJob(options).getSource().createView(() -> sourcesFail);
   }
 
   @Override
@@ -52,9 +69,13 @@ public final class SimulatedConnectors implements SourceFactory, SinkFactory {
         }
 
         @Override
+        public void checkAccess(int shardIndex) throws SinkException {
+          checkSinkAccess(sink);
+        }
+
+        @Override
         public CoordinatedConnection createConnection(SinkClaim claim) {
-          connections.add(new SimulatedConnection(world, sink, claim));
-          return new SimulatedTableConnection(world, sink, claim, connections.getLast());
+          return new SimulatedTableConnection(world, sink, claim, openConnection(sink, claim));
         }
       };
     }
@@ -78,10 +99,30 @@ public final class SimulatedConnectors implements SourceFactory, SinkFactory {
 
       @Override
       public SinkConnection createConnection(SinkClaim claim) {
-        connections.add(new SimulatedConnection(world, sink, claim));
-        return connections.getLast();
+        return openConnection(sink, claim);
+      }
+
+      @Override
+      public void checkAccess(int shardIndex) throws SinkException {
+        checkSinkAccess(sink);
       }
     };
+  }
+
+  private void checkSinkAccess(SimulatedSink sink) throws SinkException {
+    if (sinksFail
+        || sink.getMode() == SimulatedSink.Mode.REFUSING
+        || sink.getMode() == SimulatedSink.Mode.HANGING) {
+      throw new SinkException(SinkException.Kind.RETRYABLE, SimulatedSource.INJECTED_FAULT, null);
+    }
+  }
+
+  private SimulatedConnection openConnection(SimulatedSink sink, SinkClaim claim) {
+    connections.add(new SimulatedConnection(world, sink, claim));
+    if (sinksFail) {
+      connections.getLast().abort();
+    }
+    return connections.getLast();
   }
 
   private SimulatedJob getJob(ConnectorOptions options) {

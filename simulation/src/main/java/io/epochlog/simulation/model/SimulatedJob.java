@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.IntSupplier;
 
 /** A job with random settings, its source, its sinks and the rows that it has saved. */
 public final class SimulatedJob {
@@ -33,12 +34,22 @@ public final class SimulatedJob {
 
   /** Draws a job that has not been submitted. */
   public SimulatedJob(World world, String name) {
+    this(
+        world,
+        name,
+        () -> world.getDraws().drawMagnitude(1, 24),
+        () -> world.getDraws().drawInt(1, 8));
+  }
+
+  /** Draws a job of the given size. */
+  public SimulatedJob(
+      World world, String name, IntSupplier vnodeCountDrawer, IntSupplier splitCountDrawer) {
     this.world = world;
     this.draws = world.getDraws();
     this.name = name;
     logId = drawUuid();
-    vnodeCount = draws.drawMagnitude(1, 24);
-    source = new SimulatedSource(world, draws.drawInt(1, 8));
+    vnodeCount = vnodeCountDrawer.getAsInt();
+    source = new SimulatedSource(world, splitCountDrawer.getAsInt());
     savedRows = new SavedRows(vnodeCount);
   }
 

@@ -11,10 +11,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** A source whose replay has the same number of rows as the first attempt, and other contents. */
-public final class SimulatedSource implements Source {
+public final class SimulatedSource {
   /** Marks the exceptions that the simulation throws on purpose. */
   public static final String INJECTED_FAULT = "injected fault";
 
@@ -29,6 +30,7 @@ public final class SimulatedSource implements Source {
   private final List<Integer> offeredRowCounts = new ArrayList<>();
   private double failureProbability;
   private int maxPaddingBytes = MAX_PADDING_BYTES;
+  private int fixedPaddingBytes;
   private boolean ended;
 
   SimulatedSource(World world, int splitCount) {
@@ -46,9 +48,23 @@ public final class SimulatedSource implements Source {
   /** Makes rows available in a random split; low splits get the most. */
   public void offerRows(int rowCount) {
     if (!ended) {
-      int split = draws.drawInt(0, draws.drawInt(0, offeredRowCounts.size() - 1));
-      offeredRowCounts.set(split, offeredRowCounts.get(split) + rowCount);
+      offerRows(draws.drawInt(0, draws.drawInt(0, offeredRowCounts.size() - 1)), rowCount);
     }
+  }
+
+  /** Makes rows available in one split. */
+  public void offerRows(int splitIndex, int rowCount) {
+    offeredRowCounts.set(splitIndex, offeredRowCounts.get(splitIndex) + rowCount);
+  }
+
+  /** Returns the number of a split's rows that precede {@code offset}. */
+  public int countRowsBefore(ByteString offset) {
+    return offset.isEmpty() ? 0 : rows.get(parseOffset(offset)).position() + 1;
+  }
+
+  /** Gives every later row the same size. */
+  public void setFixedPaddingBytes(int byteCount) {
+    fixedPaddingBytes = byteCount;
   }
 
   /** Adds a split, if this source is of the kind that finds splits later. */
@@ -85,19 +101,34 @@ public final class SimulatedSource implements Source {
     return rows;
   }
 
-  @Override
+  /** Lists the ids of the splits. */
   public List<String> discoverSplits() {
     return IntStream.range(0, offeredRowCounts.size()).mapToObj(Integer::toString).toList();
   }
 
-  @Override
-  public boolean canAddSplits() {
-    return canAddSplits;
+  /** Creates a reader for an outside engine. */
+  public SourceReader createReader(List<Split> splits) {
+    return createView(() -> false).createReader(splits);
   }
 
-  @Override
-  public SourceReader createReader(List<Split> splits) {
-    return new Reader(splits.stream().map(Cursor::new).toList());
+  /** Returns this source for one worker, on which polls fail while {@code isUnreachable}. */
+  Source createView(BooleanSupplier isUnreachable) {
+    return new Source() {
+      @Override
+      public List<String> discoverSplits() {
+        return SimulatedSource.this.discoverSplits();
+      }
+
+      @Override
+      public boolean canAddSplits() {
+        return canAddSplits;
+      }
+
+      @Override
+      public SourceReader createReader(List<Split> splits) {
+        return new Reader(splits.stream().map(Cursor::new).toList(), isUnreachable);
+      }
+    };
   }
 
   private final class Cursor {
@@ -124,7 +155,9 @@ public final class SimulatedSource implements Source {
     SourceRow produceRow(int columnCount) {
       int vnode = draws.drawInt(vnodes.start(), vnodes.end() - 1);
       int paddingBytes =
-          draws.drawInt(1, draws.drawChance(LARGE_ROW_PROBABILITY) ? maxPaddingBytes : 40);
+          fixedPaddingBytes > 0
+              ? fixedPaddingBytes
+              : draws.drawInt(1, draws.drawChance(LARGE_ROW_PROBABILITY) ? maxPaddingBytes : 40);
       rows.add(
           new SourceRow(rows.size(), lastRowId, getPosition(), vnode, paddingBytes, columnCount));
       lastRowId = rows.getLast().id();
@@ -135,12 +168,18 @@ public final class SimulatedSource implements Source {
   private final class Reader implements SourceReader {
     private final List<Cursor> cursors;
 
-    Reader(List<Cursor> cursors) {
+    private final BooleanSupplier isUnreachable;
+
+    Reader(List<Cursor> cursors, BooleanSupplier isUnreachable) {
+      this.isUnreachable = isUnreachable;
       this.cursors = cursors;
     }
 
     @Override
     public void pollRows(RowBatch output, int maxRowCount, long maxBytes) {
+      if (isUnreachable.getAsBoolean()) {
+        throw new IllegalStateException(INJECTED_FAULT);
+      }
       int rowCount = 0;
       long byteCount = 0;
       for (Cursor cursor : cursors) {
