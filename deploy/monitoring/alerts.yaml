@@ -36,7 +36,7 @@ groups:
           runbook: docs/runbook.md#lost-worker-or-blob-node
 
       - alert: EpochlogNodeDegraded
-        expr: max by (job, node, evidence) (epochlog_node_evidence) unless on (job, node) epochlog_node_state{state="down"} == 1
+        expr: max by (job, node, evidence) (epochlog_node_evidence) == 1 unless on (job, node) epochlog_node_state{state="down"} == 1
         for: 2m
         labels: {severity: ticket}
         annotations:

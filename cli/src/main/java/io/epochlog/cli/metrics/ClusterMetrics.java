@@ -75,15 +75,13 @@ final class ClusterMetrics {
           Labels.of("node", node.getId(), "role", node.getRole()),
           HEALTH_STATES,
           node.getHealth());
-      if (!node.getEvidence().isEmpty()) {
-        // The later parts change with each probe, and each value would be a series of its own.
-        String verdict = Splitter.on("; ").splitToList(node.getEvidence()).getFirst();
-        metrics.addGauge(
-            "node_evidence",
-            "1 for a node that is not healthy, with the reason as a label.",
-            Labels.of("node", node.getId(), "evidence", verdict),
-            1);
-      }
+      // The later parts change with each probe, and each value would be a series of its own.
+      String verdict = Splitter.on("; ").splitToList(node.getEvidence()).getFirst();
+      metrics.addGauge(
+          "node_evidence",
+          "1 for a node that is not healthy, with the reason as a label.",
+          Labels.of("node", node.getId(), "evidence", verdict),
+          verdict.isEmpty() ? 0 : 1);
     }
     status.getJobsList().forEach(this::addJob);
   }
