@@ -6,6 +6,7 @@ import io.epochlog.client.connector.CoordinatedSink;
 import io.epochlog.client.connector.MemoryDemand;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.SinkFactory;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.schema.Schema;
@@ -44,6 +45,11 @@ public final class IcebergSinkFactory implements SinkFactory {
     @Override
     public Set<SinkId> fetchCommittedSinkIds() {
       return new TableInspector(options).fetchCommittedSinkIds();
+    }
+
+    @Override
+    public void checkAccess(int shardIndex) throws SinkException {
+      new TableInspector(options).checkCatalogAccess();
     }
 
     @Override

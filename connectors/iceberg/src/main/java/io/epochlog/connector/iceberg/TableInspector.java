@@ -38,6 +38,15 @@ record TableInspector(IcebergOptions options) {
     }
   }
 
+  void checkCatalogAccess() throws SinkException {
+    if (runQuery(catalog -> catalog.tableExists(options.table())).isEmpty()) {
+      throw new SinkException(
+          SinkException.Kind.RETRYABLE,
+          "the catalog of table " + options.table() + " cannot be read",
+          null);
+    }
+  }
+
   Set<SinkId> fetchCommittedSinkIds() {
     return fetchMetadata().stream()
         .flatMap(metadata -> metadata.properties().keySet().stream())
