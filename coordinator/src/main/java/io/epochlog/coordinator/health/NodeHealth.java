@@ -441,6 +441,13 @@ public final class NodeHealth {
         && upWorkerIds.size() > 1;
   }
 
+  /** Returns whether most workers compete with other processes, as on one overloaded machine. */
+  boolean areMostWorkersContended() {
+    return Quantiles.findMedian(
+            upWorkerIds.stream().mapToLong(id -> foreignCpuPercents.getOrDefault(id, 0)))
+        >= CONTENDED_CPU_PERCENT;
+  }
+
   /** Returns whether another worker could take over the work of {@code nodeId}. */
   boolean hasAlternativeTo(String nodeId) {
     return upWorkerIds.stream().anyMatch(id -> !id.equals(nodeId) && !isExcluded(id));

@@ -82,7 +82,7 @@ final class SlownessScores {
   /** The writers with which one is compared. */
   private record Peers(int count, long delayNanos, long storedBytes, boolean saturated) {
     /** Leaves out the slowest writer, which would otherwise be its own peer in a small job. */
-    static Peers summarizeSamples(List<WriterSample> samples) {
+    static Peers summarizeSamples(List<WriterSample> samples, NodeHealth health) {
       List<WriterSample> others =
           samples.stream()
               .sorted(Comparator.comparingLong(WriterSample::delayNanos).reversed())
@@ -92,7 +92,7 @@ final class SlownessScores {
           samples.stream().filter(sample -> !sample.saturated()).toList();
       long delayNanos =
           others.isEmpty()
-              ? DEFAULT_DELAY_NANOS
+              ? DEFAULT_DELAY_NANOS * (health.areMostWorkersContended() ? 2 : 1)
               : Quantiles.findUpperValue(others.stream().mapToLong(WriterSample::delayNanos));
       // Peers that are slow themselves share a bottleneck, even if they happen to keep up.
       boolean saturated =
@@ -148,7 +148,7 @@ final class SlownessScores {
     // An empty cut needs no upload, so it shows nothing about how long one takes.
     List<WriterSample> uploading =
         samples.stream().filter(sample -> sample.storedBytes() > 0).toList();
-    Peers peers = Peers.summarizeSamples(uploading.isEmpty() ? samples : uploading);
+    Peers peers = Peers.summarizeSamples(uploading.isEmpty() ? samples : uploading, health);
     List<Finding> findings = new ArrayList<>();
     for (WriterSample sample : samples) {
       double points = computePoints(sample, peers, diskNanos);

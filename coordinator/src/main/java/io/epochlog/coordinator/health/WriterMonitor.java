@@ -162,6 +162,10 @@ public final class WriterMonitor {
     }
     double doubt =
         1 + consecutiveMissCount + (peerCount == 0 ? 0.5 : (missingIds.size() - 1.0) / peerCount);
+    if (checkpointCount <= 1 && health.areMostWorkersContended()) {
+      // A new writer may still have to load and compile its code.
+      doubt += 2;
+    }
     long lastReportNanos =
         samples.values().stream().mapToLong(WriterSample::delayNanos).max().orElse(0);
     long expectedNanos =

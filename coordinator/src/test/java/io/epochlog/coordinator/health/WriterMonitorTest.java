@@ -113,6 +113,19 @@ class WriterMonitorTest {
     assertThat(fixture.health.isExcluded(SUSPECT)).isEqualTo(expectedExclusion);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, true", "95, false"})
+  void allowsTheOnlyWriterWithRowsMoreTimeOnAnOverloadedMachine(
+      int foreignCpuPercent, boolean expectedExclusion) {
+    fixture.workerIds.forEach(id -> fixture.health.recordForeignCpuPercent(id, foreignCpuPercent));
+    fixture.runCheckpoints(
+        10,
+        id ->
+            id.equals(SUSPECT) ? createSample(id, 900) : new WriterSample(id, 1_000_000, 0, false));
+
+    assertThat(fixture.health.isExcluded(SUSPECT)).isEqualTo(expectedExclusion);
+  }
+
   @Test
   void neverBlamesTheOnlyWorker() {
     HealthFixture single = new HealthFixture(1);
