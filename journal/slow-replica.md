@@ -71,3 +71,5 @@ These runs show no gain in latency: the old switch already coped with such coars
 **Wrong guesses about a slow writer.** It first blamed itself once three nodes had been slow within a minute. On 120 healthy one-core workers each leaves about one node a minute, so that would often stop useful switches; the window is now 20 s. It also still switched after 300 ms of lag. With a tenth of its packets lost, two retransmissions in a row exceed that, and a simulated writer opened up to 12 blobs a minute. With 900 ms it opens at most 7.
 
 With four blob nodes, `fault-test failover` gave at most 141 ms in four kills and 151 ms in four freezes. No node was excluded in 30 s with 500 ms for every fsync on every disk, nor in four minutes with the whole cluster saturated on three cores. With one lossy worker, only that worker was.
+
+Two simulated seeds with every disk slow did exclude a node: its probes queued behind each other and behind appends, while its peers were idle. A probe no longer counts against a suspected node when its peers need over 100 ms for each write.

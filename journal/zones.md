@@ -8,7 +8,7 @@ machine that others kept at a load average of 25 to 50.
 
 | Question | Chosen | Rejected, by reasoning |
 |---|---|---|
-| When two domains are allowed | Only while some node is down, broken or excluded | Whenever three have no space: unequal zones would lower the spread silently and for ever |
+| When two domains are allowed | While some node is down, broken or excluded, or a domain has reached its reserves. Without the last case, a seed whose one-node domain filled during a fault stopped every job afterwards. | To raise the capacity: unequal zones would lower the spread silently and for ever |
 | A zone with few usable nodes | It counts from a quarter of its nodes | Any node: the first of 37 to return would get a replica of every new blob |
 | How a writer leaves a lost zone | Two silent nodes of one domain mark the domain for 3 s | Standbys that avoid a zone in advance: one frozen node would lower the spread. Waiting for the leader takes 1.5 s. |
 | Restoring spread | The returning zone's surplus replicas are kept and listed again | Deleting them as surplus, and copying the whole backlog back |

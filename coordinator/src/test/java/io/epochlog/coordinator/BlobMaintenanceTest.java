@@ -131,6 +131,16 @@ class BlobMaintenanceTest {
   }
 
   @Test
+  void grantsCreditInTwoDomainsOnceTheThirdHasReachedItsReserve() {
+    coordinator.getHeartbeat("blob-3").setFailureDomain("blob-0");
+    coordinator.getHeartbeat("blob-1").setFreeBytes(90).setUsedBytes(910);
+    coordinator.runFor(Duration.ofMillis(500));
+
+    assertThat(coordinator.pollWriter("worker-1").getCreditLimitBytes()).isPositive();
+    assertThat(coordinator.getStatus().getSpreadWarning()).contains("[blob-1]");
+  }
+
+  @Test
   void reportsAFullDiskInsteadOfRepairingIntoTheReserve() {
     coordinator.getHeartbeat(spareNodeId).setFreeBytes(1050).setUsedBytes(8950);
     coordinator.stopNode(holders.getFirst());

@@ -35,6 +35,7 @@ final class BlobNodeProbe {
   private final int writeBytes;
   private final long[] totalNanos;
   private final String[] errors;
+  private int writeCount;
 
   /** Creates a probe of the first of {@code nodes}. The others are its peers. */
   BlobNodeProbe(Endpoint endpoint, List<Replica> nodes, int appendBytes) {
@@ -49,17 +50,18 @@ final class BlobNodeProbe {
   /** Completes with the result, or without one if a peer has failed, which may be this process. */
   CompletableFuture<Optional<BlobProbeResult>> runProbe() {
     return callAllNodes(index -> endpoint.warmUpConnection(nodes.get(index).getAddress()))
-        .thenCompose(ignored -> sendWrites(WRITE_COUNT))
+        .thenCompose(ignored -> sendWrites())
         .thenApply(ignored -> createResult());
   }
 
-  private CompletableFuture<Void> sendWrites(int remainingCount) {
-    if (remainingCount == 0
+  private CompletableFuture<Void> sendWrites() {
+    if (writeCount == WRITE_COUNT
         || Longs.max(totalNanos) >= TIMEOUT.toNanos()
         || !Stream.of(errors).allMatch(String::isEmpty)) {
       return CompletableFuture.completedFuture(null);
     }
-    return callAllNodes(this::sendWrite).thenCompose(ignored -> sendWrites(remainingCount - 1));
+    writeCount++;
+    return callAllNodes(this::sendWrite).thenCompose(ignored -> sendWrites());
   }
 
   private CompletableFuture<Void> callAllNodes(IntFunction<CompletableFuture<?>> call) {
@@ -92,6 +94,7 @@ final class BlobNodeProbe {
             .setDurationMicros(totalNanos[0] / 1_000)
             .setPeerDurationMicros(LongStream.of(totalNanos).skip(1).max().orElseThrow() / 1_000)
             .setError(errors[0])
+            .setWriteCount(writeCount)
             .build());
   }
 }

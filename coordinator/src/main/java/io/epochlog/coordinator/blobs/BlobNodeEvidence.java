@@ -26,6 +26,9 @@ final class BlobNodeEvidence {
   /** A probe fails if it takes twice as long as on the slower peer, and this much more. */
   private static final long PROBE_MARGIN_MICROS = 100_000;
 
+  /** With peers this slow, a node that has appends or other probes to finish is not at fault. */
+  private static final long SLOW_PEER_WRITE_MICROS = 100_000;
+
   private static final int MAX_FAILED_PROBE_COUNT = 5;
   private static final int CLEARING_PASS_COUNT = 3;
 
@@ -112,6 +115,7 @@ final class BlobNodeEvidence {
       health.recordProbeResult(nodeId, passed);
       return passed;
     }
+    passed |= probe.getPeerDurationMicros() > probe.getWriteCount() * SLOW_PEER_WRITE_MICROS;
     if (passed) {
       examination.passCount++;
     } else {

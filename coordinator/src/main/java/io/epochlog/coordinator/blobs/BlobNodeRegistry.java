@@ -176,11 +176,7 @@ public final class BlobNodeRegistry {
         .getBlobNodes()
         .values()
         .forEach(node -> domainSizes.add(node.getFailureDomain()));
-    allowsReducedSpread =
-        term.hasElapsed(0, MAX_HEARTBEAT_GAP)
-            && (domainSizes.elementSet().size() < BlobTable.REPLICA_COUNT
-                || working.stream().filter(node -> !isExcluded(node.nodeId())).count()
-                    < domainSizes.size());
+    allowsReducedSpread = term.hasElapsed(0, MAX_HEARTBEAT_GAP) && mayLackThirdDomain(working);
     targets = chooseTargets();
     Set<String> placeableIds =
         targets.nodes().stream().map(StorageNode::nodeId).collect(Collectors.toSet());
@@ -220,6 +216,16 @@ public final class BlobNodeRegistry {
         List.of(healthy, preferred, writable), domainSizes, allowsReducedSpread);
   }
 
+  /**
+   * A domain can fill up while a node is missing, and must not stop every job when that returns.
+   */
+  private boolean mayLackThirdDomain(List<StorageNode> working) {
+    return working.stream().filter(node -> !isExcluded(node.nodeId())).count() < domainSizes.size()
+        || !PlacementTargets.canHoldBlob(
+            working.stream().filter(node -> node.getFreeBytesAboveReserve() > 0).toList(),
+            BlobTable.REPLICA_COUNT);
+  }
+
   private boolean acceptsReplicas(StorageNode node) {
     return !term.getState().isDraining(node.nodeId()) && node.getFreeBytesAboveReserve() > 0;
   }
@@ -228,7 +234,7 @@ public final class BlobNodeRegistry {
     return term.getHealth().isExcluded(nodeId);
   }
 
-  /** Returns the fewest domains that a blob may span: two, if a node is missing or excluded. */
+  /** Returns the fewest domains that a blob may span: two, unless three are fully usable. */
   int getMinDomainCount() {
     return allowsReducedSpread ? PlacementTargets.MIN_DOMAIN_COUNT : BlobTable.REPLICA_COUNT;
   }

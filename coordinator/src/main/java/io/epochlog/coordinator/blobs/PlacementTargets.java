@@ -29,7 +29,7 @@ record PlacementTargets(List<StorageNode> nodes, int domainCount) {
    *
    * @param candidates sets of nodes, each of which includes the previous one
    * @param domainSizes the domain of each registered node
-   * @param allowsReducedSpread false while all nodes work: full disks then throttle the writers
+   * @param allowsReducedSpread false while all nodes work and three domains have space
    */
   static PlacementTargets chooseTargets(
       List<List<StorageNode>> candidates,

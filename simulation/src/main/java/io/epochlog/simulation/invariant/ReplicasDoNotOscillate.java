@@ -2,8 +2,11 @@ package io.epochlog.simulation.invariant;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import io.epochlog.coordinator.proto.BlobNodeRecord;
+import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.ReplaceReplica;
+import io.epochlog.coordinator.state.BlobTable;
 import io.epochlog.fake.FakeNode;
 import io.epochlog.rpc.proto.RepairPriority;
 import io.epochlog.rpc.proto.RepairTask;
@@ -24,12 +27,12 @@ public final class ReplicasDoNotOscillate extends Invariant {
   }
 
   @Override
-  public void observeAppliedCommand(Command command) {
+  public void observeBeforeCommand(Command command) {
     if (!command.hasReplaceReplica()) {
       return;
     }
     ReplaceReplica move = command.getReplaceReplica();
-    if (movedBlobIds.remove(move.getBlobId())) {
+    if (movedBlobIds.remove(move.getBlobId()) && hasFullSpread(move.getBlobId())) {
       require(
           !formerNodeIds.containsEntry(move.getBlobId(), move.getNewNodeId()),
           "blob %d moved from %s back to %s",
@@ -38,6 +41,18 @@ public final class ReplicasDoNotOscillate extends Invariant {
           move.getNewNodeId());
       formerNodeIds.put(move.getBlobId(), move.getOldNodeId());
     }
+  }
+
+  /** A move that restores a blob's spread is not the balancer's. */
+  private boolean hasFullSpread(long blobId) {
+    BlobRecord blob = world.getMetadata().getBlobs().findBlob(blobId);
+    return blob != null
+        && world.getMetadata().getBlobNodes().values().stream()
+                .filter(node -> blob.getNodeIdsList().contains(node.getNode().getNodeId()))
+                .map(BlobNodeRecord::getFailureDomain)
+                .distinct()
+                .count()
+            == BlobTable.REPLICA_COUNT;
   }
 
   @Override
