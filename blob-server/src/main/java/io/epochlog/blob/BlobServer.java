@@ -27,7 +27,6 @@ import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** The logic of a blob node. It runs until its {@link NodeRuntime} is closed. */
 public final class BlobServer {
@@ -86,10 +85,7 @@ public final class BlobServer {
             statusExecutor,
             new ReplicaMaintainer(
                 context, runtime, appends, reads, monitor, new BlobClient(endpoint)),
-            () ->
-                describeStatus()
-                    .setMaxTailReadWaitMs(
-                        TimeUnit.NANOSECONDS.toMillis(scheduler.takeMaxTailWaitNanos())));
+            this::describeStatus);
   }
 
   /** Loads the disk's inventory, binds the listen address and starts the heartbeats. */

@@ -41,7 +41,6 @@ final class ReadScheduler {
   private final BlobServerOptions.Reads options;
 
   private final Map<ReadClass, ClassQueue> queues = new EnumMap<>(ReadClass.class);
-  private long maxTailWaitNanos;
   private boolean expiryScheduled;
 
   /** {@code appendNanos} returns how long the disk now takes for a write with its fsync. */
@@ -71,13 +70,6 @@ final class ReadScheduler {
     return read.result();
   }
 
-  /** Returns the longest wait of a tail read since the previous call. */
-  long takeMaxTailWaitNanos() {
-    long result = Math.max(maxTailWaitNanos, getQueue(ReadClass.TAIL).getOldestWaitNanos());
-    maxTailWaitNanos = 0;
-    return result;
-  }
-
   private ClassQueue getQueue(ReadClass readClass) {
     return queues.computeIfAbsent(readClass, ClassQueue::new);
   }
@@ -85,7 +77,6 @@ final class ReadScheduler {
   private void startReads() {
     ClassQueue tail = getQueue(ReadClass.TAIL);
     while (tail.activeCount < options.tailConcurrency() && tail.isReady()) {
-      maxTailWaitNanos = Math.max(maxTailWaitNanos, tail.getOldestWaitNanos());
       tail.startRead();
     }
     ClassQueue next;

@@ -371,16 +371,6 @@ public final class BlobNodeRegistry {
     return upNodeIds.size();
   }
 
-  /** Returns the longest time that a tail read has recently waited on any node. */
-  public Duration getMaxTailReadWait() {
-    return Duration.ofMillis(
-        upNodeIds.stream()
-            .map(sessions::get)
-            .mapToLong(session -> session.getLastHeartbeat().getMaxTailReadWaitMs())
-            .max()
-            .orElse(0));
-  }
-
   /** Returns the replicas of {@code blob}, with the degraded ones marked and last. */
   public List<Replica> getReplicas(BlobRecord blob) {
     return blob.getNodeIdsList().stream()
