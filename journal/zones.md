@@ -54,7 +54,7 @@ On ext4 with `discard`, a deletion of 640 MiB in 16 files started 100 ms before 
 | With it | 2.9 / 9.9 | 423 |
 
 It pays, and repair now uses the same class, `MaintenancePause`. Connection padding cannot be judged on one machine,
-where a first transfer meets no retransmission timeout.
+where a first transfer meets no retransmission timeout. It was not measured again, and stays.
 
 ## Replicas that moved back and forth
 
