@@ -23,6 +23,7 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ public final class Coordinator implements ReplicatedStateMachine, RequestHandler
   private final Map<Long, CompletableFuture<Reply>> heldProbes = new LinkedHashMap<>();
   private long lastProbeNumber;
   private @Nullable Leader leader;
+  private @Nullable TakeoverGate takeoverGate;
 
   /** Creates a follower with empty metadata. */
   public Coordinator(
@@ -92,6 +94,7 @@ public final class Coordinator implements ReplicatedStateMachine, RequestHandler
     Term term = new Term(loop, random, log, options, stateMachine, EVENT_LOGGER);
     log.describeMove().ifPresent(term::recordEvent);
     leader = new Leader(self, term);
+    takeoverGate = new TakeoverGate(term);
     leader.start();
     // The commit of this term's first entry has just confirmed the leadership.
     Response empty = Response.newBuilder().setEmpty(Empty.getDefaultInstance()).build();
@@ -116,6 +119,14 @@ public final class Coordinator implements ReplicatedStateMachine, RequestHandler
   @Override
   public CompletableFuture<Reply> handleRequest(Request request, ByteBuf payload) {
     payload.release();
+    Optional<CompletableFuture<Void>> release =
+        takeoverGate == null ? Optional.empty() : takeoverGate.holdRequest(request);
+    return release.isPresent()
+        ? release.get().thenCompose(_ -> answerRequest(request))
+        : answerRequest(request);
+  }
+
+  private CompletableFuture<Reply> answerRequest(Request request) {
     if (leader == null) {
       int holdMillis = Math.min(request.getProbeLeader().getHoldMs(), MAX_PROBE_HOLD_MILLIS);
       return holdMillis > 0

@@ -2,7 +2,6 @@ package io.epochlog.coordinator;
 
 import io.epochlog.coordinator.consensus.RaftOptions;
 import io.epochlog.coordinator.consensus.RatisLog;
-import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.term.CoordinatorOptions;
 import io.epochlog.core.block.ZstdLibrary;
 import io.epochlog.core.id.NodeId;
@@ -33,12 +32,6 @@ public final class CoordinatorNode implements AutoCloseable {
 
   /** Applies only if the loop is blocked; {@link Coordinator#prepareHandover} ends earlier. */
   private static final Duration HANDOVER_WAIT_TIMEOUT = Duration.ofSeconds(2);
-
-  /** Lets the node join its group first. */
-  private static final Duration WARM_UP_DELAY = Duration.ofSeconds(1);
-
-  private static final Duration SIZE_CHECK_INTERVAL = Duration.ofSeconds(3);
-  private static final int LARGE_WRITER_COUNT = 32;
 
   private final DataDirectory directory;
   private final NodeRuntime runtime;
@@ -89,43 +82,12 @@ public final class CoordinatorNode implements AutoCloseable {
               config.nodeId(), endpoint.getLoop(), runtime.createRandom(), log, options);
       endpoint.listen(config.listenAddress(), log.routeRequests(coordinator));
       log.start(coordinator);
-      scheduleWarmUp(runtime, endpoint.getLoop(), coordinator, true);
+      new WarmUpScheduler(runtime, endpoint.getLoop(), coordinator).start();
       return new CoordinatorNode(directory, runtime, log, endpoint.getLoop(), coordinator);
     } catch (IOException | RuntimeException failure) {
       closeResources(directory, runtime, log);
       throw failure;
     }
-  }
-
-  /** Loads the leader's classes at once, and has them compiled once the cluster is large. */
-  private static void scheduleWarmUp(
-      NodeRuntime runtime, EventLoop loop, Coordinator coordinator, boolean isFirst) {
-    loop.schedule(
-        isFirst ? WARM_UP_DELAY : SIZE_CHECK_INTERVAL,
-        () -> {
-          ClusterState state = coordinator.getState();
-          boolean isLarge =
-              state.getWorkers().size() * Math.max(1, state.getLogs().size()) >= LARGE_WRITER_COUNT;
-          if (isLarge && !coordinator.isLeading()) {
-            runWarmUp(runtime, LARGE_WRITER_COUNT);
-            return;
-          }
-          if (isFirst) {
-            runWarmUp(runtime, 1);
-          }
-          scheduleWarmUp(runtime, loop, coordinator, false);
-        });
-  }
-
-  /** The warm-up has its own thread, so that it delays no Raft request. */
-  private static void runWarmUp(NodeRuntime runtime, int workerCount) {
-    Endpoint endpoint = runtime.createEndpoint("warm-up");
-    EventLoop loop = endpoint.getLoop();
-    loop.execute(
-        () ->
-            new LeaderWarmUp(loop, runtime.createRandom(), workerCount)
-                .runTerm()
-                .whenComplete((_, _) -> endpoint.close()));
   }
 
   /**

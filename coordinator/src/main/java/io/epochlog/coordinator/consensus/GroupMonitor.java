@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -52,6 +53,8 @@ public final class GroupMonitor {
   /** After this silence of a leader its followers send reports too, and so see a refusal. */
   private static final long LATE_REPORT_NANOS = Duration.ofMillis(200).toNanos();
 
+  private static final long WORKER_SILENCE_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long LAST_ENTRY_TIMEOUT_NANOS = Duration.ofMillis(200).toNanos();
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
 
   /** Each tick and report wakes a thread, which is most of an idle coordinator's processor time. */
@@ -83,6 +86,7 @@ public final class GroupMonitor {
   private final MemberSampler sampler;
   private final long electionTimeoutNanos;
   private final ImmutableMap<NodeId, PeerSession> sessions;
+  private final ProbeCounter probingNodes = new ProbeCounter(Duration.ofMillis(500));
   private final ProbeCounter searchingNodes = new ProbeCounter(Duration.ofMillis(500));
   private final ProbeCounter reachedNodes = new ProbeCounter(Duration.ofMillis(100));
   private @Nullable LeaderMonitor leaderMonitor;
@@ -94,10 +98,14 @@ public final class GroupMonitor {
   private long resignedTerm = -1;
   private long surveyStartActiveNanos = -1;
   private long termChangeNanos;
+  private long lastLeaderNanos;
   private long electionStartNanos;
   private long lastMajorityActiveNanos;
   private TickRate tickRate = TickRate.ALERT;
   private boolean stopped;
+  private long lastWorkerHeartbeatActiveNanos;
+  private volatile boolean hasNewWorkerHeartbeat;
+  private final AtomicInteger heldWorkerHeartbeatCount = new AtomicInteger();
   private volatile long surveyNumber;
 
   /** Creates a monitor that sends its reports through a new endpoint of {@code runtime}. */
@@ -157,6 +165,14 @@ public final class GroupMonitor {
             new Reply(Response.newBuilder().setEmpty(Empty.getDefaultInstance()).build()));
       }
       CompletableFuture<Reply> reply = coordinator.handleRequest(request, payload);
+      if (request.hasPollAssignments()) {
+        heldWorkerHeartbeatCount.incrementAndGet();
+        reply.whenComplete(
+            (_, _) -> {
+              hasNewWorkerHeartbeat = true;
+              heldWorkerHeartbeatCount.decrementAndGet();
+            });
+      }
       return request.hasPollAssignments() || request.hasBlobHeartbeat()
           ? reply.thenApply(this::announceSurvey)
           : reply;
@@ -203,6 +219,9 @@ public final class GroupMonitor {
   }
 
   private synchronized void recordProbe(ProbeLeaderRequest probe) {
+    if (!probe.getSurvey()) {
+      probingNodes.recordProbe(sampler.getActiveNanos(), probe);
+    }
     if (probe.getPreviousAnswered() && !probe.getSurvey()) {
       searchingNodes.recordProbe(sampler.getActiveNanos(), probe);
     }
@@ -217,6 +236,10 @@ public final class GroupMonitor {
     }
     long nowNanos = loop.getNanoTime();
     sampler.takeSamples(dueNanos, leaderMonitor != null || tickRate != TickRate.STEADY);
+    if (heldWorkerHeartbeatCount.get() > 0 || hasNewWorkerHeartbeat || leaderMonitor == null) {
+      hasNewWorkerHeartbeat = false;
+      lastWorkerHeartbeatActiveNanos = sampler.getActiveNanos();
+    }
     List<MemberReport> members = updateState();
     boolean hasMajority = members.size() >= membership.getMajorityCount();
     sampler.recordOutage(!hasMajority || nowNanos - dueNanos >= electionTimeoutNanos);
@@ -283,19 +306,32 @@ public final class GroupMonitor {
         surveyStartActiveNanos = sampler.getActiveNanos();
       }
       lastLeaderReport = leader.get();
+      lastLeaderNanos = loop.getNanoTime();
       if (leaderMonitor == null
           && lastLeaderReport.getCpuDelay().getSustainedMs()
               >= LeadershipPolicy.getMinDelayMillis(lastLeaderReport)) {
         sampler.probeProcessor();
       }
-    } else if (report.getCandidate()
-        || loop.getNanoTime() - termChangeNanos >= electionTimeoutNanos) {
-      // A new term shows an election in progress, which gets one timeout to finish.
+    } else if (report.getCandidate() || mayNominate(report.getState())) {
       members.set(0, report.setNomineeId(membership.self().value()).build());
       members.set(0, report.setNomineeId(nominateMember(members)).build());
     }
     ownReport = members.getFirst();
     return members;
+  }
+
+  /**
+   * A new term shows an election in progress, which gets one timeout to finish. After a
+   * resignation, the last entry may still be on its way, and a successor without it would lose the
+   * election.
+   */
+  private boolean mayNominate(RaftMemberState state) {
+    boolean awaitsEntry =
+        lastLeaderReport.getMove().getSuccessorId().equals(membership.self().value())
+            && state.getLastEntry().getIndex()
+                < lastLeaderReport.getState().getLastEntry().getIndex()
+            && loop.getNanoTime() - lastLeaderNanos < LAST_ENTRY_TIMEOUT_NANOS;
+    return !awaitsEntry && loop.getNanoTime() - termChangeNanos >= electionTimeoutNanos;
   }
 
   private TickRate chooseTickRate(MemberReport leader) {
@@ -308,7 +344,7 @@ public final class GroupMonitor {
                 >= LeadershipPolicy.MIN_DELAY_MILLIS / 2
             : getSession(new NodeId(leader.getMemberId())).getSilenceNanos(sampler.getActiveNanos())
                 >= LATE_REPORT_NANOS;
-    boolean searched = !ownReport.getSearchingNodes().equals(NodeCounts.getDefaultInstance());
+    boolean searched = !ownReport.getProbingNodes().equals(NodeCounts.getDefaultInstance());
     return delayed || searched || leader.hasMove() || leader.getSurveyNumber() != 0
         ? TickRate.ALERT
         : TickRate.STEADY;
@@ -354,6 +390,8 @@ public final class GroupMonitor {
                         < RaftOptions.FALLBACK_TIMEOUT_FACTOR * electionTimeoutNanos)
             .setDegraded(lastLeaderReport.getDegradedIdsList().contains(membership.self().value()))
             .setNetworkDelay(summarizeLinks())
+            .setWorkersSilent(activeNanos - lastWorkerHeartbeatActiveNanos >= WORKER_SILENCE_NANOS)
+            .setProbingNodes(probingNodes.countNodes(activeNanos))
             .setSearchingNodes(searchingNodes.countNodes(activeNanos));
     // No probe expires during a survey, and a member that joins during one takes no part in it.
     if (surveyStartActiveNanos >= 0) {
@@ -382,6 +420,7 @@ public final class GroupMonitor {
     if (newTerm != term && term >= 0) {
       termChangeNanos = loop.getNanoTime();
       searchingNodes.clearProbes();
+      probingNodes.clearProbes();
     }
     term = newTerm;
     if (leading && leaderMonitor == null) {

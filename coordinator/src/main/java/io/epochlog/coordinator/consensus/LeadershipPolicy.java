@@ -210,13 +210,12 @@ final class LeadershipPolicy {
       MemberReport leader, List<MemberReport> followers, List<MemberReport> lastSurvey) {
     // If nodes were searching then, the highest count is not the role's, and each leader would
     // move.
-    if (leader.getLoopDelayed()
-        || lastSurvey.stream().anyMatch(member -> needsSurvey(member, lastSurvey))) {
+    if (lastSurvey.stream().anyMatch(member -> needsSurvey(member, lastSurvey))) {
       return Optional.empty();
     }
     for (MemberReport follower : listSuccessors(followers).toList()) {
       for (NodeRole role : NodeRole.values()) {
-        int searchingCount = role.getCount(follower.getSearchingNodes());
+        int searchingCount = countLostNodes(role, leader, follower);
         if (searchingCount > role.getHighestCount(lastSurvey) * (1 + COVERAGE_MARGIN) / 2
             && lastSurvey.stream()
                 .anyMatch(
@@ -282,6 +281,15 @@ final class LeadershipPolicy {
             member ->
                 survey.stream().flatMap(other -> compareReach(member, other, survey).stream()))
         .findFirst();
+  }
+
+  /** A leader that hears no worker is not merely late, so a first probe is evidence enough. */
+  private static int countLostNodes(NodeRole role, MemberReport leader, MemberReport follower) {
+    int probingCount = role.getCount(follower.getProbingNodes());
+    if (role == NodeRole.WORKER && leader.getWorkersSilent() && probingCount > 1) {
+      return probingCount;
+    }
+    return leader.getLoopDelayed() ? 0 : role.getCount(follower.getSearchingNodes());
   }
 
   private static boolean acceptsLog(MemberReport voter, MemberReport candidate) {

@@ -49,6 +49,17 @@ final class PeerClient {
     return sendRequest(peer, request, new byte[0], timeout).thenApply(PeerReply::response);
   }
 
+  /** Opens any connection that is closed. Any thread may call this. */
+  void connectToPeers() {
+    endpoint
+        .getLoop()
+        .execute(
+            () ->
+                membership
+                    .getPeers()
+                    .forEach(peer -> endpoint.connect(membership.getAddress(peer))));
+  }
+
   RaftRequest.Builder createRequest(RaftRequest.Kind kind) {
     return template.toBuilder().setKind(kind);
   }

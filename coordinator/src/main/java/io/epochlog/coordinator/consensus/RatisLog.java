@@ -65,6 +65,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
   private final EventLoop loop;
   private final StopSignal stopSignal = new StopSignal();
   private final PeerClient peers;
+  private final PeerClient ratisPeers;
   private final RatisTransport transport;
   private final RaftMember member;
   private final GroupJoiner joiner;
@@ -105,8 +106,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
             new ProcessCpuMeter(runtime.createExecutor("cpu-probe", 1)),
             options.electionTimeout());
     // Replication has its own loop, so that it does not wait for a busy leader.
-    PeerClient ratisPeers =
-        new PeerClient(membership, runtime.createEndpoint("raft"), context.bootId());
+    ratisPeers = new PeerClient(membership, runtime.createEndpoint("raft"), context.bootId());
     transport =
         new RatisTransport(
             membership,
@@ -272,6 +272,9 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
       stopSignal.reportFailure(new IOException("Ratis has closed itself after the error above"));
     } else if (leadership != null) {
       checkLeader(leadership);
+    } else {
+      // An election should not also wait for TLS handshakes.
+      ratisPeers.connectToPeers();
     }
   }
 
@@ -361,7 +364,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
    * need not wait for a member that is down.
    */
   public void leaveGroup() {
-    stopSignal.requestStop();
+    requestStop();
     boolean stored =
         stopMember()
             .thenComposeAsync(
@@ -385,10 +388,16 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
   /** Stops the member and closes its files. Must not be called on the loop. */
   @Override
   public void close() {
-    stopSignal.requestStop();
+    requestStop();
     stopMember()
         .completeOnTimeout(Optional.empty(), CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .join();
+  }
+
+  /** Ends this member's reports and answers, without waiting as {@link #close} does. */
+  void requestStop() {
+    stopSignal.requestStop();
+    monitor.stop();
   }
 
   private CompletableFuture<Optional<MemberState>> stopMember() {

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableSortedMap;
 import io.epochlog.core.id.NodeId;
+import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.config.ClusterConfig;
+import io.epochlog.rpc.netty.NettyRuntime;
 import io.epochlog.rpc.proto.ErrorCode;
 import java.io.IOException;
 import java.time.Duration;
@@ -50,6 +53,13 @@ class RatisLogTest extends RaftClusterTestBase {
             });
     cluster.commitValues(1);
     cluster.waitForConvergence();
+  }
+
+  @Test
+  void warmUpCommitsInPrivateGroup() {
+    try (NodeRuntime runtime = new NettyRuntime(new ClusterConfig("test", List.of(), null))) {
+      assertThat(RaftWarmUp.commitCommands(runtime)).isTrue();
+    }
   }
 
   @Test
