@@ -82,14 +82,18 @@ final class LightWriter {
         2,
         () -> {
           sendReport(createReport(assignment.getStartPhase()).build());
-          client.repeatPoll(this::createPoll, reply -> handlePollResponse(reply.getPollWriter()));
+          sendPoll(PollWriterRequest.getDefaultInstance());
         });
   }
 
-  private Request.Builder createPoll() {
+  private void sendPoll(PollWriterRequest base) {
+    client.sendRequest(() -> createPoll(base), reply -> handlePollResponse(reply.getPollWriter()));
+  }
+
+  private Request.Builder createPoll(PollWriterRequest base) {
     return Request.newBuilder()
         .setPollWriter(
-            PollWriterRequest.newBuilder()
+            base.toBuilder()
                 .setWriter(id)
                 .setPollNumber(++pollNumber)
                 .setBarrierEpoch(barrierEpoch)
@@ -127,7 +131,9 @@ final class LightWriter {
           .getLoop()
           .schedule(
               Duration.ofNanos(dueNanos - client.getLoop().getNanoTime()),
-              () -> sendReport(report));
+              () -> sendPoll(PollWriterRequest.newBuilder().setReport(report).build()));
+    } else {
+      sendPoll(PollWriterRequest.getDefaultInstance());
     }
   }
 
