@@ -75,9 +75,6 @@ final class BarrierWriter implements AutoCloseable {
   private long announcedEpoch;
   private long barrierEpoch;
   private boolean saturated;
-  private long reportedEpoch;
-  private Duration barrierDelay = Duration.ZERO;
-  private ReportPhaseRequest.@Nullable Builder unansweredReport;
 
   /** Creates a writer that calls {@code listener} only from later tasks of the loop. */
   BarrierWriter(
@@ -210,9 +207,6 @@ final class BarrierWriter implements AutoCloseable {
     public void completePoll(PollWriterRequest.Builder poll) {
       InputStatus input = listener.getInputStatus();
       sentStatus = input;
-      if (unansweredReport != null) {
-        poll.setReport(unansweredReport);
-      }
       String separator = poll.getError().isEmpty() || input.error().isEmpty() ? "" : "; ";
       poll.setBarrierEpoch(announcedEpoch)
           .setError(input.error() + separator + poll.getError())
@@ -221,14 +215,7 @@ final class BarrierWriter implements AutoCloseable {
     }
 
     @Override
-    public Duration getPollDelay() {
-      return reportedEpoch < announcedEpoch ? barrierDelay.plusMillis(150) : Duration.ZERO;
-    }
-
-    @Override
     public void handlePollResponse(PollWriterResponse response) {
-      unansweredReport = null;
-      barrierDelay = Duration.ofNanos(response.getBarrierDelayUs() * 1_000);
       if (response.getBarrierEpoch() > announcedEpoch) {
         announcedEpoch = response.getBarrierEpoch();
         if (response.getBarrierDelayUs() == 0) {
@@ -245,10 +232,8 @@ final class BarrierWriter implements AutoCloseable {
 
     @Override
     public void handleDurableCut(ReportPhaseRequest.Builder report) {
+      sendReport(report.setSaturated(saturated));
       schedule.finishCut();
-      reportedEpoch = report.getPhase().getEpoch();
-      unansweredReport = report.setSaturated(saturated).addAllActors(assignment.getActorsList());
-      session.pollCoordinator();
     }
 
     @Override

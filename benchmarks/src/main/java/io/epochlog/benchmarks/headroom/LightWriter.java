@@ -82,18 +82,14 @@ final class LightWriter {
         2,
         () -> {
           sendReport(createReport(assignment.getStartPhase()).build());
-          sendPoll(PollWriterRequest.getDefaultInstance());
+          client.repeatPoll(this::createPoll, reply -> handlePollResponse(reply.getPollWriter()));
         });
   }
 
-  private void sendPoll(PollWriterRequest base) {
-    client.sendRequest(() -> createPoll(base), reply -> handlePollResponse(reply.getPollWriter()));
-  }
-
-  private Request.Builder createPoll(PollWriterRequest base) {
+  private Request.Builder createPoll() {
     return Request.newBuilder()
         .setPollWriter(
-            base.toBuilder()
+            PollWriterRequest.newBuilder()
                 .setWriter(id)
                 .setPollNumber(++pollNumber)
                 .setBarrierEpoch(barrierEpoch)
@@ -131,9 +127,7 @@ final class LightWriter {
           .getLoop()
           .schedule(
               Duration.ofNanos(dueNanos - client.getLoop().getNanoTime()),
-              () -> sendPoll(PollWriterRequest.newBuilder().setReport(report).build()));
-    } else {
-      sendPoll(PollWriterRequest.getDefaultInstance());
+              () -> sendReport(report));
     }
   }
 

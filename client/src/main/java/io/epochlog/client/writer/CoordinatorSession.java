@@ -33,11 +33,6 @@ public final class CoordinatorSession implements AutoCloseable {
     /** Called after the credit of {@code response} has been applied. */
     void handlePollResponse(PollWriterResponse response);
 
-    /** Returns how long the next poll may wait for a report to carry. */
-    default Duration getPollDelay() {
-      return Duration.ZERO;
-    }
-
     /** Called once for each cut, in order, when all its frames are durable. */
     void handleDurableCut(ReportPhaseRequest.Builder report);
 
@@ -126,18 +121,7 @@ public final class CoordinatorSession implements AutoCloseable {
     cuts.setCreditLimit(response.getCreditLimitBytes());
     driver.handlePollResponse(response);
     driver.handleCapacity();
-    long answeredNumber = pollNumber;
-    if (driver.getPollDelay().isZero()) {
-      pollCoordinator();
-    } else {
-      cuts.loop.schedule(
-          driver.getPollDelay(),
-          () -> {
-            if (pollNumber == answeredNumber) {
-              pollCoordinator();
-            }
-          });
-    }
+    pollCoordinator();
   }
 
   private void sendRequest(Request request, Consumer<Response> onResponse, Runnable retry) {

@@ -196,9 +196,6 @@ public final class Leader {
   }
 
   private CompletableFuture<PollWriterResponse> pollWriter(PollWriterRequest poll) {
-    if (poll.hasReport()) {
-      reportPhase(poll.getReport());
-    }
     JobController job = cluster.getJob(poll.getWriter().getLogId());
     return job.getLog().getSpec().hasSource()
         ? job.getWriters().pollWriter(poll)
