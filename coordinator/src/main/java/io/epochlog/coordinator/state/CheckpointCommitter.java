@@ -62,7 +62,8 @@ final class CheckpointCommitter {
         log.getNextEpoch(),
         log.getCommittedEpoch());
     PhaseTracker tracker = log.getWriters().createTracker(phase);
-    for (ReportPhaseRequest report : command.getReportsList()) {
+    for (ReportPhaseRequest stored : command.getReportsList()) {
+      ReportPhaseRequest report = tracker.restoreActors(stored);
       ReportResult result = tracker.recordReport(report);
       require(
           result instanceof ReportResult.Accepted,
@@ -87,7 +88,8 @@ final class CheckpointCommitter {
     }
     PhaseId phase = command.getPhase().toBuilder().setKind(PhaseKind.END_OF_INPUT).build();
     PhaseTracker tracker = log.getWriters().createTracker(phase);
-    for (ReportPhaseRequest report : command.getReportsList()) {
+    for (ReportPhaseRequest stored : command.getReportsList()) {
+      ReportPhaseRequest report = tracker.restoreActors(stored);
       Set<Integer> endedIds = new HashSet<>(report.getEndedActorIdsList());
       tracker.recordReport(
           ReportPhaseRequest.newBuilder()
