@@ -5,7 +5,6 @@ import io.epochlog.client.writer.CutWriter;
 import io.epochlog.client.writer.WriterContext;
 import io.epochlog.client.writer.WriterPlan;
 import io.epochlog.core.runtime.GuardedLoop;
-import io.epochlog.rpc.ActorLists;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.AddSplitsRequest;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -76,7 +75,6 @@ final class BarrierWriter implements AutoCloseable {
   private long announcedEpoch;
   private long barrierEpoch;
   private boolean saturated;
-  private final long actorsHash;
 
   /** Creates a writer that calls {@code listener} only from later tasks of the loop. */
   BarrierWriter(
@@ -88,7 +86,6 @@ final class BarrierWriter implements AutoCloseable {
 
     this.assignment = assignment;
     this.listener = listener;
-    actorsHash = ActorLists.computeHash(assignment.getActorsList());
     PhaseId phase = assignment.getStartPhase();
     session =
         new CoordinatorSession(context, WriterPlan.fromAssignment(assignment), new SessionDriver());
@@ -184,10 +181,7 @@ final class BarrierWriter implements AutoCloseable {
   private void sendReport(ReportPhaseRequest.Builder report) {
     session.callCoordinator(
         Request.newBuilder()
-            .setReportPhase(
-                report.hasCut()
-                    ? report.setActorsHash(actorsHash)
-                    : report.addAllActors(assignment.getActorsList()))
+            .setReportPhase(report.addAllActors(assignment.getActorsList()))
             .build(),
         response -> {
           String reason = response.getReportPhase().getRejectionReason();

@@ -3,7 +3,6 @@ package io.epochlog.benchmarks.headroom;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.writer.SplitOffset;
-import io.epochlog.rpc.ActorLists;
 import io.epochlog.rpc.proto.AllocateBlobsRequest;
 import io.epochlog.rpc.proto.BlobConstraint;
 import io.epochlog.rpc.proto.BlobExtent;
@@ -158,8 +157,6 @@ final class LightWriter {
                 .setKind(PhaseKind.CHECKPOINT)
                 .setEpoch(epoch)
                 .build())
-        .clearActors()
-        .setActorsHash(ActorLists.computeHash(assignment.getActorsList()))
         .setCut(cut)
         .build();
   }

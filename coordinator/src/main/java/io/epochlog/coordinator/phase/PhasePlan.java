@@ -6,16 +6,12 @@ import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Plan;
 import io.epochlog.core.id.ActorId;
 import io.epochlog.core.id.VnodeRange;
-import io.epochlog.rpc.ActorLists;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.Actor;
-import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.VnodeRangeMessage;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** The actors of one generation, whose ranges are disjoint and cover every vnode. Immutable. */
 public final class PhasePlan {
@@ -23,7 +19,6 @@ public final class PhasePlan {
   public record PlannedActor(WorkerIdentity worker, VnodeRangeMessage vnodes) {}
 
   private final List<PlannedActor> actors = new ArrayList<>();
-  private final Map<Long, ReportPhaseRequest> actorsByHash = new HashMap<>();
 
   /**
    * Indexes {@code plan}.
@@ -36,9 +31,6 @@ public final class PhasePlan {
     for (ActorGroup group : plan.getGroupsList()) {
       checkArgument(
           group.getActorsCount() > 0, "a group on %s is empty", group.getWorker().getNodeId());
-      actorsByHash.put(
-          ActorLists.computeHash(group.getActorsList()),
-          ReportPhaseRequest.newBuilder().addAllActors(group.getActorsList()).build());
       for (Actor actor : group.getActorsList()) {
         VnodeRange range = VnodeRanges.fromMessage(actor.getVnodes());
         checkArgument(
@@ -68,14 +60,6 @@ public final class PhasePlan {
   /** Returns the number of actors, idle ones included. */
   public int getActorCount() {
     return actors.size();
-  }
-
-  ReportPhaseRequest restoreActors(ReportPhaseRequest report) {
-    ReportPhaseRequest planned =
-        report.hasActorsHash() ? actorsByHash.get(report.getActorsHash()) : null;
-    return planned == null
-        ? report
-        : report.toBuilder().clearActorsHash().mergeFrom(planned).build();
   }
 
   /** Returns a planned actor. */

@@ -28,19 +28,13 @@ public final class PhaseTracker {
     this.plan = plan;
   }
 
-  /** Returns {@code report} with the actors that its hash names. */
-  public ReportPhaseRequest restoreActors(ReportPhaseRequest report) {
-    return plan.restoreActors(report);
-  }
-
   /** Returns the identity of the phase. */
   public PhaseId getPhase() {
     return phase;
   }
 
   /** Counts {@code report} if its phase, worker incarnation, actors and ranges match the plan. */
-  public ReportResult recordReport(ReportPhaseRequest received) {
-    ReportPhaseRequest report = restoreActors(received);
+  public ReportResult recordReport(ReportPhaseRequest report) {
     RejectionReason phaseMismatch = findPhaseMismatch(report.getPhase());
     if (phaseMismatch != null) {
       return new ReportResult.Rejected(phaseMismatch);

@@ -62,8 +62,7 @@ final class CheckpointCommitter {
         log.getNextEpoch(),
         log.getCommittedEpoch());
     PhaseTracker tracker = log.getWriters().createTracker(phase);
-    for (ReportPhaseRequest stored : command.getReportsList()) {
-      ReportPhaseRequest report = tracker.restoreActors(stored);
+    for (ReportPhaseRequest report : command.getReportsList()) {
       ReportResult result = tracker.recordReport(report);
       require(
           result instanceof ReportResult.Accepted,
@@ -88,8 +87,7 @@ final class CheckpointCommitter {
     }
     PhaseId phase = command.getPhase().toBuilder().setKind(PhaseKind.END_OF_INPUT).build();
     PhaseTracker tracker = log.getWriters().createTracker(phase);
-    for (ReportPhaseRequest stored : command.getReportsList()) {
-      ReportPhaseRequest report = tracker.restoreActors(stored);
+    for (ReportPhaseRequest report : command.getReportsList()) {
       Set<Integer> endedIds = new HashSet<>(report.getEndedActorIdsList());
       tracker.recordReport(
           ReportPhaseRequest.newBuilder()
