@@ -17,7 +17,6 @@ import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.RateMeter;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
-import io.epochlog.coordinator.write.CheckpointListener;
 import io.epochlog.coordinator.write.ExternalController;
 import io.epochlog.coordinator.write.WriterController;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -68,8 +67,8 @@ final class JobController implements DiskController.Job {
     readBudget = new ReadBudgetScheduler(term, log);
     LogLocator logLocator = new LogLocator(term, log, blobs.getNodes());
     locator = logLocator;
-    CheckpointListener listener =
-        (checkpointed, latency) -> {
+    Runnable listener =
+        () -> {
           logLocator.announceCheckpoint();
           sinksById.values().forEach(entry -> entry.readers().advanceCommits());
         };

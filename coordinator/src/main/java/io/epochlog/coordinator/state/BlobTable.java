@@ -148,12 +148,6 @@ public final class BlobTable {
     return blobId;
   }
 
-  /** Adds the frames of one cut to the committed part of an open blob. */
-  void commitExtent(BlobExtent extent, long cutNumber, CheckpointRecord checkpoint) {
-    replaceGrownBlob(
-        growBlob(requireNonNull(blobs.get(extent.getBlobId())), extent, cutNumber, checkpoint));
-  }
-
   /** Returns {@code previous} with the frames of one more cut. */
   static BlobRecord growBlob(
       BlobRecord previous, BlobExtent extent, long cutNumber, CheckpointRecord checkpoint) {

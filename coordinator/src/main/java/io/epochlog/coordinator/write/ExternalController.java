@@ -3,7 +3,6 @@ package io.epochlog.coordinator.write;
 import static io.epochlog.coordinator.state.Refusals.require;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Comparators;
 import io.epochlog.coordinator.blobs.BlobNodeRegistry;
 import io.epochlog.coordinator.blobs.BlobService;
 import io.epochlog.coordinator.proto.Command;
@@ -39,7 +38,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Serves the writers of an outside engine for one log. All that matters for safety is replicated,
@@ -70,7 +68,7 @@ public final class ExternalController {
   private final LogState log;
   private final BlobNodeRegistry blobNodes;
 
-  private final CheckpointListener listener;
+  private final Runnable onCheckpoint;
   private final CommandQueue commands;
   private final WriterOwners owners;
   private final WriterPolls polls;
@@ -78,17 +76,13 @@ public final class ExternalController {
   private final SortedMap<Long, OpenAttempt> openAttempts = new TreeMap<>();
   private long announcedEpoch;
 
-  /** The longest time from the end of a cut until it was staged, since the last commit. */
-  private Duration slowestStage = Duration.ZERO;
-
-  /** Creates a controller that tells {@code listener} of each new epoch. */
-  public ExternalController(
-      Term term, LogState log, BlobService blobs, CheckpointListener listener) {
+  /** Creates a controller that runs {@code onCheckpoint} after each new epoch. */
+  public ExternalController(Term term, LogState log, BlobService blobs, Runnable onCheckpoint) {
     this.term = term;
     this.log = log;
     blobNodes = blobs.getNodes();
 
-    this.listener = listener;
+    this.onCheckpoint = onCheckpoint;
     announcedEpoch = log.getCommittedEpoch().value();
     commands = new CommandQueue(term, MAX_IN_FLIGHT_ENTRIES);
     owners = new WriterOwners(term);
@@ -167,15 +161,7 @@ public final class ExternalController {
   /** Replicates a durable cut. */
   public CompletableFuture<Empty> stageCut(ReportPhaseRequest report) {
     blobNodes.recordGrowth(report.getCut().getExtentsList());
-    long cutEndNanos =
-        term.getLoop().getNanoTime() - TimeUnit.MICROSECONDS.toNanos(report.getUploadMicros());
-    return runCommand(Command.newBuilder().setStageCut(report.toBuilder().clearUploadMicros()))
-        .thenApply(
-            reply -> {
-              Duration latency = Duration.ofNanos(term.getLoop().getNanoTime() - cutEndNanos);
-              slowestStage = Comparators.max(slowestStage, latency);
-              return reply;
-            });
+    return runCommand(Command.newBuilder().setStageCut(report));
   }
 
   /** Ends an attempt and keeps its staged cuts. */
@@ -220,16 +206,11 @@ public final class ExternalController {
     space.describeStagedRows(status, !openAttempts.isEmpty());
   }
 
-  /**
-   * The latency is only the log's share of the engine's checkpoint, because historical reads do not
-   * cause the rest. It is zero if this leader has staged no cut since the last commit.
-   */
   private void announceEpoch() {
     if (log.getCommittedEpoch().value() > announcedEpoch && !term.isStopped()) {
       announcedEpoch = log.getCommittedEpoch().value();
       space.restartPacing();
-      listener.recordCheckpoint(log, slowestStage);
-      slowestStage = Duration.ZERO;
+      onCheckpoint.run();
     }
   }
 

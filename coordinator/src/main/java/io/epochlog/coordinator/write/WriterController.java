@@ -53,7 +53,7 @@ public final class WriterController {
   private final WorkerRegistry workers;
   private final BlobNodeRegistry blobNodes;
   private final DiskController disks;
-  private final CheckpointListener listener;
+  private final Runnable onCheckpoint;
   private final CommandQueue commands;
   private final CompletionRecorder completions;
   private final WriterPolls polls;
@@ -74,13 +74,13 @@ public final class WriterController {
       WorkerRegistry workers,
       BlobService blobs,
       CommandQueue backgroundCommands,
-      CheckpointListener listener) {
+      Runnable onCheckpoint) {
     this.term = term;
     this.log = log;
     this.workers = workers;
     blobNodes = blobs.getNodes();
     disks = blobs.getDisks();
-    this.listener = listener;
+    this.onCheckpoint = onCheckpoint;
     commands = term.getSharedCommands();
     completions = new CompletionRecorder(term, log, backgroundCommands);
     polls =
@@ -398,8 +398,7 @@ public final class WriterController {
     current.closeCheckpoint(polls);
     changeState(new WriterState.Running(current));
     schedule.recordCheckpoint();
-    listener.recordCheckpoint(
-        log, Duration.ofNanos(term.getLoop().getNanoTime() - current.getBarrierCutNanos()));
+    onCheckpoint.run();
     reportReplies.releaseAll();
     if (log.hasInputEnded()) {
       term.recordEvent(

@@ -14,6 +14,7 @@ import static io.epochlog.rpc.netty.TestMessages.createAppend;
 import static io.epochlog.rpc.netty.TestMessages.createPayload;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.LoopbackNetwork;
@@ -26,6 +27,8 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -104,6 +107,35 @@ class TransportLimitsTest {
     assertThat(awaitFailure(third).getCode()).isEqualTo(ErrorCode.OVERLOADED);
     assertThat(awaitFailure(sendRequest(caller, address, APPEND, createPayload(5 * MEBIBYTE))))
         .hasMessageContaining("exceeds the limit of 4194304");
+  }
+
+  @Test
+  void closesSilentConnectionWithAnUnfinishedRequestLongBeforeAnIdleOne() throws IOException {
+    TransportOptions options =
+        new TransportOptions(1 << 20, 1 << 20, 1 << 20, 1 << 20, Duration.ofMillis(20), true);
+    int port =
+        Addresses.parseAddress(startServer(network.createEndpoint(PLAINTEXT, options), ECHO))
+            .getPort();
+    byte[] clusterId = PLAINTEXT.clusterId().getBytes(StandardCharsets.UTF_8);
+    ByteBuf input = Unpooled.buffer();
+    new WireHeader(MessageType.HELLO, 0, clusterId.length, 0, clusterId.length).writeTo(input);
+    input.writeBytes(clusterId);
+
+    try (Socket idle = new Socket("127.0.0.1", port);
+        Socket calling = new Socket("127.0.0.1", port)) {
+      idle.getOutputStream().write(ByteBufUtil.getBytes(input));
+      new WireHeader(MessageType.REQUEST, 1, 100, 0, 100).writeTo(input);
+      calling.getOutputStream().write(ByteBufUtil.getBytes(input));
+
+      calling.setSoTimeout(30_000);
+      assertThat(calling.getInputStream().readAllBytes())
+          .hasSize(WireHeader.BYTES + clusterId.length);
+      idle.setSoTimeout(200);
+      assertThatThrownBy(() -> idle.getInputStream().readAllBytes())
+          .isInstanceOf(SocketTimeoutException.class);
+      idle.setSoTimeout(30_000);
+      assertThat(idle.getInputStream().read()).isEqualTo(-1);
+    }
   }
 
   @Test
