@@ -116,6 +116,38 @@ class KafkaTopicChangesIT {
     }
   }
 
+  /** The restore takes no commit from the lane of partition 1, so only the other lanes stop. */
+  @Test
+  void movedKeysEndAtTheirLastVersionAfterARestoreToBeforeTheGrowth() throws Exception {
+    String name = "restored";
+    try (KafkaTopic topic = new KafkaTopic(kafka, 2)) {
+      cluster.runCommand("job", "submit", writeJob(name, topic, "", UPSERT));
+      cluster.runCommand("job", "set", name, "--retention", "1h");
+      topic.sendValues(0, formatRows(0));
+      waitForJob(name, job -> job.getSavedRows() == KEY_COUNT);
+      cluster.runCommand("sink", "wait", name, name);
+      Path backup = postgres.createBackup();
+      topic.sendValues(0, formatRows(1));
+      topic.addPartitions(3);
+      cluster.runCommand("job", "update", writeJob(name, topic, ", partitions: 3", UPSERT));
+      topic.sendValues(0, List.of(formatRow(KEY_COUNT, 2)));
+      waitForJob(name, job -> job.getSinks(0).getCommittedRows() == 2 * KEY_COUNT + 1);
+
+      postgres.stopImmediately();
+      topic.sendValues(1, formatRows(2));
+      waitForJob(name, job -> job.getSavedRows() == 3 * KEY_COUNT + 1);
+      waitForEpochs(name, 5);
+      postgres.restoreBackup(backup);
+      waitForJob(name, job -> job.getSinks(0).getLastError().contains("sink rewind"));
+      waitForEpochs(name, 15);
+      cluster.runCommand("sink", "rewind", name, name);
+      cluster.runCommand("sink", "wait", name, name, "--timeout", "2m");
+
+      assertThat(queryLongs("SELECT count(*) FROM restored WHERE v = 2"))
+          .containsExactly(KEY_COUNT + 1L);
+    }
+  }
+
   @Test
   void compactionStopsOnlyTheJobsThatMayHaveMissedRecords() throws Exception {
     try (KafkaTopic topic = new KafkaTopic(kafka, 1)) {
@@ -215,6 +247,15 @@ class KafkaTopicChangesIT {
 
   private static String formatRow(int id, int version) {
     return "{\"id\": %d, \"v\": %d}".formatted(id, version);
+  }
+
+  private static List<String> formatRows(int version) {
+    return IntStream.range(0, KEY_COUNT).mapToObj(id -> formatRow(id, version)).toList();
+  }
+
+  private void waitForEpochs(String name, int epochCount) {
+    long lastEpoch = cluster.getAdmin().getJobStatus(name).getCommittedEpoch() + epochCount;
+    waitForJob(name, job -> job.getCommittedEpoch() >= lastEpoch);
   }
 
   private JobStatus waitForJob(String name, Predicate<JobStatus> condition) {

@@ -115,9 +115,9 @@ public final class PostgresServer implements AutoCloseable {
     return backup;
   }
 
-  /** Replaces the running server's data with {@code backup}, which this consumes, and restarts. */
+  /** Replaces the server's data with {@code backup}, which this consumes, and starts it again. */
   public void restoreBackup(Path backup) throws IOException {
-    stopImmediately();
+    stopIfRunning();
     deleteDirectory(dataDirectory);
     Files.move(backup, dataDirectory);
     start();
@@ -177,11 +177,15 @@ public final class PostgresServer implements AutoCloseable {
     deleteServer();
   }
 
+  private void stopIfRunning() throws IOException {
+    if (Files.exists(dataDirectory.resolve("postmaster.pid"))) {
+      stopImmediately();
+    }
+  }
+
   private void deleteServer() {
     try {
-      if (Files.exists(dataDirectory.resolve("postmaster.pid"))) {
-        stopImmediately();
-      }
+      stopIfRunning();
       deleteDirectory(directory);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

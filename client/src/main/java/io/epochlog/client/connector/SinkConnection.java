@@ -2,6 +2,7 @@ package io.epochlog.client.connector;
 
 import io.epochlog.core.row.RowBatch;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * One reader's connection to a sink. Calls may block and never overlap, except {@link #abort}.
@@ -45,6 +46,15 @@ public interface SinkConnection extends AutoCloseable {
    */
   default List<VnodeProgress> readClaimedProgress() throws SinkException {
     return List.of();
+  }
+
+  /**
+   * Returns the sum of the next sequences that the store holds for this sink, in the vnodes of all
+   * claims. Called after the claim. A sink that needs key order should implement it: after a
+   * restore, it keeps this reader from writing a key whose earlier rows another reader has lost.
+   */
+  default OptionalLong readSequenceSum() throws SinkException {
+    return OptionalLong.empty();
   }
 
   /**

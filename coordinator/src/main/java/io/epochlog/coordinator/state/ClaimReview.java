@@ -109,9 +109,24 @@ public final class ClaimReview {
     if (contradiction.isPresent()) {
       return result.setStopReason(contradiction.get()).build();
     }
+    if (mayOvertakeLostRows()) {
+      return result
+          .setRetryReason(
+              "the sink has lost commits of other vnodes, which may have earlier rows of the same keys; if its rows and its progress were restored together, run: "
+                  + formatCommand())
+          .build();
+    }
     return streamVnodesBehind(sink.getRetention().getReleased()).findAny().isPresent()
         ? result.setSkipTo(sink.getReleasedPoints(vnodes)).build()
         : result.setAccepted(sink.getTruncationPoints(vnodes)).build();
+  }
+
+  /** A rewind or a failover starts new lanes, and their polls end at the barrier instead. */
+  private boolean mayOvertakeLostRows() {
+    return claim.hasSequenceSum()
+        && OrderBarriers.isBehindPassedBarrier(log, sink, claim.getSequenceSum())
+        && IntStream.range(vnodes.start(), vnodes.end())
+            .noneMatch(vnode -> claims.isRewindRequested(vnode) || claims.hasFailedOver(vnode));
   }
 
   /** Finds evidence that the store's rows and its progress are from different times. */

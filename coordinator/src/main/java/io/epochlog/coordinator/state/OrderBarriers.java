@@ -3,7 +3,9 @@ package io.epochlog.coordinator.state;
 import static io.epochlog.coordinator.state.Refusals.require;
 
 import com.google.common.collect.Iterables;
+import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SinkSpec;
@@ -37,6 +39,31 @@ public final class OrderBarriers {
             ? sink.getTruncatedEpoch(vnodes).value()
             : sink.getReleasedEpoch(vnodes).value();
     return barriers.stream().filter(epoch -> epoch > heldEpoch).findFirst().orElse(headEpoch);
+  }
+
+  /**
+   * Returns whether a store whose sequences sum to {@code sequenceSum} lacks rows before a retained
+   * barrier that the lanes of {@code sink} may have read past.
+   */
+  static boolean isBehindPassedBarrier(LogState log, SinkState sink, long sequenceSum) {
+    if (!waitsAtBarriers(sink.getSpec())
+        || sink.getSpec().getShardCount() > 1
+        || sequenceSum >= sink.getTruncated().getTotalRows()) {
+      return false;
+    }
+    long releasedEpoch = sink.getReleasedEpoch(log.getAllVnodes()).value();
+    long truncatedEpoch = sink.getTruncatedEpoch(log.getAllVnodes()).value();
+    return log.getSpec().getOrderBarrierEpochsList().stream()
+        .filter(epoch -> epoch > releasedEpoch && epoch <= truncatedEpoch)
+        .anyMatch(epoch -> sequenceSum < countRowsThrough(log, new Epoch(epoch)));
+  }
+
+  /** The result is too high if the history has evicted checkpoints after {@code epoch}. */
+  private static long countRowsThrough(LogState log, Epoch epoch) {
+    return log.getSaved().getTotalRows()
+        - log.getHistory().getRecordsAfter(epoch).stream()
+            .mapToLong(CheckpointRecord::getRowCount)
+            .sum();
   }
 
   /** Adds the last checkpoint of {@code log} to the barriers in {@code spec}. */

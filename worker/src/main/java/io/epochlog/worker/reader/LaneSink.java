@@ -136,7 +136,8 @@ final class LaneSink {
     if (connection.requiresEveryRow()) {
       combiningRule = Optional.empty();
     }
-    return new StoreState(Objects.requireNonNull(connection.identifyStore()), progress);
+    return new StoreState(
+        Objects.requireNonNull(connection.identifyStore()), progress, connection.readSequenceSum());
   }
 
   /**

@@ -9,15 +9,24 @@ import io.epochlog.rpc.proto.ClaimReport;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 
-/** What a lane has found in its sink's store, with one progress for each of its vnodes. */
-record StoreState(StoreIdentity identity, List<VnodeProgress> progress) {
+/**
+ * What a lane has found in its sink's store, with one progress for each of its vnodes.
+ *
+ * @param sequenceSum see {@link SinkConnection#readSequenceSum}; only a claim reads it
+ */
+record StoreState(StoreIdentity identity, List<VnodeProgress> progress, OptionalLong sequenceSum) {
   /** Reads the state through a claimed connection, if that can. Runs on the executor. */
   static Optional<StoreState> readState(SinkConnection connection) throws SinkException {
     List<VnodeProgress> progress = List.copyOf(connection.readClaimedProgress());
     return progress.isEmpty()
         ? Optional.empty()
-        : Optional.of(new StoreState(Objects.requireNonNull(connection.identifyStore()), progress));
+        : Optional.of(
+            new StoreState(
+                Objects.requireNonNull(connection.identifyStore()),
+                progress,
+                OptionalLong.empty()));
   }
 
   long[] getNextSequences() {
@@ -38,6 +47,7 @@ record StoreState(StoreIdentity identity, List<VnodeProgress> progress) {
     if (!coordinated && !report.getProgressMissing()) {
       report.addAllNextSequences(Longs.asList(getNextSequences()));
     }
+    sequenceSum.ifPresent(report::setSequenceSum);
     return report.build();
   }
 }

@@ -168,6 +168,12 @@ public class ProgressStore {
         .toList();
   }
 
+  /** Implements {@link SinkConnection#readSequenceSum}. */
+  long readSequenceSum() throws SQLException {
+    String sql = "SELECT coalesce(sum(sequence_sum), 0) FROM %s WHERE sink_id = ?".formatted(table);
+    return Statements.queryRows(connection, sql, row -> row.getLong(1), sinkId).getFirst();
+  }
+
   /** Returns the sink's history, or nothing before its first claim. */
   Optional<History> readHistory() throws SQLException {
     String sql =

@@ -15,6 +15,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -105,6 +106,17 @@ public final class SqlSinkConnection implements SinkConnection {
   public List<VnodeProgress> readClaimedProgress() throws SinkException {
     try {
       return requireNonNull(progress).readClaimedProgress();
+    } catch (SQLException e) {
+      throw closeAfterError(e);
+    }
+  }
+
+  @Override
+  public OptionalLong readSequenceSum() throws SinkException {
+    try {
+      return progress == null || options.mode() != WriteMode.UPSERT
+          ? OptionalLong.empty()
+          : OptionalLong.of(progress.readSequenceSum());
     } catch (SQLException e) {
       throw closeAfterError(e);
     }
