@@ -39,6 +39,7 @@
     <module>connectors/flink</module>
     <module>examples</module>
     <module>simulation</module>
+    <module>system-tests/kafka-connect</module>
     <module>system-tests</module>
     <module>benchmarks</module>
   </modules>

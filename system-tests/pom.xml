@@ -50,6 +50,20 @@
       <artifactId>kafka_2.13</artifactId>
       <scope>test</scope>
     </dependency>
+    <!-- It runs in processes of its own, so none of its jars joins this class path. -->
+    <dependency>
+      <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-test-kafka-connect</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
   </dependencies>
 
   <build>

@@ -54,7 +54,7 @@ final class MeasuredCluster implements AutoCloseable {
     Path file =
         Files.writeString(
             directory.resolve(name + ".yaml"),
-            "name: %s%nparallelism: %d%nsinks: [{name: check, type: digest, url: '%s'}]%n%s"
+            "name: %s%nbacklog_cap: 2GiB%nparallelism: %d%nsinks: [{name: check, type: digest, url: '%s'}]%n%s"
                 .formatted(name, FormatsCommand.SPLIT_COUNT, url, yaml));
     Duration before = measureCpuTime();
     runCommand("job", "submit", file.toString());

@@ -133,7 +133,8 @@ final class JsonValueParser {
     if (kind == Kind.BOOLEAN && (token == 't' || token == 'f')) {
       reader.readLiteral(token == 't' ? "true" : "false");
       row.setBoolean(column, token == 't');
-    } else if ((kind == Kind.FLOAT32 || kind == Kind.FLOAT64) && reader.takeNonFinite()) {
+    } else if ((kind == Kind.FLOAT32 || kind == Kind.FLOAT64 || kind == Kind.DECIMAL)
+        && reader.takeNonFinite()) {
       values.parseValidText(row, column, reader.getData(), start, reader.getPosition());
     } else {
       throw createTypeError(describeValue());
