@@ -18,8 +18,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -65,6 +68,9 @@ public final class StagingWriter implements AutoCloseable {
   private final ActorWriter actor;
   private final ReentrantLock actorLock = new ReentrantLock();
   private final Deque<ReportPhaseRequest> durableCuts = new ArrayDeque<>();
+
+  /** When each cut that is not yet durable was ended, oldest first. */
+  private final Queue<Long> cutEndNanos = new ConcurrentLinkedQueue<>();
 
   private volatile long lastStagedCut;
   private volatile boolean waitingForCapacity;
@@ -156,7 +162,7 @@ public final class StagingWriter implements AutoCloseable {
   public long endCut() {
     actorLock.lock();
     try {
-
+      cutEndNanos.add(cuts.loop.getNanoTime());
       cutHasRows = false;
       actor.endCut(List.of(), false);
       return actor.getCutNumber() - 1;
@@ -224,8 +230,8 @@ public final class StagingWriter implements AutoCloseable {
 
     @Override
     public void handleDurableCut(ReportPhaseRequest.Builder report) {
-
-      durableCuts.add(report.build());
+      long uploadNanos = cuts.loop.getNanoTime() - cutEndNanos.remove();
+      durableCuts.add(report.setUploadMicros(TimeUnit.NANOSECONDS.toMicros(uploadNanos)).build());
       if (durableCuts.size() == 1) {
         stageOldestCut();
       }

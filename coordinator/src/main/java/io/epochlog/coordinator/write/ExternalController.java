@@ -161,7 +161,7 @@ public final class ExternalController {
   /** Replicates a durable cut. */
   public CompletableFuture<Empty> stageCut(ReportPhaseRequest report) {
     blobNodes.recordGrowth(report.getCut().getExtentsList());
-    return runCommand(Command.newBuilder().setStageCut(report));
+    return runCommand(Command.newBuilder().setStageCut(report.toBuilder().clearUploadMicros()));
   }
 
   /** Ends an attempt and keeps its staged cuts. */
