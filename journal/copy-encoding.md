@@ -12,3 +12,5 @@ The figures are one worker's CPU time for the catch-up of benchmark rows, with i
 The first version gained almost nothing. The nodes ran with `-XX:MaxInlineLevel=5`, and a `VarHandle` two calls deep was not inlined. By themselves, the stores of a row took 153 to 189 ns with that flag and 37 to 58 ns without; in the loops they take 25 to 48 ns with it.
 
 Rows are still copied into the sink's buffer first, about a tenth of the first version's Java time. Finding a rejected row needs that copy.
+
+The catch-up reached 1.20, 0.91 and 0.92 of plain `COPY`, at a load average of about 50. It had been 0.60 to 0.93 on an idle machine with a smaller buffer cache and the earlier read side, so the encoder's own share of that is unknown.
