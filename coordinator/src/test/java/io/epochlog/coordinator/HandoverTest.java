@@ -8,6 +8,8 @@ import io.epochlog.coordinator.state.LogState;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.PollAssignmentsRequest;
+import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.ProbeLeaderRequest;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
@@ -70,6 +72,28 @@ class HandoverTest {
     scripted.runFor(Duration.ofMillis(1300));
 
     assertThat(prepared).isDone();
+  }
+
+  @Test
+  void holdsLaneRequestsOnlyForLimitedTimeAfterTakeoverOfManyWorkers() {
+    scripted.commitBlob(100);
+    for (int index = 0; index < 40; index++) {
+      scripted.sendRequest(
+          Request.newBuilder()
+              .setPollAssignments(
+                  PollAssignmentsRequest.newBuilder()
+                      .setWorker(ScriptedCoordinator.getWorker("added-" + index))));
+    }
+    scripted.runFor(Duration.ofSeconds(1));
+    coordinator.startLeading();
+
+    CompletableFuture<Response> poll =
+        scripted.sendRequest(Request.newBuilder().setPollLog(PollLogRequest.getDefaultInstance()));
+    scripted.runFor(Duration.ofSeconds(1));
+    assertThat(poll).isNotDone();
+
+    scripted.runFor(Duration.ofMillis(1200));
+    assertThat(poll).isDone();
   }
 
   @Test
