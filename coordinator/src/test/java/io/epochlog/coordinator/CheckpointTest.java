@@ -7,6 +7,7 @@ import io.epochlog.rpc.LaneMessages;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.PhaseKind;
+import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.PollWriterResponse;
@@ -59,6 +60,20 @@ class CheckpointTest {
     assertThat(job.getCommittedEpoch()).isGreaterThan(delayed.getPhase().getEpoch() + 1);
     assertThat(job.getLastCheckpoint().getCompletedAtMs() - job.getLastCheckpoint().getDueAtMs())
         .isBetween(1600L, 1700L);
+  }
+
+  @Test
+  void plansOnceWhenAWorkerLeavesBetweenTicks() {
+    coordinator.stopNode("worker-1");
+    coordinator.call(
+        Request.newBuilder()
+            .setPollAssignments(
+                PollAssignmentsRequest.newBuilder()
+                    .setWorker(ScriptedCoordinator.getWorker("worker-1"))
+                    .setLeaving(true)));
+    coordinator.runFor(Duration.ofMillis(200));
+
+    assertThat(coordinator.getJob().getGeneration()).isEqualTo(2);
   }
 
   @Test

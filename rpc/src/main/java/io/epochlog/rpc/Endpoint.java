@@ -57,6 +57,12 @@ public interface Endpoint extends AutoCloseable {
   }
 
   /**
+   * Closes the connections that have sent a payload, and fails their calls. TCP keeps the
+   * round-trip estimate and the window of a link that was once slow. Must be called on the loop.
+   */
+  default void closeUploadConnections() {}
+
+  /**
    * Returns the time since the peer at {@code address} last sent anything, or 0 without a
    * connection. A peer that is receiving or handling a request with a payload sends a keepalive
    * every {@link #KEEPALIVE_INTERVAL}, so a longer silence distinguishes a frozen or unreachable

@@ -12,6 +12,8 @@ import io.epochlog.rpc.config.NodeConfig;
 import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
+import io.epochlog.rpc.proto.ProbeResult;
+import io.epochlog.rpc.proto.ProbeTask;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.VariableNames;
 import io.epochlog.rpc.proto.WorkerIdentity;
@@ -21,6 +23,7 @@ import io.epochlog.worker.reader.ReaderHost;
 import io.epochlog.worker.reader.stream.CutSchedule;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.IntSupplier;
@@ -108,15 +111,15 @@ public final class Worker {
                 ConnectionMemory.computeTargetBytes(options.readers().memory().connectionBytes()))
             .build();
     poller = new AssignmentPoller(controlLoop, controlClient, registration, this::applyAssignments);
-    poller.setProbeHandler(
+    ProbeRunner probes =
         new ProbeRunner(
-                runtime,
-                connectors,
-                controlLoop,
-                controlClient,
-                warmUp::runWriters,
-                this::handleFailure)
-            ::advanceProbe);
+            runtime,
+            connectors,
+            controlLoop,
+            controlClient,
+            warmUp::runWriters,
+            this::handleFailure);
+    poller.setProbeHandler(task -> advanceProbe(probes, task, writeEndpoint));
     // A worker that takes over after a failure should not also wait for TLS handshakes.
     writeLoop.execute(
         () ->
@@ -175,6 +178,15 @@ public final class Worker {
         () ->
             NodeStatus.newBuilder().setActorCount(actorCount).setError(poller.getProblem()).build(),
         controlLoop);
+  }
+
+  /** A probe says nothing about the connections that writers used during a fault, so they end. */
+  private Optional<ProbeResult> advanceProbe(
+      ProbeRunner probes, ProbeTask task, Endpoint writeEndpoint) {
+    if (task.hasLoad() && actorCount == 0 && task.getWarmUpWritersCount() == 0) {
+      writeLoop.execute(writeEndpoint::closeUploadConnections);
+    }
+    return probes.advanceProbe(task);
   }
 
   private void applyAssignments(PollAssignmentsResponse assignments) {

@@ -2,7 +2,7 @@ package io.epochlog.coordinator.health;
 
 import java.time.Duration;
 
-/** The time for which an excluded node must pass every probe, and when its next probe is due. */
+/** The time for which an excluded node must pass its probes, and when its next probe is due. */
 final class Probation {
   static final long FIRST_DURATION_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -17,14 +17,16 @@ final class Probation {
   private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
   private static final int MAX_INTERVAL_SHIFT = 3;
 
-  /** One slow probe is noise if the previous failure was more than this many probes earlier. */
-  private static final int NOISE_PROBE_COUNT = 3;
+  // Slow probes are noise within these limits, or a long probation would rarely end.
+  private static final int MIN_PASSES_PER_SLOW_PROBE = 2;
+  private static final int MAX_CONSECUTIVE_SLOW_COUNT = 4;
 
   private final long durationNanos;
   private long nextProbeNanos;
   private long passingSinceNanos;
   private boolean passing;
-  private int consecutivePassCount;
+  private int passCount;
+  private int slowCount;
   private int consecutiveFailureCount;
 
   Probation(long durationNanos, long firstProbeNanos) {
@@ -54,13 +56,17 @@ final class Probation {
     if (outcome == ProbeOutcome.PASSED) {
       passingSinceNanos = passing ? passingSinceNanos : nowNanos;
       passing = true;
-      consecutivePassCount++;
+      passCount++;
       consecutiveFailureCount = 0;
       nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
       return nowNanos - passingSinceNanos >= durationNanos;
     }
-    passing &= outcome == ProbeOutcome.SLOW && consecutivePassCount >= NOISE_PROBE_COUNT;
-    consecutivePassCount = 0;
+    passing &=
+        outcome == ProbeOutcome.SLOW
+            && passCount > MIN_PASSES_PER_SLOW_PROBE * (slowCount + 1)
+            && consecutiveFailureCount < MAX_CONSECUTIVE_SLOW_COUNT;
+    passCount = passing ? passCount : 0;
+    slowCount = passing ? slowCount + 1 : 0;
     nextProbeNanos =
         nowNanos
             + (PROBE_INTERVAL_NANOS << Math.min(consecutiveFailureCount++, MAX_INTERVAL_SHIFT))

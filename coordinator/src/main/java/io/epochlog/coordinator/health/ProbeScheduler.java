@@ -43,7 +43,7 @@ public final class ProbeScheduler {
   private static final long MARGIN_MICROS = 40_000;
 
   /** A round that exceeds the limit by this much is no noise. */
-  private static final long SEVERE_EXCESS_MICROS = 500_000;
+  private static final long SEVERE_EXCESS_MICROS = 1_000_000;
 
   /** A round that exceeds its probe's median by this much has waited for a retransmission. */
   private static final long STALL_MICROS = 150_000;

@@ -210,8 +210,8 @@ public final class WorkerRegistry {
 
   /** Returns the workers for a new plan of the log or sink {@code ownerId}, in node id order. */
   public List<AvailableWorker> getAvailableWorkers(String ownerId) {
-    // A verdict applies to the very next plan.
-    if (healthVersion != health.getVersion()) {
+    // A verdict or a departure applies to the very next plan.
+    if (sessionsChanged || healthVersion != health.getVersion()) {
       updateWorkers();
     }
     Set<String> excludedIds = health.getConnectors().getExcludedNodeIds(ownerId);

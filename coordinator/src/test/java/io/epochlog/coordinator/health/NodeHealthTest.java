@@ -66,6 +66,21 @@ class NodeHealthTest {
     assertThat(seconds).containsExactly(0L, expectedSeconds);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, true", "5, false"})
+  void completesALongProbationIfFewProbesAreSlow(int slowCountInTen, boolean expectedReturn) {
+    health.recordFailedWorker(SUSPECT, "late");
+    fixture.measureProbationSeconds(SUSPECT);
+    health.recordFailedWorker(SUSPECT, "late");
+    for (int index = 0; index < 55; index++) {
+      fixture.advanceTime(2000);
+      health.recordProbeOutcome(
+          SUSPECT, index % 10 < 10 - slowCountInTen ? ProbeOutcome.PASSED : ProbeOutcome.SLOW, "");
+    }
+
+    assertThat(health.isHealthy(SUSPECT)).isEqualTo(expectedReturn);
+  }
+
   @Test
   void doesNotReadmitAWorkerThatOnlySendsHeartbeats() {
     health.recordFailedWorker(SUSPECT, "late");

@@ -52,6 +52,7 @@ final class ClientConnection extends Connection {
   private long lastCallId;
   private long lastReadNanos;
   private boolean transportReady;
+  private boolean sentPayload;
   private boolean calledSinceRead;
   private int silentTicks;
   private int unsentTicks;
@@ -74,6 +75,7 @@ final class ClientConnection extends Connection {
 
   /** Takes the payload's reference, unless it refuses the call with an {@link RpcException}. */
   CompletableFuture<Reply> startCall(Request request, ByteBuf payload, Duration timeout) {
+    sentPayload |= payload.isReadable();
     long callId = ++lastCallId;
     OutboundMessage message =
         new OutboundMessage(MessageType.REQUEST, callId, request.toByteArray(), payload);
@@ -103,6 +105,10 @@ final class ClientConnection extends Connection {
       warmUp = starter.get();
     }
     return warmUp;
+  }
+
+  boolean hasSentPayload() {
+    return sentPayload;
   }
 
   long getSilenceNanos() {

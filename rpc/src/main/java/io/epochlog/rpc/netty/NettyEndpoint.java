@@ -157,6 +157,16 @@ final class NettyEndpoint implements Endpoint {
   }
 
   @Override
+  public void closeUploadConnections() {
+    checkOnLoop();
+    IOException cause = new IOException("the connection is replaced by a new one");
+    clients.values().stream()
+        .filter(ClientConnection::hasSentPayload)
+        .toList()
+        .forEach(connection -> connection.close(cause));
+  }
+
+  @Override
   public long getSilenceNanos(String address) {
     checkOnLoop();
     ClientConnection connection = clients.get(address);
