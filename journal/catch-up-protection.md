@@ -1,5 +1,7 @@
 # Protecting checkpoints during a catch-up
 
+The feedback and the read pause below were later replaced; see [reads-yield-to-writes.md](reads-yield-to-writes.md). Commit `d15c373` has both.
+
 A catch-up should run as fast as disks allow, with a checkpoint p99 of at most twice the healthy one. The first version had only feedback: it started at 64 MiB/s for each blob node, rose 15% every 200 ms, and fell 30% after a slow checkpoint. A 30 s outage at 2M rows/s then took 8.2 and 13.2 s to clear, with checkpoints of up to 82 and 200 ms.
 
 Feedback acts after the damage, and a catch-up has so few checkpoints that one slow one is its p99.

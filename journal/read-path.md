@@ -1,6 +1,6 @@
 # Read path
 
-A lane must deliver each saved row exactly once, catch up at the speed of its sink, and do both in a fixed share of a worker's memory. The code is in `io.epochlog.client.reader`.
+A lane must deliver each saved row exactly once, catch up at the speed of its sink, and do both in a fixed share of a worker's memory. This entry describes the first version. The code is now in `io.epochlog.worker.reader`; see [transaction-size.md](transaction-size.md) and [lane-balancing.md](lane-balancing.md).
 
 ```
 LogScanner -> CutFinder -> EpochPlanner -> BlockPrefetcher -> TransactionWriter -> RowDelivery -> sink

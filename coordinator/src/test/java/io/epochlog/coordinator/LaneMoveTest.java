@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.epochlog.rpc.LaneMessages;
 import io.epochlog.rpc.proto.CommitTask;
 import io.epochlog.rpc.proto.PollCommitTaskRequest;
+import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.ReportLaneRequest;
 import io.epochlog.rpc.proto.ReportLaneResponse;
@@ -39,6 +40,27 @@ class LaneMoveTest {
     reportFirstEpoch("worker-0", kept.getFirst());
     coordinator.runFor(Duration.ofSeconds(1));
     assertThat(reportFirstEpoch("worker-0", kept.getFirst()).getTruncatedEpochSum()).isEqualTo(2);
+  }
+
+  @Test
+  void sendsAssignmentsOnlyToTheWorkersOfALaneThatChanges() {
+    coordinator.commitBlob(100);
+    ReaderAssignment lane = listLanes("worker-1").getFirst();
+    reportFirstEpoch("worker-1", lane);
+    coordinator.runFor(Duration.ofSeconds(1));
+    long version = coordinator.getAssignments("worker-0").getVersion();
+
+    for (int count = 0; count < 6; count++) {
+      coordinator.sendRequest(
+          Request.newBuilder()
+              .setPollLog(
+                  PollLogRequest.newBuilder()
+                      .setLane(ScriptedCoordinator.getLaneId("worker-1", lane))));
+    }
+    coordinator.runFor(Duration.ofMillis(300));
+
+    assertThat(listLanes("worker-1")).anyMatch(next -> next.getStartPhase().getGeneration() == 2);
+    assertThat(coordinator.getAssignments("worker-0").getVersion()).isEqualTo(version);
   }
 
   @Test

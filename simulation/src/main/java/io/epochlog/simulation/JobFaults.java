@@ -88,6 +88,10 @@ final class JobFaults {
   void startBackgroundFaults() {
     for (SimulatedJob job : world.getJobs()) {
       job.getSource().setFailureProbability(draws.drawProbability(0.05));
+      if (draws.drawChance(0.3)) {
+        long limit = draws.drawMagnitude(2000, 100_000);
+        admin.updateJob(job, update -> update.setHistoricalReadLimit(limit));
+      }
       for (SimulatedSink sink : job.getSinks()) {
         if (draws.drawChance(0.3)) {
           slowVnodes(sink);

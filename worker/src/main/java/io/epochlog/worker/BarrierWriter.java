@@ -184,6 +184,9 @@ final class BarrierWriter implements AutoCloseable {
             .setReportPhase(report.addAllActors(assignment.getActorsList()))
             .build(),
         response -> {
+          if (report.getPhase().getEpoch() == barrierEpoch && report.hasCut()) {
+            schedule.finishCut();
+          }
           String reason = response.getReportPhase().getRejectionReason();
           if (!reason.isEmpty()) {
             PhaseId phase = report.getPhase();
@@ -233,7 +236,6 @@ final class BarrierWriter implements AutoCloseable {
     @Override
     public void handleDurableCut(ReportPhaseRequest.Builder report) {
       sendReport(report.setSaturated(saturated));
-      schedule.finishCut();
     }
 
     @Override

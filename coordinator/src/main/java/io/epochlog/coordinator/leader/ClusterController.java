@@ -42,7 +42,7 @@ final class ClusterController {
   private final LongPolls assignmentPolls;
   private final SortedMap<String, JobController> jobsByLogId = new TreeMap<>();
   private final BarrierWindow barrierWindow = new BarrierWindow();
-  private long announcedVersion;
+
   private long lastFlushActiveNanos;
   private long lastStorageUpdateActiveNanos;
   private boolean initializing;
@@ -155,17 +155,21 @@ final class ClusterController {
     }
     health.recordHeartbeat(poll);
     return assignmentPolls.answerPoll(
-        poll.getLeaving() || poll.getVersion() != term.getAssignmentVersion(),
+        () ->
+            poll.getLeaving()
+                || poll.getVersion() != term.getAssignmentVersion(poll.getWorker().getNodeId()),
         () -> {
           PollAssignmentsResponse.Builder response = PollAssignmentsResponse.newBuilder();
-          if (poll.getVersion() != term.getAssignmentVersion()) {
+          if (poll.getVersion() != term.getAssignmentVersion(poll.getWorker().getNodeId())) {
             term.getState()
                 .getLogs()
                 .forEach(log -> getJob(log).addAssignments(poll.getWorker(), response));
           }
           health.findProbeTask(poll.getWorker().getNodeId()).ifPresent(response::setProbe);
           response.setNeedsVariableNames(workers.needsVariableNames(poll.getWorker().getNodeId()));
-          return response.setVersion(term.getAssignmentVersion()).build();
+          return response
+              .setVersion(term.getAssignmentVersion(poll.getWorker().getNodeId()))
+              .build();
         });
   }
 
@@ -217,10 +221,7 @@ final class ClusterController {
   }
 
   private void announceAssignments() {
-    if (announcedVersion != term.getAssignmentVersion()) {
-      announcedVersion = term.getAssignmentVersion();
-      assignmentPolls.releaseAll();
-    }
+    assignmentPolls.releaseUpdated();
   }
 
   private void initializeMetadata() {

@@ -68,7 +68,7 @@ final class HealthController {
     this.blobNodes = blobNodes;
     this.jobs = jobs;
     health = term.getHealth();
-    probes = new ProbeScheduler(health, term.getAssignmentVersion());
+    probes = new ProbeScheduler(health, term.getRandom().nextLong(1, Long.MAX_VALUE / 2));
     commands = new CommandQueue(term);
     term.getState().getNodeHealth().values().forEach(health::restoreRecord);
   }

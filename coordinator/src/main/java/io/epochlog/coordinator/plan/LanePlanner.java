@@ -184,7 +184,7 @@ public final class LanePlanner {
   }
 
   /** Returns the most lanes of a new plan. */
-  int countLanes(SinkSpec sink) {
+  public int countLanes(SinkSpec sink) {
     return IntStream.range(0, sink.getShardCount())
         .map(shard -> countLanes(sink, shard, slotCount))
         .sum();

@@ -40,7 +40,16 @@ import java.util.stream.Collectors;
  * </ol>
  */
 final class LaneScheduler {
-  private static final Duration REVIEW_INTERVAL = Duration.ofMillis(450);
+  private static final long MIN_REVIEW_INTERVAL_MILLIS = 450;
+
+  /**
+   * A plan and a generation cost the leader time for each lane. A review that makes neither is
+   * repeated sooner.
+   */
+  private static final long REVIEW_MILLIS_PER_LANE = 5;
+
+  /** Each review renews the sink's demand for memory, which expires after 2 s. */
+  private static final long MAX_REVIEW_INTERVAL_MILLIS = 1500;
 
   /** Outlasts a burst of rows or of submissions, and the first reports that a new leader gets. */
   private static final Duration REPLAN_DELAY = Duration.ofSeconds(3);
@@ -92,6 +101,7 @@ final class LaneScheduler {
   private double readShare = 0.7;
 
   private long lastReviewActiveNanos;
+  private long reviewIntervalMillis;
   private long replanActiveNanos = REPLAN_DELAY.toNanos();
 
   LaneScheduler(
@@ -141,10 +151,15 @@ final class LaneScheduler {
     if (!workersChanged
         && !needsPlan
         && sessions.stream().noneMatch(LaneSession::hasFailed)
-        && !term.hasElapsed(lastReviewActiveNanos, REVIEW_INTERVAL)) {
+        && !term.hasElapsed(lastReviewActiveNanos, Duration.ofMillis(reviewIntervalMillis))) {
       return Optional.empty();
     }
     lastReviewActiveNanos = term.getActiveNanos();
+    reviewIntervalMillis =
+        Math.clamp(
+            REVIEW_MILLIS_PER_LANE * sessions.size(),
+            MIN_REVIEW_INTERVAL_MILLIS,
+            MAX_REVIEW_INTERVAL_MILLIS);
     writers = layout.findWriters(sink.getTruncatedEpoch(log.getAllVnodes()));
     LanePlanner planner =
         new LanePlanner(
@@ -166,7 +181,7 @@ final class LaneScheduler {
       next = planner.reassignLanes(lanes, lost::contains, estimateLoads(commitShare));
     } else {
       next =
-          balanceCatchUp(sessions, planner.countMaxLanes(spec))
+          balanceCatchUp(sessions, planner, spec)
               .orElseGet(() -> improvePlan(sessions, planner, spec, estimateLoads(commitShare)));
     }
     PhaseKind kind = sessions.isEmpty() || !lost.isEmpty() ? PhaseKind.RECOVERY : PhaseKind.RESCALE;
@@ -180,7 +195,7 @@ final class LaneScheduler {
    * waste reads.
    */
   private Optional<List<PlannedLane>> balanceCatchUp(
-      List<LaneSession> sessions, int[] maxLanesByShard) {
+      List<LaneSession> sessions, LanePlanner planner, SinkSpec spec) {
     if (sessions.stream().allMatch(LaneSession::hasCaughtUp)) {
       Arrays.fill(moveCounts, (byte) 0);
       balancer.clearSpeeds();
@@ -208,7 +223,7 @@ final class LaneScheduler {
             sessions.stream().map(this::measureLane).toList(),
             workers,
             backlogRows,
-            maxLanesByShard,
+            planner.countMaxLanes(spec),
             laneLimit.getMaxLanesPerWorker());
     List<VnodeRange> moved =
         next.stream().filter(lane -> lane.generation() == 0).map(PlannedLane::vnodes).toList();
@@ -221,7 +236,12 @@ final class LaneScheduler {
       needsSpread = false;
       delayReplan(REPLAN_DELAY_AFTER_CHANGE);
     }
-    return moved.isEmpty() ? Optional.empty() : Optional.of(next);
+    if (moved.isEmpty()
+        && (needsSpread || planner.isClearlyWider(sessions.size(), planner.countLanes(spec)))) {
+      return Optional.empty();
+    }
+    reviewIntervalMillis = moved.isEmpty() ? MIN_REVIEW_INTERVAL_MILLIS : reviewIntervalMillis;
+    return Optional.of(next);
   }
 
   private CatchUpBalancer.MeasuredLane measureLane(LaneSession session) {

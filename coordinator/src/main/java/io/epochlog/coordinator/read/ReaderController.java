@@ -8,6 +8,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
 import io.epochlog.coordinator.phase.PhasePlan;
 import io.epochlog.coordinator.phase.PhaseTracker;
 import io.epochlog.coordinator.phase.RejectionReason;
@@ -48,6 +49,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -390,8 +392,12 @@ public final class ReaderController {
   /** The replicated generation is the truth, whichever command changed it. */
   private void followGeneration() {
     if (generation != sink.getReaders().getGeneration().value()) {
+      Set<LaneSession> previous = Set.copyOf(lanes);
       adoptPlan(/* tracksStart= */ true);
-      term.invalidateAssignments();
+      term.invalidateAssignments(
+          Sets.symmetricDifference(previous, Set.copyOf(lanes)).stream()
+              .map(lane -> lane.getLane().worker().getNodeId())
+              .toList());
       term.recordEvent(
           "%s: generation %d has %d readers in %d lanes, of which %d are new"
               .formatted(

@@ -5,12 +5,16 @@ import io.epochlog.rpc.RpcException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Requests that are held until there is an update or their timeout has passed. */
 public final class LongPolls {
-  private record Poll(long deadlineNanos, CompletableFuture<Void> released) {}
+  private record Poll(
+      long deadlineNanos, BooleanSupplier hasUpdate, CompletableFuture<Void> released) {}
 
   private final EventLoop loop;
   private final Supplier<Duration> timeout;
@@ -32,11 +36,16 @@ public final class LongPolls {
    * release.
    */
   public <T> CompletableFuture<T> answerPoll(boolean hasUpdate, Supplier<T> response) {
+    return answerPoll(() -> hasUpdate, response);
+  }
+
+  /** Like the other method, with a condition that {@link #releaseUpdated} checks again. */
+  public <T> CompletableFuture<T> answerPoll(BooleanSupplier hasUpdate, Supplier<T> response) {
     CompletableFuture<Void> released = new CompletableFuture<>();
-    if (hasUpdate) {
+    if (hasUpdate.getAsBoolean()) {
       released.complete(null);
     } else {
-      polls.add(new Poll(loop.getNanoTime() + timeout.get().toNanos(), released));
+      polls.add(new Poll(loop.getNanoTime() + timeout.get().toNanos(), hasUpdate, released));
     }
     return released.thenApply(_ -> response.get());
   }
@@ -55,6 +64,13 @@ public final class LongPolls {
     for (int remaining = count; remaining > 0 && !polls.isEmpty(); remaining--) {
       polls.remove().released().complete(null);
     }
+  }
+
+  /** Answers the polls that have an update. */
+  public void releaseUpdated() {
+    List<Poll> updated = polls.stream().filter(poll -> poll.hasUpdate().getAsBoolean()).toList();
+    polls.removeAll(Set.copyOf(updated));
+    updated.forEach(poll -> poll.released().complete(null));
   }
 
   /** Answers the polls whose timeout has passed. */

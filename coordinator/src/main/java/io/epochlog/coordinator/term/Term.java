@@ -3,6 +3,8 @@ package io.epochlog.coordinator.term;
 import static io.epochlog.coordinator.state.Refusals.createError;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.epochlog.coordinator.consensus.ReplicatedLog;
 import io.epochlog.coordinator.health.NodeHealth;
 import io.epochlog.coordinator.state.ClusterState;
@@ -13,6 +15,7 @@ import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ClusterEvent;
 import io.epochlog.rpc.proto.ErrorCode;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +44,7 @@ public final class Term {
   private final CommandQueue sharedCommands = new CommandQueue(this, SHARED_ENTRIES_IN_FLIGHT);
   private long lastTickNanos;
   private long activeNanos;
+  private final Multiset<String> assignmentChangesByNodeId = HashMultiset.create();
   private long assignmentVersion;
   private Runnable assignmentListener = () -> {};
   private boolean stopped;
@@ -140,9 +144,15 @@ public final class Term {
     lastTickNanos = nowNanos;
   }
 
-  /** Returns a value that changes whenever any worker's assignments do. */
-  public long getAssignmentVersion() {
-    return assignmentVersion;
+  /** Returns a value that changes whenever the assignments of worker {@code nodeId} do. */
+  public long getAssignmentVersion(String nodeId) {
+    return assignmentVersion + assignmentChangesByNodeId.count(nodeId);
+  }
+
+  /** Makes only the workers {@code nodeIds} fetch their assignments again. */
+  public void invalidateAssignments(Collection<String> nodeIds) {
+    assignmentChangesByNodeId.addAll(nodeIds);
+    assignmentListener.run();
   }
 
   /** Makes workers fetch their assignments again. */

@@ -44,6 +44,7 @@ final class CatchUpModel {
   private final CatchUpBalancer balancer = new CatchUpBalancer();
   private List<RunningLane> lanes = List.of();
   private int tick;
+  private int reviewTick;
   private int generation;
   private int restartCount;
 
@@ -155,7 +156,7 @@ final class CatchUpModel {
       Multimaps.index(lanes, lane -> (int) lane.lane.worker().getIncarnation())
           .asMap()
           .forEach(this::runWorker);
-      if (balances && tick % (TICKS_PER_SECOND / 2) == 0) {
+      if (balances && tick >= reviewTick) {
         List<PlannedLane> next =
             balancer.balanceLanes(
                 lanes.stream().map(RunningLane::measureLane).toList(),
@@ -173,6 +174,11 @@ final class CatchUpModel {
                   Arrays.fill(
                       moveCounts, vnodes.start(), vnodes.end(), moveCounts[vnodes.start()] + 1);
                 });
+        reviewTick =
+            tick
+                + (next.stream().anyMatch(lane -> lane.generation() == 0)
+                    ? Math.clamp(lanes.size() / 20, 5, 15)
+                    : 5);
         adoptLanes(next);
       }
     }

@@ -78,7 +78,11 @@ final class LaneReporter {
 
   /** Reports a member as soon as all have a change, or after a short delay. */
   void reportSoon(Member member) {
-    addChange(member, LINGER_NANOS);
+    // Where the coordinator asks for fewer reports, lanes that commit at different times share one
+    // too.
+    addChange(
+        member,
+        Math.max(LINGER_NANOS, intervalNanos - context.options().reportInterval().toNanos()));
   }
 
   private void addChange(Member member, long delayNanos) {

@@ -14,7 +14,7 @@ public final class CutSchedule {
   private static final long FLUSH_LEAD_NANOS = Duration.ofMillis(20).toNanos();
 
   /** An announced barrier that is this late is no longer expected. */
-  private static final long MAX_LATENESS_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MAX_LATENESS_NANOS = Duration.ofMillis(300).toNanos();
 
   private final List<Entry> entries = new CopyOnWriteArrayList<>();
 
@@ -28,13 +28,16 @@ public final class CutSchedule {
       nextBarrierNanos = OptionalLong.of(dueNanos);
     }
 
-    /** Records a barrier, whose checkpoint waits for this writer until {@link #finishCut}. */
+    /** Records a barrier, whose checkpoint is open until {@link #finishCut}. */
     public void startCut(long nowNanos) {
       openBarrierNanos = OptionalLong.of(nowNanos);
       nextBarrierNanos = OptionalLong.empty();
     }
 
-    /** Records that the last cut is durable. */
+    /**
+     * Records the reply to the cut's report. In a large cluster that comes once all writers have
+     * reported, so reads do not resume on blob nodes that others still append to.
+     */
     public void finishCut() {
       openBarrierNanos = OptionalLong.empty();
     }
