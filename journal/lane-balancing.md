@@ -27,9 +27,10 @@ The figures below are from `CatchUpModel`, not from machines: 120 one-core worke
 | Equal vnodes | By load only | 45.8 | 229.5 | 52.3 | 211.7 |
 | | With balancing | 43.3 | 43.8 | 41.7 | 39.4 |
 | | At writers' boundaries | 26.5 | 139.2 | 33.5 | 129.7 |
-| | **Both** | 26.7 | 26.7 | 25.3 | 25.8 |
+| | Both | 26.7 | 26.7 | 25.3 | 25.8 |
 | By load | At writers' boundaries | 23.2 | 137.5 | 30.9 | 127.8 |
-| | **Both** | 23.0 | 23.0 | 24.8 | 23.7 |
+| | Both | 23.0 | 23.0 | 24.8 | 23.7 |
+| | **Both, with the last fix below and fewer generations** | 22.5 | 22.8 | 23.1 | 23.2 |
 
 With equal vnodes, the hot card's actor alone has 1.3 times a worker's share, and no reader plan can divide it.
 
@@ -53,6 +54,7 @@ That includes [the removal of budget requests](reads-yield-to-writes.md). I expe
 | **The lane must be 1.3 times as late as the mean, and a step must gain 10%** | 23 restarts and 25.3 s on equal workers; 26.0 to 26.6 s on unequal ones |
 | A worker's speed from its present lanes | After a move its remaining lane still showed the shared rate, so the worker looked half as fast and lost that lane too |
 | The highest speed after a move | Means of up to 44 s: speeds only rose, and overloaded workers kept their lanes. Speeds are now frozen for six rounds. |
+| Shared blocks priced by the neighbour's backlog | A nearly finished lane beside a late one seemed to do many times its work, so its worker looked far too fast and got the last lanes. They are now priced by shares of the log. |
 
 The first three rows are from an earlier model with a floor of 23.5 s. Rates are measured between commits, because a SQL sink takes rows into its buffer at once. The age at which a lane may move doubles with each move of its vnodes, which bounds the cost when the database is the limit and moves gain nothing.
 
@@ -60,7 +62,7 @@ The first three rows are from an earlier model with a floor of 23.5 s. Rates are
 
 - A healthy sink restarted all 239 lanes twice, to even out their load. That now happens only while the sink is down or paused, when no connection is lost.
 - At `bc9dab7`, 504M rows took 12.8 s: 2.5 s until the first commits, and then 55 to 70M rows/s. That extrapolates to about 40 s for 2.4 billion, **so the target of 25 s was missed**. Checkpoints were slow, which paused reads for up to half of the time; see [reads-yield-to-writes.md](reads-yield-to-writes.md).
-- The balancer started about two generations a second, and each sent all 120 workers their assignments. Now only the affected workers get them, and 250 lanes are reviewed every 1.25 s. Neither change has run on those machines.
+- The balancer started about two generations a second, and each sent all 120 workers their assignments. Now only the affected workers get them, and 250 lanes get a generation at most every 1.25 s. Neither change has run on those machines.
 
 ## Left
 

@@ -36,19 +36,33 @@ public final class VnodeLoads {
   private final double readShare;
 
   /**
+   * The shares of the vnodes in one epoch. Backlogs do not show them, because vnodes are at
+   * different epochs.
+   */
+  private final double[] shareBefore;
+
+  /**
    * Evaluates {@code load}, which must be positive, for each vnode of a log with unknown writers.
    */
   public VnodeLoads(int vnodeCount, IntToDoubleFunction load) {
-    this(vnodeCount, load, Plan.getDefaultInstance(), 0);
+    this(vnodeCount, load, load, Plan.getDefaultInstance(), 0);
   }
 
-  /** {@code readShare} is the part of a row's work that lies in fetching and decoding it. */
-  public VnodeLoads(int vnodeCount, IntToDoubleFunction load, Plan writers, double readShare) {
+  /**
+   * Evaluates two positive functions for each vnode.
+   *
+   * @param share the vnode's part of the log's rows, in any unit
+   * @param readShare the part of a row's work that lies in fetching and decoding it
+   */
+  public VnodeLoads(
+      int vnodeCount,
+      IntToDoubleFunction load,
+      IntToDoubleFunction share,
+      Plan writers,
+      double readShare) {
     this.readShare = readShare;
-    loadBefore = new double[vnodeCount + 1];
-    for (int vnode = 0; vnode < vnodeCount; vnode++) {
-      loadBefore[vnode + 1] = loadBefore[vnode] + load.applyAsDouble(vnode);
-    }
+    loadBefore = sumPrefixes(vnodeCount, load);
+    shareBefore = sumPrefixes(vnodeCount, share);
     writerBoundaries =
         writers.getGroupsList().stream()
             .flatMap(group -> group.getActorsList().stream())
@@ -62,10 +76,11 @@ public final class VnodeLoads {
    * Returns the work of a lane for {@code range}, including that for other vnodes in its blocks.
    */
   public double getLaneLoad(VnodeRange range) {
-    return range.isEmpty()
-        ? 0
-        : getLoad(range)
-            + readShare * (getLoadBeyond(range.start(), true) + getLoadBeyond(range.end(), false));
+    if (range.isEmpty()) {
+      return 0;
+    }
+    double foreignShare = getShareBeyond(range.start(), true) + getShareBeyond(range.end(), false);
+    return getLoad(range) * (1 + readShare * foreignShare / getShare(range.start(), range.end()));
   }
 
   /** Returns the load of the vnodes of {@code range}. */
@@ -133,8 +148,8 @@ public final class VnodeLoads {
     return parts;
   }
 
-  /** Returns the load on one side of {@code cut} that shares blocks with the other side. */
-  private double getLoadBeyond(int cut, boolean below) {
+  /** Returns the share on one side of {@code cut} that shares blocks with the other side. */
+  private double getShareBeyond(int cut, boolean below) {
     int next = -Arrays.binarySearch(writerBoundaries, cut) - 1;
     if (next <= 0) {
       return 0;
@@ -142,7 +157,19 @@ public final class VnodeLoads {
     int start = writerBoundaries[next - 1];
     int end = writerBoundaries[next];
     int blockCount = Math.clamp((end - start) / VNODES_PER_BLOCK, 1, MAX_BLOCKS_PER_FLUSH);
-    double sideLoad = below ? getLoad(start, cut) : getLoad(cut, end);
-    return Math.min(sideLoad, getLoad(start, end) / (2 * blockCount - 1));
+    double sideShare = below ? getShare(start, cut) : getShare(cut, end);
+    return Math.min(sideShare, getShare(start, end) / (2 * blockCount - 1));
+  }
+
+  private double getShare(int start, int end) {
+    return shareBefore[end] - shareBefore[start];
+  }
+
+  private static double[] sumPrefixes(int vnodeCount, IntToDoubleFunction value) {
+    double[] sums = new double[vnodeCount + 1];
+    for (int vnode = 0; vnode < vnodeCount; vnode++) {
+      sums[vnode + 1] = sums[vnode] + value.applyAsDouble(vnode);
+    }
+    return sums;
   }
 }

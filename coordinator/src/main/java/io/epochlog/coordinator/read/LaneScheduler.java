@@ -216,6 +216,7 @@ final class LaneScheduler {
             vnode ->
                 1.0 / (moveCounts.length + 1)
                     + (log.getSaved().getSequence(vnode) - sink.getTruncated().getSequence(vnode)),
+            this::estimateShare,
             writers,
             readShare);
     List<PlannedLane> next =
@@ -311,8 +312,15 @@ final class LaneScheduler {
                 + (vnode == 0 ? commitBytes : 0)
                 + (1 + futureShare) * log.getSaved().getStoredBytes(vnode)
                 - sink.getTruncated().getStoredBytes(vnode),
+        this::estimateShare,
         writers,
         readShare);
+  }
+
+  private double estimateShare(int vnode) {
+    return 1
+        + BASE_LOAD_FRACTION * log.getSaved().getTotalBytes() / moveCounts.length
+        + log.getSaved().getStoredBytes(vnode);
   }
 
   private static double findMaxLoad(List<PlannedLane> lanes, VnodeLoads loads) {

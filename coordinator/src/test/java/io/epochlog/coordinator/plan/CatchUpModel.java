@@ -35,6 +35,7 @@ final class CatchUpModel {
   private final List<AvailableWorker> workers;
   private final double[] speeds;
   private final double[] backlogRows;
+  private final double[] shares;
   private final double[] finishSeconds;
   private final int[] moveCounts;
   private final Plan writers;
@@ -116,6 +117,7 @@ final class CatchUpModel {
       int shardCount,
       int maxConnections) {
     this.speeds = speeds.clone();
+    shares = backlogRows.clone();
     this.backlogRows = backlogRows.clone();
 
     finishSeconds = new double[backlogRows.length];
@@ -137,7 +139,12 @@ final class CatchUpModel {
                 Arrays.stream(backlogRows).mapToLong(Math::round).toArray())
             .build();
     initialRows =
-        new VnodeLoads(backlogRows.length, vnode -> backlogRows[vnode], writers, READ_SHARE);
+        new VnodeLoads(
+            backlogRows.length,
+            vnode -> backlogRows[vnode],
+            vnode -> shares[vnode],
+            writers,
+            READ_SHARE);
     sink =
         SinkSpec.newBuilder().setShardCount(shardCount).setMaxConnections(maxConnections).build();
     planner = new LanePlanner(workers, backlogRows.length, "sink", 400);
@@ -147,7 +154,9 @@ final class CatchUpModel {
   /** Replaces the first plan, which is for the backlog. */
   void planLanes(IntToDoubleFunction load) {
     adoptLanes(
-        planner.planLanes(sink, new VnodeLoads(backlogRows.length, load, writers, READ_SHARE)));
+        planner.planLanes(
+            sink,
+            new VnodeLoads(backlogRows.length, load, vnode -> shares[vnode], writers, READ_SHARE)));
   }
 
   /** Returns when the last vnode has finished. */
@@ -162,7 +171,11 @@ final class CatchUpModel {
                 lanes.stream().map(RunningLane::measureLane).toList(),
                 workers,
                 new VnodeLoads(
-                    backlogRows.length, vnode -> backlogRows[vnode] + 1e-5, writers, READ_SHARE),
+                    backlogRows.length,
+                    vnode -> backlogRows[vnode] + 1e-5,
+                    vnode -> shares[vnode],
+                    writers,
+                    READ_SHARE),
                 planner.countMaxLanes(sink),
                 Integer.MAX_VALUE);
         next.stream()
