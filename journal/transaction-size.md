@@ -23,6 +23,8 @@ The first transaction has 64 rows, and `BatchSizer` then aims at 4 s. Scaling by
 
 The timeout for reads inside a transaction doubles when it expires. It first halved again at each commit, so with grants 8 s apart every slice failed once. It now falls by a sixteenth.
 
+With `historical_read_limit: 512KiB`, 64 lanes and 139 MiB of backlog, the first release had committed nothing after 503 s. One run now finished in 281 s, against a floor of 278 s. Nearly all commits came in its last minute, because the backlog had only one or two epochs and the lanes took turns at the budget.
+
 ## Coordinated sinks
 
 Staged rows are kept by vnode range, also of lanes that moved, and the new plan's actors stage the rest. If a lane ends before it has finished any task, tasks shrink to a quarter of a lane. The same sizer bounds a range at 10 s of staging.
