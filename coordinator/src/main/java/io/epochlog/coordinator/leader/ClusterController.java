@@ -60,7 +60,7 @@ final class ClusterController {
             () ->
                 term.getOptions()
                     .pollTimeouts()
-                    .getHeartbeatTimeout(workers.getAvailableWorkers().size()));
+                    .getHeartbeatTimeout(workers.estimateAvailableCount()));
     term.setAssignmentListener(() -> term.getLoop().execute(this::announceAssignments));
   }
 
@@ -102,7 +102,7 @@ final class ClusterController {
       blobs.getDisks().updateBudget(this::getJob);
     }
     term.getState().getLogs().forEach(log -> getJob(log).advanceState());
-    if (term.getOptions().pollTimeouts().isLargeGroup(workers.getAvailableWorkers().size())
+    if (term.getOptions().pollTimeouts().isLargeGroup(workers.estimateAvailableCount())
         && barrierWindow.shouldReleaseHeartbeats(getNanosUntilBarrier())) {
       assignmentPolls.releaseAll();
     }

@@ -205,15 +205,25 @@ public final class WorkerRegistry {
 
   /** Returns the workers for a new plan, in node id order. */
   public List<AvailableWorker> getAvailableWorkers() {
+    updateIfChanged();
     return availableWorkers;
+  }
+
+  /** Returns the number of available workers, which may be a tick old. */
+  public int estimateAvailableCount() {
+    return availableWorkers.size();
+  }
+
+  /** A verdict or a departure applies to the very next plan, and not only from the next tick. */
+  private void updateIfChanged() {
+    if (sessionsChanged || healthVersion != health.getVersion()) {
+      updateWorkers();
+    }
   }
 
   /** Returns the workers for a new plan of the log or sink {@code ownerId}, in node id order. */
   public List<AvailableWorker> getAvailableWorkers(String ownerId) {
-    // A verdict or a departure applies to the very next plan.
-    if (sessionsChanged || healthVersion != health.getVersion()) {
-      updateWorkers();
-    }
+    updateIfChanged();
     Set<String> excludedIds = health.getConnectors().getExcludedNodeIds(ownerId);
     if (excludedIds.isEmpty()) {
       return availableWorkers;
