@@ -53,3 +53,4 @@ The simulator's first 102 seeds of this scenario had 5 failures, which are the t
 - In a cluster of up to five workers a restart always ends the probation, because users restart a worker to repair it and cannot spare it. A crash loop there costs a rollback for each crash.
 - Read rates are no evidence against a worker. Catch-up rebalancing moves vnodes off slow lanes instead.
 - Healthy workers all have the same weight, whatever their processors. A weight is measured only once a worker is late or saturated.
+- A worker that delays only some checkpoints, by 100 to 200 ms, can take longer than 10 s to exclude. Seed 4000001163 fails for that reason: exclusion takes 23 s. It was the only failure among 170 new seeds. Lower limits were not tried, because they approach the pauses of healthy machines.
