@@ -6,18 +6,19 @@ import io.epochlog.cli.cluster.LocalClusterOptions;
 import io.epochlog.cli.common.BaseCommand;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.verify.GeneratorJob;
-import io.epochlog.cli.verify.SinkDatabase;
 import io.epochlog.cli.verify.TemporaryCluster;
 import io.epochlog.client.admin.AdminClient;
+import io.epochlog.connector.generator.RowGenerator;
 import io.epochlog.rpc.tls.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -30,31 +31,21 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     description = "Measure the main job on a temporary local cluster, and verify every row.")
 public final class BenchCommand extends BaseCommand implements Callable<Integer> {
-  private static final String DIGEST = "digest";
-  private static final int REPLICA_COUNT = 3;
 
-  /** Lanes that share a SQLite file commit one after another; see journal/benchmark-method.md. */
-  private static final int DIGEST_SHARD_COUNT = 12;
+  private static final int REPLICA_COUNT = 3;
 
   /** Lets the job start before its first row is due. */
   private static final Duration START_DELAY = Duration.ofSeconds(2);
 
   @Mixin private final LoadOptions load = new LoadOptions();
 
-  @Option(
-      names = "--sink",
-      paramLabel = "digest|URL",
-      description = "digest (default), or a PostgreSQL JDBC URL; repeat it for shards.")
-  List<String> sinks = List.of();
-
-  @Option(names = "--sink-user", paramLabel = "NAME", description = "The PostgreSQL user.")
-  @Nullable String sinkUser;
+  @Mixin private final SinkOptions sinkOptions = new SinkOptions();
 
   @Option(
-      names = "--sink-password-env",
-      paramLabel = "NAME",
-      description = "The environment variable that holds the PostgreSQL password.")
-  @Nullable String sinkPasswordVariable;
+      names = "--sink-option",
+      paramLabel = "KEY=VALUE",
+      description = "An option of the sink, such as combine=false. Repeatable.")
+  Map<String, String> extraSinkFields = new LinkedHashMap<>();
 
   @Option(
       names = "--backlog-cap",
@@ -106,9 +97,13 @@ public final class BenchCommand extends BaseCommand implements Callable<Integer>
     if (Files.getFileStore(directory).type().equals("tmpfs")) {
       printNotice("Warning: " + directory + " is in memory, so fsync costs nothing; pass --dir");
     }
-    try (BenchSink sink = createSink(directory)) {
+    try (BenchSink sink = sinkOptions.createSink(load, directory)) {
       // A wrong flag is reported before any process starts.
-      createJob(directory, sink, 0);
+      RowGenerator generator = createJob(directory, sink, 0).source().getGenerator();
+      if (load.isKeyed()) {
+        printNotice("Inserting the keys into " + sink.table());
+        sink.createKeyedTable(generator, load.vnodeCount);
+      }
       printNotice("Starting the cluster in " + directory);
       LocalCluster cluster = temporary.startCluster(createClusterOptions());
       try (AdminClient admin = cluster.createAdminClient()) {
@@ -123,22 +118,6 @@ public final class BenchCommand extends BaseCommand implements Callable<Integer>
     }
   }
 
-  private BenchSink createSink(Path directory) throws SQLException {
-    if (sinks.isEmpty() || sinks.equals(List.of(DIGEST))) {
-      Path[] files =
-          IntStream.range(0, Math.min(DIGEST_SHARD_COUNT, load.actorCount))
-              .mapToObj(shard -> directory.resolve("digests-" + shard + ".db"))
-              .toArray(Path[]::new);
-      return new BenchSink(/* digest= */ true, SinkDatabase.createSqlite(files));
-    }
-    if (!sinks.stream().allMatch(url -> url.startsWith("jdbc:postgresql:"))) {
-      throw new CommandException("--sink: expected digest or jdbc:postgresql://HOST:PORT/DATABASE");
-    }
-    SinkDatabase database = new SinkDatabase(sinks, sinkUser, sinkPasswordVariable);
-    database.executeSql("SELECT 1");
-    return new BenchSink(/* digest= */ false, database);
-  }
-
   private GeneratorJob createJob(Path directory, BenchSink sink, long startMillis)
       throws IOException {
     // Without a rate, the cap stops writers that outrun the sink. A lower one would limit the rate.
@@ -151,7 +130,7 @@ public final class BenchCommand extends BaseCommand implements Callable<Integer>
             .put("vnodes", load.vnodeCount)
             .put("backlog_cap", backlogCap == null ? defaultCap : backlogCap)
             .put("source", load.createGeneratorOptions(startMillis))
-            .put("sinks", List.of(sink.createJobFields()))
+            .put("sinks", List.of(sink.createJobFields(extraSinkFields)))
             .buildOrThrow());
   }
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One run: warm-up, the measured window (healthy, then outage and catch-up if requested), and the
- * check of every row. The load never pauses before the window has ended.
+ * check of every row.
  */
 final class BenchRun {
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
@@ -44,6 +44,7 @@ final class BenchRun {
   private final NavigableMap<Phase, Long> phaseStartMillis = new TreeMap<>();
   private @Nullable SinkObserver observer;
   private @Nullable Double catchUpSeconds;
+  private long gateEndMillis = Long.MAX_VALUE;
 
   BenchRun(
       LoadOptions load,
@@ -80,7 +81,10 @@ final class BenchRun {
       start = takeAlignedReading("warm-up");
       monitor.setRecordingSaves(true);
       runPhases(start.timeMillis());
-      end = takeAlignedReading("last epoch");
+      end =
+          load.pauseSource
+              ? MeterReading.readAfterLastRow(commits, meter)
+              : takeAlignedReading("last epoch");
       observer = null;
     }
     // The rows and barriers that were due in the window's last moment count too.
@@ -105,13 +109,28 @@ final class BenchRun {
       long outageMillis = System.currentTimeMillis();
       phaseStartMillis.put(Phase.OUTAGE, outageMillis);
       monitor.waitUntilTime("outage", outageMillis + load.outage.toMillis());
+      if (load.pauseSource) {
+        waitForCheckpointAfter(System.currentTimeMillis());
+        // Rows that become due from now on may never be offered.
+        monitor.setRecordingSaves(false);
+        pauseSource();
+        commits.setFinalRowCount(monitor.getStatus().getSavedRows());
+      }
       if (load.dropPageCache) {
         monitor.callWhilePolling("outage", STEP_TIMEOUT, this::evictBlobs);
       }
+      if (load.restartReaders) {
+        killWorkers();
+      }
+      commits.startCatchUp();
     }
     long returnMillis = System.currentTimeMillis();
     phaseStartMillis.put(Phase.CATCH_UP, returnMillis);
-    commits.startCatchUp();
+    if (load.restartReaders) {
+      monitor
+          .callWhilePolling("restart", STEP_TIMEOUT, this::startWorkers)
+          .forEach(worker -> meter.addProcess(describeProcess(worker)));
+    }
     monitor.waitUntil(
         "catch-up",
         getDrainTimeout(),
@@ -148,6 +167,20 @@ final class BenchRun {
         meter.readCpuSeconds());
   }
 
+  /** Workers host the writers too, so the gate's time limits end here. */
+  private void killWorkers() throws IOException {
+    gateEndMillis = System.currentTimeMillis();
+    waitForCheckpointAfter(gateEndMillis);
+    monitor.setRecordingSaves(false);
+    meter.removeProcesses(Role.WORKER.getName());
+    cluster.getNodes(Role.WORKER).forEach(LocalNode::killProcess);
+  }
+
+  private List<LocalNode> startWorkers() throws IOException {
+    cluster.startNodes();
+    return cluster.getNodes(Role.WORKER);
+  }
+
   private @Nullable Void evictBlobs() throws IOException {
     for (LocalNode node : cluster.getNodes(Role.BLOB)) {
       PageCache.evictFiles(node.getDataDirectory());
@@ -163,18 +196,27 @@ final class BenchRun {
         () -> monitor.getStatus().getLastCheckpoint().getDueAtMs() >= timeMillis);
   }
 
-  private CheckResult drainAndCheck() throws SQLException {
+  private void pauseSource() {
     admin.updateJob(
         UpdateJobRequest.newBuilder().setJobName(job.getName()).setPaused(true).build());
     // By then every writer has polled, and so has learned of the pause.
     waitForCheckpointAfter(System.currentTimeMillis() + getCheckpointInterval().toMillis());
     monitor.waitUntil(
+        "pause",
+        STEP_TIMEOUT,
+        JobMonitor.SLOW_POLL,
+        () -> monitor.getStatus().getLastCheckpoint().getRowCount() == 0);
+  }
+
+  private CheckResult drainAndCheck() throws SQLException {
+    if (!load.pauseSource) {
+      pauseSource();
+    }
+    monitor.waitUntil(
         "drain",
         getDrainTimeout(),
         JobMonitor.SLOW_POLL,
-        () ->
-            monitor.getStatus().getLastCheckpoint().getRowCount() == 0
-                && monitor.getStatus().getBacklogRows() == 0);
+        () -> monitor.getStatus().getBacklogRows() == 0);
     notices.accept(
         "Checking %s rows against the regenerated input"
             .formatted(Formats.formatCount(monitor.getStatus().getSavedRows())));
@@ -200,7 +242,8 @@ final class BenchRun {
         commits.getFreshness().isEmpty() ? null : commits.getFreshness().computeSummary(),
         catchUpSeconds,
         commits.getCatchUpRowCount(),
-        history.summarizePhases(phaseStartMillis, end.timeMillis(), getCheckpointInterval()),
+        history.summarizePhases(
+            phaseStartMillis, Math.min(gateEndMillis, end.timeMillis()), getCheckpointInterval()),
         meter.readPeakMemoryBytes());
   }
 

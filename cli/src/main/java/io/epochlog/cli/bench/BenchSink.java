@@ -1,30 +1,51 @@
 package io.epochlog.cli.bench;
 
+import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.verify.CheckResult;
 import io.epochlog.cli.verify.DigestChecker;
+import io.epochlog.cli.verify.FeatureTable;
 import io.epochlog.cli.verify.SinkDatabase;
 import io.epochlog.cli.verify.TableChecker;
 import io.epochlog.connector.generator.RowGenerator;
+import io.epochlog.connector.sql.WriteMode;
+import io.epochlog.core.id.VnodeRange;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
 /** The sink of one run. Its tables have names of their own, and closing it drops them. */
-record BenchSink(boolean digest, SinkDatabase database, String table) implements AutoCloseable {
-  BenchSink(boolean digest, SinkDatabase database) {
-    this(digest, database, "epochlog_bench_" + UUID.randomUUID().toString().substring(0, 8));
+public record BenchSink(Type type, WriteMode mode, SinkDatabase database, String table)
+    implements AutoCloseable {
+  private static final int POSTGRES_LOADER_COUNT = 8;
+
+  /** The sink's connector. */
+  public enum Type {
+    DIGEST,
+    SQLITE,
+    POSTGRES
   }
 
-  String getProgressTable() {
+  BenchSink(Type type, WriteMode mode, SinkDatabase database) {
+    this(type, mode, database, "epochlog_bench_" + UUID.randomUUID().toString().substring(0, 8));
+  }
+
+  /** Returns the name of the table that each commit updates with the rows. */
+  public String getProgressTable() {
     return table + "_progress";
   }
 
   /** Returns the sink's entry in a job file. */
-  Map<String, Object> createJobFields() {
-    Map<String, Object> fields = new LinkedHashMap<>();
+  Map<String, Object> createJobFields(Map<String, String> extraFields) {
+    Map<String, Object> fields = new LinkedHashMap<>(extraFields);
     fields.put("name", "warehouse");
-    fields.put("type", digest ? "digest" : "postgres");
+    fields.put("type", type.name().toLowerCase(Locale.ROOT));
+    if (mode != WriteMode.APPEND) {
+      fields.put("mode", mode.name().toLowerCase(Locale.ROOT));
+    }
     fields.put("url", database.urls());
     fields.put("table", table);
     fields.put("progress_table", getProgressTable());
@@ -37,8 +58,45 @@ record BenchSink(boolean digest, SinkDatabase database, String table) implements
     return fields;
   }
 
-  CheckResult checkOutput(RowGenerator generator, long[] expectedRowCounts) throws SQLException {
-    return digest
+  /** Creates the table of a keyed mode in each shard, with sums of 0 for the shard's keys. */
+  public void createKeyedTable(RowGenerator generator, int vnodeCount) throws SQLException {
+    boolean isSqlite = type == Type.SQLITE;
+    database.executeSql(
+        "CREATE TABLE %s (card_token %s PRIMARY KEY, event_count bigint, amount_cents bigint, event_time %s)"
+            .formatted(table, isSqlite ? "text" : "uuid", isSqlite ? "text" : "timestamptz"));
+    int shardCount = database.urls().size();
+    int loaderCount = isSqlite ? 1 : POSTGRES_LOADER_COUNT;
+    IntStream.range(0, shardCount * loaderCount)
+        .parallel()
+        .forEach(
+            index -> {
+              int shard = index / loaderCount;
+              VnodeRange vnodes = new VnodeRange(0, vnodeCount).getPart(shard, shardCount);
+              loadKeys(generator, shard, vnodes.getPart(index % loaderCount, loaderCount));
+            });
+    database.executeSql(isSqlite ? "PRAGMA journal_mode = WAL" : "VACUUM ANALYZE " + table);
+  }
+
+  private void loadKeys(RowGenerator generator, int shard, VnodeRange vnodes) {
+    SinkDatabase shardDatabase =
+        new SinkDatabase(
+            List.of(database.urls().get(shard)), database.user(), database.passwordVariable());
+    try {
+      new FeatureTable(shardDatabase, table, mode, generator).loadKeys(vnodes);
+    } catch (SQLException e) {
+      throw new CommandException(
+          "cannot insert the keys of vnodes " + vnodes + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Compares the table with the first {@code expectedRowCounts} rows of each vnode. */
+  public CheckResult checkOutput(RowGenerator generator, long[] expectedRowCounts)
+      throws SQLException {
+    if (mode != WriteMode.APPEND) {
+      return new FeatureTable(database, table, mode, generator)
+          .checkKeys(new VnodeRange(0, expectedRowCounts.length), expectedRowCounts);
+    }
+    return type == Type.DIGEST
         ? DigestChecker.checkTable(database, table, generator, expectedRowCounts)
         : TableChecker.checkTable(
             database, table, database.getInsertionOrder(), generator, expectedRowCounts);

@@ -63,7 +63,7 @@ public final class CheckpointHistory {
     return latencies;
   }
 
-  /** Returns the latencies of each phase in which a barrier was due. */
+  /** Returns the latencies of each phase in which a barrier was due before {@code endMillis}. */
   public Map<Phase, Latencies.Summary> summarizePhases(
       NavigableMap<Phase, Long> phaseStartMillis, long endMillis, Duration interval) {
     Map<Phase, Latencies.Summary> summaries = new EnumMap<>(Phase.class);
@@ -71,7 +71,10 @@ public final class CheckpointHistory {
         (phase, fromMillis) -> {
           Map.Entry<Phase, Long> next = phaseStartMillis.higherEntry(phase);
           Latencies latencies =
-              computeLatencies(fromMillis, next == null ? endMillis : next.getValue(), interval);
+              computeLatencies(
+                  fromMillis,
+                  next == null ? endMillis : Math.min(endMillis, next.getValue()),
+                  interval);
           if (!latencies.isEmpty()) {
             summaries.put(phase, latencies.computeSummary());
           }

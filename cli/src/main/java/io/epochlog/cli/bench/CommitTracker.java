@@ -19,6 +19,7 @@ public final class CommitTracker {
   private long totalRowCount;
   private long rowCountBeforeCatchUp;
   private long catchUpRowCount;
+  private OptionalLong finalRowCount = OptionalLong.empty();
   private boolean measuringFreshness;
   private OptionalLong caughtUpMillis = OptionalLong.empty();
 
@@ -45,7 +46,11 @@ public final class CommitTracker {
       rowCounts[vnode] = committedRowCounts[vnode];
       maxAgeMillis = Math.max(maxAgeMillis, getAgeMillis(timeMillis, vnode, rowCounts[vnode]));
     }
-    if (caughtUpMillis.isEmpty() && maxAgeMillis <= CAUGHT_UP_AGE.toMillis()) {
+    boolean isCaughtUp =
+        finalRowCount.isPresent()
+            ? totalRowCount >= finalRowCount.getAsLong()
+            : maxAgeMillis <= CAUGHT_UP_AGE.toMillis();
+    if (caughtUpMillis.isEmpty() && isCaughtUp) {
       caughtUpMillis = OptionalLong.of(timeMillis);
       catchUpRowCount = totalRowCount - rowCountBeforeCatchUp;
     }
@@ -66,13 +71,18 @@ public final class CommitTracker {
     return totalRowCount;
   }
 
+  /** Makes the catch-up last until all {@code rowCount} rows of a paused source are committed. */
+  public synchronized void setFinalRowCount(long rowCount) {
+    finalRowCount = OptionalLong.of(rowCount);
+  }
+
   /** Forgets that the sink has been at the head. */
   public synchronized void startCatchUp() {
     rowCountBeforeCatchUp = totalRowCount;
     caughtUpMillis = OptionalLong.empty();
   }
 
-  /** Returns when, after {@link #startCatchUp}, every vnode was first within 2 s of the head. */
+  /** Returns when, after {@link #startCatchUp}, the sink first reached the head. */
   public synchronized OptionalLong getCaughtUpMillis() {
     return caughtUpMillis;
   }

@@ -3,12 +3,14 @@ package io.epochlog.cli.bench;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.connector.generator.KeyDistribution;
 import io.epochlog.connector.generator.RowShape;
+import io.epochlog.connector.sql.WriteMode;
 import io.epochlog.core.text.Quantities;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -50,14 +52,30 @@ public final class LoadOptions {
       description = "Evict the stored log from the page cache before the catch-up (Linux).")
   public boolean dropPageCache;
 
+  @Option(
+      names = "--pause-source",
+      description = "Pause the source as the outage ends; the catch-up lasts until the last row.")
+  public boolean pauseSource;
+
+  @Option(names = "--restart-readers", description = "Restart all readers as the outage ends.")
+  public boolean restartReaders;
+
+  @Option(
+      names = "--mode",
+      paramLabel = "NAME",
+      description = "append (default), or increment or upsert into a table that holds every key.")
+  public WriteMode mode = WriteMode.APPEND;
+
   @Option(names = "--seed", paramLabel = "N", description = "Selects the rows (default: random).")
   public long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
   @Option(
       names = "--shape",
       paramLabel = "NAME",
-      description = "card_event (default), tiny, features_1k, json_event, incompressible or wide.")
-  RowShape shape = RowShape.CARD_EVENT;
+      description =
+          "card_event (default), feature (for the keyed modes), tiny, features_1k, json_event,"
+              + " incompressible or wide.")
+  @Nullable RowShape shape;
 
   @Option(
       names = "--row-bytes",
@@ -68,8 +86,14 @@ public final class LoadOptions {
   @Option(
       names = "--distribution",
       paramLabel = "NAME",
-      description = "How keys are drawn: zipf (default), hot_key or uniform.")
+      description = "How keys are drawn: zipf (default), hot_key, uniform or unique.")
   KeyDistribution distribution = KeyDistribution.ZIPF;
+
+  @Option(
+      names = "--key-count",
+      paramLabel = "N",
+      description = "Distinct keys (default: 10000000).")
+  @Nullable String keyCount;
 
   @Option(names = "--vnodes", paramLabel = "N", description = "Virtual nodes (default: 4096).")
   public int vnodeCount = 4096;
@@ -93,6 +117,11 @@ public final class LoadOptions {
     return outage.isPositive();
   }
 
+  /** Returns whether the sink keeps one row for each key. */
+  public boolean isKeyed() {
+    return mode != WriteMode.APPEND;
+  }
+
   /** Throws {@link CommandException} if the flags do not describe a run. */
   public void validateOptions() {
     if (isPaced()) {
@@ -107,6 +136,12 @@ public final class LoadOptions {
     if (duration.compareTo(MIN_DURATION) < 0) {
       throw new CommandException("--duration: expected at least 2s, to span two checkpoints");
     }
+    if ((pauseSource || restartReaders) && !hasOutage()) {
+      throw new CommandException("--pause-source and --restart-readers need an --outage");
+    }
+    if (isKeyed() && getShape() != RowShape.FEATURE) {
+      throw new CommandException("--mode increment and --mode upsert need --shape feature");
+    }
     if (dropPageCache && !(hasOutage() && PageCache.isSupported())) {
       throw new CommandException("--drop-page-cache needs an --outage, and Linux");
     }
@@ -117,7 +152,7 @@ public final class LoadOptions {
     Map<String, String> options = new LinkedHashMap<>();
     options.put("type", "generator");
     options.put("seed", Long.toString(seed));
-    options.put("shape", shape.name().toLowerCase(Locale.ROOT));
+    options.put("shape", getShape().name().toLowerCase(Locale.ROOT));
     options.put("distribution", distribution.name().toLowerCase(Locale.ROOT));
     options.put("start_time_ms", Long.toString(startTimeMillis));
     if (isPaced()) {
@@ -126,7 +161,14 @@ public final class LoadOptions {
     if (rowBytes != null) {
       options.put("row_bytes", rowBytes);
     }
+    if (keyCount != null) {
+      options.put("key_count", keyCount);
+    }
     return options;
+  }
+
+  private RowShape getShape() {
+    return Objects.requireNonNullElse(shape, isKeyed() ? RowShape.FEATURE : RowShape.CARD_EVENT);
   }
 
   private long parseRate() {

@@ -14,6 +14,13 @@ public record MeterReading(
     long savedRowCount,
     long committedRowCount,
     Map<String, Double> cpuSeconds) {
+  /** Reads the meters when the sink has committed every row of a paused source. */
+  public static MeterReading readAfterLastRow(CommitTracker commits, ProcessMeter meter) {
+    long nowMillis = System.currentTimeMillis();
+    long rowCount = commits.getRowCount();
+    return new MeterReading(nowMillis, nowMillis, rowCount, rowCount, meter.readCpuSeconds());
+  }
+
   /** Returns the window from this reading to {@code end}. */
   public BenchReport.Window measureWindowUntil(MeterReading end) {
     Map<String, Double> usedSeconds = new LinkedHashMap<>(end.cpuSeconds);

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -22,16 +23,29 @@ class BenchCommandTest {
   private final StringWriter output = new StringWriter();
   @TempDir private Path directory;
 
-  @Test
-  void verifiesRowsInPostgresAcrossOutage() throws IOException {
-    int exitCode;
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "--mode append",
+        "--mode increment --key-count 500000 --distribution hot_key --pause-source --restart-readers"
+      })
+  void verifiesRowsInPostgresAcrossOutage(String flags) throws IOException {
     try (PostgresServer postgres = PostgresServer.startNew()) {
-      exitCode =
-          runBench(
-              "--json --rate 500 --actors 4 --vnodes 16 --warm-up 2s --duration 2s --outage 3s"
-                  + " --coordinators 1 --blob-nodes 3 --workers 1 --sink-user postgres --sink "
-                  + postgres.getUrl());
+      assertVerifiedAcrossOutage(flags + " --sink-user postgres --sink " + postgres.getUrl());
     }
+  }
+
+  @Test
+  void verifiesUpsertedKeysInSqliteAcrossOutage() {
+    assertVerifiedAcrossOutage("--mode upsert --key-count 500000 --sink sqlite");
+  }
+
+  private void assertVerifiedAcrossOutage(String flags) {
+    int exitCode =
+        runBench(
+            "--json --rate 500 --actors 4 --vnodes 16 --warm-up 2s --duration 2s --outage 3s"
+                + " --coordinators 1 --blob-nodes 3 --workers 1 "
+                + flags);
 
     String lastLine = output.toString().lines().toList().getLast();
     assertThat(lastLine).as(output.toString()).startsWith("{");
@@ -55,6 +69,11 @@ class BenchCommandTest {
     "--rate fast, --rate: expected a positive number or max",
     "--rate max --outage 5s, --outage needs a numeric --rate",
     "--actors 5000, --actors: expected 1 to --vnodes (4096)",
+    "--mode increment, need --sink sqlite or --sink URL",
+    "--mode upsert --sink sqlite --shape tiny, need --shape feature",
+    "--pause-source, need an --outage",
+    "--key-count 5, key_count",
+    "--sink sqlite --sink-option combined=false, combined",
     "--sink mysql, --sink: expected digest or",
     "--row-bytes 100, requires shape incompressible or wide"
   })

@@ -1,0 +1,59 @@
+package io.epochlog.cli.bench;
+
+import io.epochlog.cli.common.CommandException;
+import io.epochlog.cli.verify.SinkDatabase;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags that select a benchmark's sink, as a picocli mixin. */
+public final class SinkOptions {
+  /** Lanes that share a SQLite file commit one after another; see journal/benchmark-method.md. */
+  private static final int DIGEST_SHARD_COUNT = 12;
+
+  @Option(
+      names = "--sink",
+      paramLabel = "digest|sqlite|URL",
+      description = "digest (default), sqlite, or a PostgreSQL JDBC URL; repeat a URL for shards.")
+  List<String> sinks = List.of();
+
+  @Option(names = "--sink-user", paramLabel = "NAME", description = "The PostgreSQL user.")
+  @Nullable String user;
+
+  @Option(
+      names = "--sink-password-env",
+      paramLabel = "NAME",
+      description = "The environment variable that holds the PostgreSQL password.")
+  @Nullable String passwordVariable;
+
+  /** Returns the sink of {@code load}, whose SQLite files go into {@code directory}. */
+  public BenchSink createSink(LoadOptions load, Path directory) throws SQLException {
+    if (sinks.isEmpty() || sinks.equals(List.of("digest"))) {
+      if (load.isKeyed()) {
+        throw new CommandException(
+            "--mode increment and --mode upsert need --sink sqlite or --sink URL");
+      }
+      Path[] files =
+          IntStream.range(0, Math.min(DIGEST_SHARD_COUNT, load.actorCount))
+              .mapToObj(shard -> directory.resolve("digests-" + shard + ".db"))
+              .toArray(Path[]::new);
+      return new BenchSink(BenchSink.Type.DIGEST, load.mode, SinkDatabase.createSqlite(files));
+    }
+    if (sinks.equals(List.of("sqlite"))) {
+      return new BenchSink(
+          BenchSink.Type.SQLITE,
+          load.mode,
+          SinkDatabase.createSqlite(directory.resolve("sink.db")));
+    }
+    if (!sinks.stream().allMatch(url -> url.startsWith("jdbc:postgresql:"))) {
+      throw new CommandException(
+          "--sink: expected digest or sqlite, or jdbc:postgresql://HOST:PORT/DATABASE");
+    }
+    SinkDatabase database = new SinkDatabase(sinks, user, passwordVariable);
+    database.executeSql("SELECT 1");
+    return new BenchSink(BenchSink.Type.POSTGRES, load.mode, database);
+  }
+}
