@@ -16,8 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -31,6 +31,12 @@ final class BarrierProducer {
   private static final long POLL_BYTES = 256 << 10;
   private static final long IDLE_MILLIS = 100;
 
+  /** Each hand-over of a permit waits for the scheduler, so a holder sends several polls. */
+  private static final int POLLS_PER_PERMIT = 16;
+
+  /** How long overdue rows may extend a transaction; far below transaction.timeout.ms. */
+  private static final long MAX_SEND_MILLIS = 10_000;
+
   /**
    * A worker runs its actors on a few threads. Without this limit, 400 producers that are behind
    * take the processors from the JIT compiler and from their own network threads.
@@ -41,13 +47,21 @@ final class BarrierProducer {
   private final int index;
   private final int[] partitions;
   private final KafkaProducer<byte[], byte[]> producer;
-  private final RowCodec codec = new RowCodec();
+  private final VnodeRange vnodes;
+  private final List<Integer> partitionsByVnode = new ArrayList<>();
+  private final long[] rowCounts;
 
   /** Connects, which takes long enough that it must precede the start time. */
   BarrierProducer(int index, Workload workload) {
     this.index = index;
     partitions =
         Workload.listOwnedItems(index, workload.producerCount(), workload.partitionCount());
+    vnodes = workload.getVnodes(partitions);
+    rowCounts = new long[vnodes.getSize()];
+    for (int partition : partitions) {
+      partitionsByVnode.addAll(
+          Collections.nCopies(workload.getVnodes(partition).getSize(), partition));
+    }
     Map<String, Object> settings = new HashMap<>(workload.producerSettings());
     settings.put("transactional.id", "producer-" + index);
     producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
@@ -58,61 +72,79 @@ final class BarrierProducer {
   void produceRows(
       Workload workload,
       GeneratorSource source,
-      Supplier<LoadState> state,
+      BooleanSupplier isDraining,
       Consumer<ClientEvent> events) {
-    VnodeRange vnodes = workload.getVnodes(partitions);
     SourceReader reader = source.createReader(createSplits(vnodes));
+    OfferSchedule schedule = source.getSchedule();
     RowBatch rows = new RowBatch(source.getGenerator().getSchema());
-    List<Integer> partitionsByVnode = new ArrayList<>();
-    for (int partition : partitions) {
-      partitionsByVnode.addAll(
-          Collections.nCopies(workload.getVnodes(partition).getSize(), partition));
-    }
-    long[] rowCounts = new long[vnodes.getSize()];
-    long sentCount = 0;
-    long dueCount = countDueRows(source.getSchedule(), vnodes);
+    RecordFormat format = workload.createRecordFormat(rows.getSchema(), vnodes);
+    long polledCount = 0;
     long barrier = 0;
     boolean last = false;
     while (!last) {
       long dueMillis = workload.getDueMillis(barrier + 1);
-      // Equal timestamps take the fewest bytes, and spare the producer a clock read per record.
-      Long timestamp = workload.getDueMillis(barrier);
+      RecordFormat.Sender sender = createSender(workload.getDueMillis(barrier));
+      // After a slow commit the barrier is already due. Committing again at once would spend the
+      // brokers' time on nearly empty transactions, so the rows that are due by now go first.
+      long dueCount = countDueRows(schedule, vnodes);
+      long overdueCount = schedule.isPaced() ? dueCount : 0;
+      long overdueDeadlineMillis = System.currentTimeMillis() + MAX_SEND_MILLIS;
       producer.beginTransaction();
-      do {
-        Duration timeout = Duration.ofMillis(dueMillis - System.currentTimeMillis());
-        if (Uninterruptibles.tryAcquireUninterruptibly(SEND_PERMITS, timeout)) {
-          rows.clear();
-          reader.pollRows(rows, POLL_ROW_COUNT, POLL_BYTES);
-          codec.encodeRows(rows);
-          for (int row = 0; row < rows.getRowCount(); row++) {
-            int vnodeIndex = rows.getVnode(row) - vnodes.start();
-            rowCounts[vnodeIndex]++;
-            // send() copies the value, and commitTransaction() throws if any send has failed.
-            producer.send(
-                new ProducerRecord<>(
-                    Workload.TOPIC,
-                    partitionsByVnode.get(vnodeIndex),
-                    timestamp,
-                    null,
-                    codec.getRecord(row)));
+      while (true) {
+        long deadlineMillis = polledCount < overdueCount ? overdueDeadlineMillis : dueMillis;
+        long remainingMillis = deadlineMillis - System.currentTimeMillis();
+        if (remainingMillis <= 0) {
+          break;
+        }
+        if (polledCount >= dueCount) {
+          Polling.sleepFor(Duration.ofMillis(Math.min(remainingMillis, IDLE_MILLIS)));
+          dueCount = countDueRows(schedule, vnodes);
+        } else if (Uninterruptibles.tryAcquireUninterruptibly(
+            SEND_PERMITS, Duration.ofMillis(remainingMillis))) {
+          dueCount = countDueRows(schedule, vnodes);
+          for (int poll = 0;
+              poll < POLLS_PER_PERMIT
+                  && polledCount < dueCount
+                  && System.currentTimeMillis() < deadlineMillis;
+              poll++) {
+            polledCount += pollRows(reader, rows);
+            format.sendRows(rows, /* atBarrier= */ false, sender);
           }
           SEND_PERMITS.release();
-          sentCount += rows.getRowCount();
         }
-        if (sentCount >= dueCount) {
-          long remainingMillis = dueMillis - System.currentTimeMillis();
-          Polling.sleepFor(Duration.ofMillis(Math.clamp(remainingMillis, 0, IDLE_MILLIS)));
-          dueCount = countDueRows(source.getSchedule(), vnodes);
-        }
-      } while (System.currentTimeMillis() < dueMillis);
+      }
       barrier = workload.getLastDueBarrier(System.currentTimeMillis());
+      format.sendRows(rows, /* atBarrier= */ true, sender);
       producer.commitTransaction();
       long committedMillis = System.currentTimeMillis();
-      last = state.get() == LoadState.DRAINING;
+      last = isDraining.getAsBoolean();
       events.accept(
           new ClientEvent.Saved(
               index, barrier, committedMillis, vnodes.start(), rowCounts.clone(), last));
     }
+  }
+
+  /** Appends one poll to {@code rows}, and returns its row count. */
+  private int pollRows(SourceReader reader, RowBatch rows) {
+    int firstRow = rows.getRowCount();
+    reader.pollRows(rows, POLL_ROW_COUNT, POLL_BYTES);
+    for (int row = firstRow; row < rows.getRowCount(); row++) {
+      rowCounts[rows.getVnode(row) - vnodes.start()]++;
+    }
+    return rows.getRowCount() - firstRow;
+  }
+
+  /** Equal timestamps take the fewest bytes, and spare the producer a clock read per record. */
+  private RecordFormat.Sender createSender(Long timestamp) {
+    // send() copies the value, and commitTransaction() throws if any send has failed.
+    return (vnode, value) ->
+        producer.send(
+            new ProducerRecord<>(
+                Workload.TOPIC,
+                partitionsByVnode.get(vnode - vnodes.start()),
+                timestamp,
+                null,
+                value));
   }
 
   private static long countDueRows(OfferSchedule schedule, VnodeRange vnodes) {

@@ -1,6 +1,7 @@
 package io.epochlog.benchmarks.kafka;
 
 import java.io.Serializable;
+import java.util.Map;
 
 /** What a client process reports to the benchmark. */
 sealed interface ClientEvent extends Serializable {
@@ -17,8 +18,9 @@ sealed interface ClientEvent extends Serializable {
       int producer, long barrier, long timeMillis, int firstVnode, long[] rowCounts, boolean last)
       implements ClientEvent {}
 
-  /** A consumer has hashed {@code rowCounts} rows so far, by vnode from {@code firstVnode}. */
-  record Consumed(int firstVnode, long[] rowCounts) implements ClientEvent {}
+  /** A consumer has committed {@code rowCounts} rows so far, by vnode from {@code firstVnode}. */
+  record Consumed(int firstVnode, long[] rowCounts, Map<Integer, Long> nextOffsets)
+      implements ClientEvent {}
 
   /** A consumer's final digests, by vnode from {@code firstVnode}. */
   record Digests(int firstVnode, long[] rowCounts, long[] digests) implements ClientEvent {}

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.UncheckedIOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.slf4j.LoggerFactory;
@@ -19,6 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class ClientProcess {
   private final ObjectOutputStream output;
   private volatile LoadState state = LoadState.RUNNING;
+  private volatile boolean draining;
 
   private ClientProcess() throws IOException {
     output = new ObjectOutputStream(new BufferedOutputStream(System.out));
@@ -26,7 +29,8 @@ public final class ClientProcess {
   }
 
   /** Takes this process's index and the number of processes. It exits when its input ends. */
-  public static void main(String[] arguments) throws IOException, ClassNotFoundException {
+  public static void main(String[] arguments)
+      throws IOException, ClassNotFoundException, SQLException {
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) -> {
           LoggerFactory.getLogger(ClientProcess.class).error("{} failed", thread, failure);
@@ -35,7 +39,8 @@ public final class ClientProcess {
     new ClientProcess().runClients(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]));
   }
 
-  private void runClients(int index, int processCount) throws IOException, ClassNotFoundException {
+  private void runClients(int index, int processCount)
+      throws IOException, ClassNotFoundException, SQLException {
     ObjectInputStream input = new ObjectInputStream(System.in);
     Workload layout = (Workload) input.readObject();
     List<BarrierProducer> producers =
@@ -43,24 +48,32 @@ public final class ClientProcess {
             .parallel()
             .mapToObj(producer -> new BarrierProducer(producer, layout))
             .toList();
-    List<DigestConsumer> consumers =
-        Arrays.stream(Workload.listOwnedItems(index, processCount, layout.consumerCount()))
-            .mapToObj(consumer -> new DigestConsumer(consumer, layout))
-            .toList();
+    Schema schema =
+        Workload.createSource(layout.generatorOptions(), layout.vnodeCount())
+            .getGenerator()
+            .getSchema();
+    List<PartitionConsumer> consumers = new ArrayList<>();
+    for (int consumer : Workload.listOwnedItems(index, processCount, layout.consumerCount())) {
+      consumers.add(new PartitionConsumer(consumer, layout, schema));
+    }
     sendEvent(new ClientEvent.Ready());
     Workload workload = (Workload) input.readObject();
     GeneratorSource source =
         Workload.createSource(workload.generatorOptions(), workload.vnodeCount());
-    Schema schema = source.getGenerator().getSchema();
     for (BarrierProducer producer : producers) {
-      new Thread(() -> producer.produceRows(workload, source, () -> state, this::sendEvent))
+      new Thread(() -> producer.produceRows(workload, source, () -> draining, this::sendEvent))
           .start();
     }
-    for (DigestConsumer consumer : consumers) {
-      new Thread(() -> consumer.consumeRows(schema, () -> state, this::sendEvent)).start();
+    for (PartitionConsumer consumer : consumers) {
+      new Thread(() -> consumer.consumeRows(() -> state, this::sendEvent)).start();
     }
     while (true) {
-      state = (LoadState) input.readObject();
+      LoadState next = (LoadState) input.readObject();
+      if (next == LoadState.DRAINING) {
+        draining = true;
+      } else {
+        state = next;
+      }
     }
   }
 

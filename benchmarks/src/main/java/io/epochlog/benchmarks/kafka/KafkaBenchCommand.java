@@ -2,15 +2,20 @@ package io.epochlog.benchmarks.kafka;
 
 import io.epochlog.cli.Main;
 import io.epochlog.cli.bench.BenchReport;
+import io.epochlog.cli.bench.BenchSink;
 import io.epochlog.cli.bench.LoadOptions;
+import io.epochlog.cli.bench.SinkOptions;
 import io.epochlog.cli.common.BaseCommand;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.Formats;
 import io.epochlog.cli.common.Polling;
+import io.epochlog.cli.verify.TemporaryCluster;
+import io.epochlog.connector.generator.RowGenerator;
 import io.epochlog.testing.KafkaCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +29,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -40,7 +46,8 @@ public final class KafkaBenchCommand extends BaseCommand implements Callable<Int
   private static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(3);
 
   @Mixin private final LoadOptions load = new LoadOptions();
-  @Mixin private final KafkaOptions kafka = new KafkaOptions();
+  @Mixin private final KafkaOptions kafka = new KafkaOptions(load);
+  @Mixin private final SinkOptions sinkOptions = new SinkOptions();
 
   @Option(
       names = {"-h", "--help"},
@@ -48,23 +55,37 @@ public final class KafkaBenchCommand extends BaseCommand implements Callable<Int
       description = "Show this help.")
   boolean helpRequested;
 
+  private @Nullable KeyedTables tables;
+
   /** Runs the benchmark and exits. */
   public static void main(String[] arguments) {
     Main.executeAndExit(new CommandLine(new KafkaBenchCommand()), arguments);
   }
 
   @Override
-  public Integer call() throws IOException, ExecutionException, InterruptedException {
+  public Integer call() throws IOException, SQLException, ExecutionException, InterruptedException {
     load.validateOptions();
     kafka.validateOptions(load.vnodeCount);
-    Workload.createSource(load.createGeneratorOptions(0), load.vnodeCount);
-    BenchReport report = runBenchmark();
+    RowGenerator generator =
+        Workload.createSource(load.createGeneratorOptions(0), load.vnodeCount).getGenerator();
+    BenchReport report;
+    try (TemporaryCluster temporary =
+            new TemporaryCluster(load.parentDirectory, "kafka-bench-", this::printNotice);
+        BenchSink sink = sinkOptions.createSink(load, temporary.getDirectory())) {
+      kafka.validateSink(sink);
+      if (load.isKeyed()) {
+        printNotice("Inserting the keys into " + sink.table());
+        tables = KeyedTables.createTables(sink, generator, load.vnodeCount);
+      }
+      report = runBenchmark(sink);
+    }
     report.findGateDiagnosis().ifPresent(this::printNotice);
     printText(load.json ? report.formatJson() + "\n" : report.formatText());
     return report.listFailures().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
-  private BenchReport runBenchmark() throws IOException, ExecutionException, InterruptedException {
+  private BenchReport runBenchmark(BenchSink sink)
+      throws IOException, SQLException, ExecutionException, InterruptedException {
     Path parent =
         Files.createDirectories(
             Objects.requireNonNullElse(
@@ -88,7 +109,7 @@ public final class KafkaBenchCommand extends BaseCommand implements Callable<Int
         Workload workload =
             createWorkload(servers, System.currentTimeMillis() + START_DELAY.toMillis());
         return new KafkaRun(load, workload, cluster, admin, clients, this::printNotice)
-            .runBenchmark();
+            .runBenchmark(sink);
       } finally {
         admin.close(Duration.ZERO);
       }
@@ -137,9 +158,11 @@ public final class KafkaBenchCommand extends BaseCommand implements Callable<Int
         load.createGeneratorOptions(startMillis),
         load.vnodeCount,
         kafka.getPartitionCount(),
-        kafka.producerCount,
+        kafka.getProducerCount(),
         kafka.getConsumerCount(),
         kafka.createProducerSettings(servers),
-        kafka.createConsumerSettings(servers));
+        kafka.createConsumerSettings(servers),
+        kafka.recordType,
+        tables);
   }
 }

@@ -1,5 +1,7 @@
 package io.epochlog.benchmarks.kafka;
 
+import io.epochlog.cli.bench.BenchSink;
+import io.epochlog.cli.bench.LoadOptions;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.core.text.Quantities;
 import java.time.Duration;
@@ -8,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +23,13 @@ final class KafkaOptions {
 
   private static final int MAX_MESSAGE_BYTES = 32 << 20;
   private static final int DEFAULT_CONSUMER_COUNT = 6;
+  private static final int DEFAULT_PRODUCER_COUNT = 12;
+
+  /** The default max_connections of the PostgreSQL sink. */
+  private static final int KEYED_PRODUCER_COUNT = 16;
+
+  /** About a million feature rows. A larger poll combines more rows into each change. */
+  private static final int KEYED_FETCH_BYTES = 32 << 20;
 
   /** The throughput collector has the cheapest barriers, and little survives a collection here. */
   private static final List<String> JVM_OPTIONS =
@@ -42,20 +52,32 @@ final class KafkaOptions {
   @Option(
       names = "--producers",
       paramLabel = "N",
-      description = "Transactional producers, which the actors share (default: 12).")
-  int producerCount = 12;
+      description = "Transactional producers, which the actors share (default: 12; keyed: 16).")
+  @Nullable Integer producerCount;
 
   @Option(names = "--partitions", paramLabel = "N", description = "Default: one per producer.")
   @Nullable Integer partitionCount;
 
-  @Option(names = "--consumers", paramLabel = "N", description = "Default: 6.")
+  @Option(
+      names = "--consumers",
+      paramLabel = "N",
+      description = "Default: 6; keyed: one per partition.")
   @Nullable Integer consumerCount;
 
   @Option(names = "--workers", paramLabel = "N", description = "Client processes (default: 1).")
   int processCount = 1;
 
-  @Option(names = "--compression", paramLabel = "NAME", description = "lz4 (default), zstd, none.")
-  Compression compression = Compression.LZ4;
+  @Option(
+      names = "--compression",
+      paramLabel = "NAME",
+      description = "lz4 (default for rows), none (default for blocks) or zstd.")
+  @Nullable Compression compression;
+
+  @Option(
+      names = "--records",
+      paramLabel = "NAME",
+      description = "rows (default), or blocks: each record is one of epochlog's column blocks.")
+  RecordFormat.Type recordType = RecordFormat.Type.ROWS;
 
   @Option(names = "--fsync", description = "Flush every append before it is acknowledged.")
   boolean fsync;
@@ -96,14 +118,27 @@ final class KafkaOptions {
   @Option(names = "--plaintext", description = "Accepted as in bench: Kafka never uses TLS here.")
   boolean plaintext;
 
+  private final LoadOptions load;
+
+  KafkaOptions(LoadOptions load) {
+    this.load = load;
+  }
+
+  int getProducerCount() {
+    return Objects.requireNonNullElse(
+        producerCount, load.isKeyed() ? KEYED_PRODUCER_COUNT : DEFAULT_PRODUCER_COUNT);
+  }
+
   int getPartitionCount() {
-    return partitionCount == null ? producerCount : partitionCount;
+    return partitionCount == null ? getProducerCount() : partitionCount;
   }
 
   int getConsumerCount() {
-    return consumerCount == null
-        ? Math.min(DEFAULT_CONSUMER_COUNT, getPartitionCount())
-        : consumerCount;
+    return Objects.requireNonNullElse(
+        consumerCount,
+        load.isKeyed()
+            ? getPartitionCount()
+            : Math.min(DEFAULT_CONSUMER_COUNT, getPartitionCount()));
   }
 
   List<String> getBrokerJvmOptions() {
@@ -111,7 +146,8 @@ final class KafkaOptions {
   }
 
   List<String> getClientJvmOptions() {
-    return createJvmOptions(Math.max(BROKER_HEAP_MIB, CLIENT_HEAP_MIB / processCount));
+    int totalMib = load.isKeyed() ? 2 * CLIENT_HEAP_MIB : CLIENT_HEAP_MIB;
+    return createJvmOptions(Math.max(BROKER_HEAP_MIB, totalMib / processCount));
   }
 
   /** Returns the quota of each broker, in bytes per second. */
@@ -121,13 +157,29 @@ final class KafkaOptions {
   }
 
   void validateOptions(int vnodeCount) {
-    checkRange("--producers", producerCount, vnodeCount);
+    checkRange("--producers", getProducerCount(), vnodeCount);
     checkRange("--partitions", getPartitionCount(), vnodeCount);
-    checkRange("--producers", producerCount, getPartitionCount());
+    checkRange("--producers", getProducerCount(), getPartitionCount());
     checkRange("--consumers", getConsumerCount(), getPartitionCount());
     checkRange("--workers", processCount, vnodeCount);
     parseSize("--batch-size", batchSize);
     findBrokerReadQuota();
+    if (recordType == RecordFormat.Type.BLOCKS && getPartitionCount() != getProducerCount()) {
+      throw new CommandException("--records blocks needs as many --partitions as --producers");
+    }
+  }
+
+  /** Throws unless every consumer can commit all its partitions to one shard of {@code sink}. */
+  void validateSink(BenchSink sink) {
+    if (!load.isKeyed() && sink.type() != BenchSink.Type.DIGEST) {
+      throw new CommandException("--sink: a database needs --mode increment or --mode upsert");
+    }
+    int shardCount = sink.database().urls().size();
+    if (load.isKeyed()
+        && (getConsumerCount() % shardCount != 0 || getPartitionCount() % shardCount != 0)) {
+      throw new CommandException(
+          "--consumers and --partitions: expected multiples of the shard count " + shardCount);
+    }
   }
 
   Map<String, String> createBrokerSettings(long freeDiskBytes) {
@@ -164,11 +216,17 @@ final class KafkaOptions {
     long batchBytes = parseSize("--batch-size", batchSize);
     Map<String, Object> settings = createClientSettings(servers);
     settings.put("acks", "all");
-    settings.put("compression.type", compression.name().toLowerCase(Locale.ROOT));
+    Compression defaultCompression =
+        recordType == RecordFormat.Type.BLOCKS ? Compression.NONE : Compression.LZ4;
+    settings.put(
+        "compression.type",
+        Objects.requireNonNullElse(compression, defaultCompression)
+            .name()
+            .toLowerCase(Locale.ROOT));
     settings.put("linger.ms", linger.toMillis());
     settings.put("batch.size", Math.toIntExact(batchBytes));
     settings.put("max.request.size", MAX_MESSAGE_BYTES);
-    long openBatchBytes = batchBytes * Math.ceilDiv(getPartitionCount(), producerCount);
+    long openBatchBytes = batchBytes * Math.ceilDiv(getPartitionCount(), getProducerCount());
     settings.put("buffer.memory", Math.max(MAX_MESSAGE_BYTES, 4 * openBatchBytes));
     settings.putAll(producerOverrides);
     return settings;
@@ -179,9 +237,9 @@ final class KafkaOptions {
     settings.put("client.id", CONSUMER_ID);
     settings.put("isolation.level", "read_committed");
     settings.put("auto.offset.reset", "none");
-    settings.put("max.poll.records", 2048);
-    settings.put("max.partition.fetch.bytes", 4 << 20);
-    settings.put("fetch.max.bytes", 8 << 20);
+    settings.put("max.poll.records", load.isKeyed() ? Integer.MAX_VALUE : 2048);
+    settings.put("max.partition.fetch.bytes", load.isKeyed() ? KEYED_FETCH_BYTES : 4 << 20);
+    settings.put("fetch.max.bytes", load.isKeyed() ? KEYED_FETCH_BYTES : 8 << 20);
     settings.putAll(consumerOverrides);
     return settings;
   }

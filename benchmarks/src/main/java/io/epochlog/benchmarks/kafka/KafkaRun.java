@@ -1,6 +1,7 @@
 package io.epochlog.benchmarks.kafka;
 
 import io.epochlog.cli.bench.BenchReport;
+import io.epochlog.cli.bench.BenchSink;
 import io.epochlog.cli.bench.CommitTracker;
 import io.epochlog.cli.bench.LoadOptions;
 import io.epochlog.cli.bench.MeterReading;
@@ -13,8 +14,10 @@ import io.epochlog.cli.verify.CheckResult;
 import io.epochlog.connector.generator.GeneratorSource;
 import io.epochlog.testing.KafkaCluster;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -72,7 +75,7 @@ final class KafkaRun {
     nextNoticeMillis = workload.startMillis() + PROGRESS_INTERVAL.toMillis();
   }
 
-  BenchReport runBenchmark() throws IOException {
+  BenchReport runBenchmark(BenchSink sink) throws IOException, SQLException {
     clients.setListener(progress::recordEvent);
     clients.sendToAll(workload);
     MeterReading start;
@@ -81,7 +84,7 @@ final class KafkaRun {
       // Deletions fall midway between barriers, where they delay a commit the least.
       long intervalMillis = Workload.BARRIER_INTERVAL.toMillis();
       executor.scheduleAtFixedRate(
-          () -> segments.deleteConsumedSegments(progress.getConsumedRowCounts()),
+          () -> segments.deleteConsumedSegments(progress.getConsumedOffsets()),
           workload.getDueMillis(1) + intervalMillis / 2 - System.currentTimeMillis(),
           intervalMillis,
           TimeUnit.MILLISECONDS);
@@ -89,18 +92,25 @@ final class KafkaRun {
       start = takeAlignedReading("warm-up");
       progress.setRecordingSaves(true);
       runPhases(start.timeMillis());
-      end = takeAlignedReading("last epoch");
-      waitUntil("drain", () -> progress.getCheckpointDueMillis() >= end.timeMillis());
+      if (load.pauseSource) {
+        end = MeterReading.readAfterLastRow(commits, meter);
+      } else {
+        end = takeAlignedReading("last epoch");
+        waitForCheckpointAfter(end.timeMillis());
+      }
       progress.setRecordingSaves(false);
     }
     clients.sendToAll(LoadState.DRAINING);
     waitUntil("drain", progress::isDrained);
     clients.sendToAll(LoadState.FINISHED);
-    waitUntil("drain", progress::hasAllDigests);
+    waitUntil("drain", () -> load.isKeyed() || progress.hasAllDigests());
     notices.accept(
         "Checking %s rows against the regenerated input"
             .formatted(Formats.formatCount(commits.getRowCount())));
-    CheckResult check = progress.checkDigests(source.getGenerator());
+    CheckResult check =
+        load.isKeyed()
+            ? sink.checkOutput(source.getGenerator(), progress.getSavedRowCounts())
+            : progress.checkDigests(source.getGenerator());
     return new BenchReport(
         load.seed,
         check.problems(),
@@ -128,6 +138,13 @@ final class KafkaRun {
     long outageMillis = System.currentTimeMillis();
     phaseStartMillis.put(Phase.OUTAGE, outageMillis);
     waitUntilTime("outage", outageMillis + load.outage.toMillis());
+    if (load.pauseSource) {
+      waitForCheckpointAfter(System.currentTimeMillis());
+      progress.setRecordingSaves(false);
+      clients.sendToAll(LoadState.DRAINING);
+      waitUntil("pause", progress::haveProducersStopped);
+      commits.setFinalRowCount(Arrays.stream(progress.getSavedRowCounts()).sum());
+    }
     if (load.dropPageCache) {
       segments.evictFromPageCache();
     }
@@ -135,7 +152,7 @@ final class KafkaRun {
     long returnMillis = System.currentTimeMillis();
     phaseStartMillis.put(Phase.CATCH_UP, returnMillis);
     commits.startCatchUp();
-    clients.sendToAll(LoadState.RUNNING);
+    clients.sendToAll(load.restartReaders ? LoadState.RESTARTED : LoadState.RUNNING);
     notices.accept(
         "The outage lasted %d ms and left %s rows"
             .formatted(returnMillis - outageMillis, Formats.formatCount(backlogRowCount)));
@@ -154,6 +171,10 @@ final class KafkaRun {
             commits.getRowCount() >= progress.getCheckpointRowCount()
                 || System.currentTimeMillis() > deadlineMillis);
     return progress.takeReading(meter);
+  }
+
+  private void waitForCheckpointAfter(long timeMillis) throws IOException {
+    waitUntil("drain", () -> progress.getCheckpointDueMillis() >= timeMillis);
   }
 
   private void waitUntilTime(String activity, long endMillis) throws IOException {

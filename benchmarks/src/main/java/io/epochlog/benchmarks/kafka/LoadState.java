@@ -5,7 +5,9 @@ enum LoadState {
   RUNNING,
   /** Consumers do not poll. */
   OUTAGE,
-  /** Producers stop at their next barrier. */
+  /** New consumers go on from the committed offsets. */
+  RESTARTED,
+  /** Producers stop at their next barrier, and consumers keep their state. */
   DRAINING,
   /** Consumers report their digests and stop. */
   FINISHED

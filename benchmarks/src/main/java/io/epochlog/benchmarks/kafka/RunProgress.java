@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -37,6 +38,7 @@ final class RunProgress {
   private final long[] savedRowCounts;
   private final long[] consumedRowCounts;
   private final Map<Integer, VnodeDigest> digests = new TreeMap<>();
+  private final Map<Integer, Long> consumedOffsets = new HashMap<>();
   private long completedBarrier;
   private int stoppedProducerCount;
   private boolean recordingSaves;
@@ -64,7 +66,11 @@ final class RunProgress {
           completeCheckpoint();
         }
       }
-      case ClientEvent.Consumed(int firstVnode, long[] rowCounts) -> {
+      case ClientEvent.Consumed(
+              int firstVnode,
+              long[] rowCounts,
+              Map<Integer, Long> nextOffsets) -> {
+        consumedOffsets.putAll(nextOffsets);
         copyCounts(rowCounts, consumedRowCounts, firstVnode);
         commits.recordCommits(System.currentTimeMillis(), consumedRowCounts);
       }
@@ -124,13 +130,21 @@ final class RunProgress {
         meter.readCpuSeconds());
   }
 
-  synchronized long[] getConsumedRowCounts() {
-    return consumedRowCounts.clone();
+  synchronized Map<Integer, Long> getConsumedOffsets() {
+    return Map.copyOf(consumedOffsets);
+  }
+
+  /** Returns the rows of all returned commits, by vnode. */
+  synchronized long[] getSavedRowCounts() {
+    return savedRowCounts.clone();
+  }
+
+  synchronized boolean haveProducersStopped() {
+    return stoppedProducerCount == workload.producerCount();
   }
 
   synchronized boolean isDrained() {
-    return stoppedProducerCount == workload.producerCount()
-        && commits.getRowCount() >= Arrays.stream(savedRowCounts).sum();
+    return haveProducersStopped() && commits.getRowCount() >= Arrays.stream(savedRowCounts).sum();
   }
 
   synchronized boolean hasAllDigests() {

@@ -1,14 +1,12 @@
 package io.epochlog.benchmarks.kafka;
 
 import io.epochlog.cli.bench.PageCache;
-import io.epochlog.core.id.VnodeRange;
 import io.epochlog.testing.KafkaCluster;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,17 +37,15 @@ final class TopicSegments {
   }
 
   /** Sends a request only for partitions in which a whole segment has been consumed. */
-  synchronized void deleteConsumedSegments(long[] consumedRowCounts) {
+  synchronized void deleteConsumedSegments(Map<Integer, Long> consumedOffsets) {
     recordSizes();
     Map<TopicPartition, RecordsToDelete> deletions = new HashMap<>();
     for (int partition = 0; partition < startOffsets.length; partition++) {
-      VnodeRange vnodes = workload.getVnodes(partition);
-      // Transaction markers take offsets too, so this is at most the consumer's position.
-      long consumedCount = Arrays.stream(consumedRowCounts, vnodes.start(), vnodes.end()).sum();
+      long consumedOffset = consumedOffsets.getOrDefault(partition, 0L);
       long startOffset =
           listSegments(0, partition).stream()
               .mapToLong(file -> Long.parseLong(file.getName().replace(SUFFIX, "")))
-              .filter(baseOffset -> baseOffset <= consumedCount)
+              .filter(baseOffset -> baseOffset <= consumedOffset)
               .max()
               .orElse(0);
       if (startOffset > startOffsets[partition]) {

@@ -18,7 +18,7 @@ class RunProgressTest {
     OfferSchedule schedule = Workload.createSource(OPTIONS, 2).getSchedule();
     RunProgress progress =
         new RunProgress(
-            new Workload(0, OPTIONS, 2, 2, 2, 1, Map.of(), Map.of()),
+            new Workload(0, OPTIONS, 2, 2, 2, 1, Map.of(), Map.of(), RecordFormat.Type.ROWS, null),
             schedule,
             new CommitTracker(schedule, 2));
 
