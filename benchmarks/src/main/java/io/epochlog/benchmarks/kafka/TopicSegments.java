@@ -19,7 +19,6 @@ final class TopicSegments {
   private static final String SUFFIX = ".log";
 
   private final KafkaCluster cluster;
-  private final Workload workload;
   private final Admin admin;
   private final long[] startOffsets;
 
@@ -28,7 +27,6 @@ final class TopicSegments {
 
   TopicSegments(KafkaCluster cluster, Workload workload, Admin admin) {
     this.cluster = cluster;
-    this.workload = workload;
     this.admin = admin;
     startOffsets = new long[workload.partitionCount()];
     for (int broker = 0; broker < KafkaOptions.BROKER_COUNT; broker++) {
