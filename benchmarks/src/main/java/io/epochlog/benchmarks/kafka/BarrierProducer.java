@@ -31,8 +31,11 @@ final class BarrierProducer {
   private static final long POLL_BYTES = 256 << 10;
   private static final long IDLE_MILLIS = 100;
 
-  /** Each hand-over of a permit waits for the scheduler, so a holder sends several polls. */
-  private static final int POLLS_PER_PERMIT = 16;
+  /**
+   * A producer sends its share of these rows for each permit. Permits are granted round-robin, so
+   * equal amounts would starve the producers of hot vnodes whenever all are behind.
+   */
+  private static final int ROWS_PER_ROUND = 2_000_000;
 
   /** How long overdue rows may extend a transaction; far below transaction.timeout.ms. */
   private static final long MAX_SEND_MILLIS = 10_000;
@@ -78,6 +81,9 @@ final class BarrierProducer {
     OfferSchedule schedule = source.getSchedule();
     RowBatch rows = new RowBatch(source.getGenerator().getSchema());
     RecordFormat format = workload.createRecordFormat(rows.getSchema(), vnodes);
+    double share =
+        IntStream.range(vnodes.start(), vnodes.end()).mapToDouble(schedule::getShare).sum();
+    long rowsPerPermit = Math.max(POLL_ROW_COUNT, Math.round(share * ROWS_PER_ROUND));
     long polledCount = 0;
     long barrier = 0;
     boolean last = false;
@@ -102,11 +108,8 @@ final class BarrierProducer {
         } else if (Uninterruptibles.tryAcquireUninterruptibly(
             SEND_PERMITS, Duration.ofMillis(remainingMillis))) {
           dueCount = countDueRows(schedule, vnodes);
-          for (int poll = 0;
-              poll < POLLS_PER_PERMIT
-                  && polledCount < dueCount
-                  && System.currentTimeMillis() < deadlineMillis;
-              poll++) {
+          long endCount = Math.min(dueCount, polledCount + rowsPerPermit);
+          while (polledCount < endCount && System.currentTimeMillis() < deadlineMillis) {
             polledCount += pollRows(reader, rows);
             format.sendRows(rows, /* atBarrier= */ false, sender);
           }

@@ -45,7 +45,7 @@ class KafkaBenchCommandTest {
     Splitter.on(' ')
         .split(
             "--json --rate 2000 --producers 2 --vnodes 16 --key-count 500000 --distribution hot_key"
-                + " --warm-up 1s --duration 2s --outage 2s --jvm-option=-Xmx512m "
+                + " --actors 2 --warm-up 1s --duration 2s --outage 2s --jvm-option=-Xmx512m "
                 + flags)
         .forEach(command::add);
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
