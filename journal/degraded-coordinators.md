@@ -93,6 +93,14 @@ first checkpoint. Four changes followed, and were measured only together:
 
 After them, pinned, at a load average of 70 to 75: frozen 940 and **1,594** ms, killed 1,316 and 967 ms. With 200 jobs on three real workers: frozen 1,865, killed 1,823 ms.
 
+On the separate machines those changes gave 2,974 ms for the cut and 2,885 ms for a delay of 400 ms (before: 3,818), and showed two more faults:
+
+- **A false move.** A busy new leader answered its survey's probes late, and counted 22 of 118 workers. With 1,000 lightweight workers, at a load average of
+  270, the same happened three times in a minute. A busy leader now also counts the heartbeats that arrive.
+- **A leader beside 12 busy loops cost 4,749 ms.** It needed one uninterrupted wait, and its own clock left out its pauses. Waits now accumulate.
+
+The warm-up also got four times the vnodes, because a cold leader took 0.35 s from the last worker to its generation and a warm one 0.09 s. Its gain was not measured.
+
 ## The clean restart
 
 A departure is valid until the next boot joins, so any such join must have asked one of its holders. That gives the rule: it goes to exactly

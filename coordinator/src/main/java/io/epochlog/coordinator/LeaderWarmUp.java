@@ -36,7 +36,7 @@ import org.slf4j.helpers.NOPLogger;
 final class LeaderWarmUp {
   private static final String NAME = "warm-up";
   private static final String LOG_ID = new UUID(0, 1).toString();
-  private static final int VNODES_PER_WORKER = 16;
+  private static final int VNODES_PER_WORKER = 64;
   private static final int ROUND_COUNT = 16;
 
   /** Lets the leader's ticks act on one round of requests before the next. */

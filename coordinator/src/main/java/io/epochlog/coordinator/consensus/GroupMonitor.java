@@ -19,6 +19,7 @@ import io.epochlog.rpc.proto.ProbeLeaderRequest;
 import io.epochlog.rpc.proto.RaftMemberState;
 import io.epochlog.rpc.proto.RaftRequest;
 import io.epochlog.rpc.proto.RaftResponse;
+import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -158,6 +159,8 @@ public final class GroupMonitor {
     return (request, payload) -> {
       if (request.hasProbeLeader()) {
         recordProbe(request.getProbeLeader());
+      } else if (surveyNumber != 0) {
+        recordHeartbeat(request);
       }
       if (request.getProbeLeader().getSurvey()) {
         payload.release();
@@ -216,6 +219,21 @@ public final class GroupMonitor {
     return number == 0
         ? reply
         : new Reply(reply.response().toBuilder().setSurveyNumber(number).build(), reply.payload());
+  }
+
+  /** A busy leader answers a survey's probes too late, so it counts the heartbeats that arrive. */
+  private synchronized void recordHeartbeat(Request request) {
+    if (!ownReport.getLoopDelayed()
+        && ownReport.getCpuPercent() < LeadershipPolicy.BUSY_CPU_PERCENT) {
+      return;
+    }
+    ProbeLeaderRequest.Builder sender = ProbeLeaderRequest.newBuilder();
+    if (request.hasPollAssignments()) {
+      sender.setWorkerId(request.getPollAssignments().getWorker().getNodeId());
+    } else if (request.hasBlobHeartbeat()) {
+      sender.setBlobNodeId(request.getBlobHeartbeat().getNode().getNodeId());
+    }
+    reachedNodes.recordProbe(sampler.getActiveNanos(), sender.build());
   }
 
   private synchronized void recordProbe(ProbeLeaderRequest probe) {

@@ -32,7 +32,7 @@ final class LeadershipPolicy {
   /** Lets the followers measure their processors under load. */
   static final Duration DELAY_CONFIRMATION = Duration.ofSeconds(1);
 
-  private static final int BUSY_CPU_PERCENT = 15;
+  static final int BUSY_CPU_PERCENT = 15;
 
   /** After this time, a new leader's {@code cpu_percent} shows whether it is busy. */
   private static final Duration MIN_RECOVERY_DURATION = Duration.ofSeconds(5);
@@ -193,7 +193,7 @@ final class LeadershipPolicy {
   /** Returns a move if, at the end of a survey, a follower reaches nodes that have no leader. */
   static Optional<LeadershipMove> checkReach(MemberReport leader, List<MemberReport> survey) {
     return listSuccessors(survey)
-        .filter(follower -> !follower.getSearchingNodes().equals(NodeCounts.getDefaultInstance()))
+        .filter(follower -> needsSurvey(follower, survey))
         .sorted(Comparator.comparingDouble(follower -> -computeCoverage(follower, survey)))
         .flatMap(
             follower ->

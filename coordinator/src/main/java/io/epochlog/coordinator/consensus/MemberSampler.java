@@ -2,15 +2,26 @@ package io.epochlog.coordinator.consensus;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.rpc.proto.DelaySummary;
 import io.epochlog.rpc.proto.MemberReport;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /** Measures a member's own disk, processor and outages. Guarded by its {@link GroupMonitor}. */
 final class MemberSampler {
   /** A sample that is later than this shows a pause of this process. */
   private static final long MAX_LATENESS_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** The running time includes more of a pause, or a starved leader would be slow to decide. */
+  private static final long MAX_RUNNING_GAP_NANOS = Duration.ofMillis(400).toNanos();
+
+  /** Waits for a processor accumulate while they take more than this share of the time. */
+  private static final int TOLERATED_WAIT_PERCENT = 30;
+
+  /** So low that one long pause is forgotten before the peers forget theirs. */
+  private static final long MAX_ACCUMULATED_WAIT_NANOS = Duration.ofMillis(480).toNanos();
 
   private static final long CPU_PROBE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long FIRST_BACKOFF_NANOS = Duration.ofSeconds(5).toNanos();
@@ -47,6 +58,8 @@ final class MemberSampler {
   private long lastSampleNanos;
   private long lastProcessNanos;
   private double cpuFraction;
+  private long countedWaitNanos;
+  private long accumulatedWaitNanos;
   private long lastLoopDelayNanos;
   private long runningNanos;
   private long activeNanos;
@@ -67,10 +80,19 @@ final class MemberSampler {
     long nowNanos = serverLoop.getNanoTime();
     long elapsedNanos =
         runningNanos == 0 ? 1 : Math.min(nowNanos, dueNanos + MAX_LATENESS_NANOS) - lastSampleNanos;
+    long gapNanos = runningNanos == 0 ? 1 : nowNanos - lastSampleNanos;
     lastSampleNanos = nowNanos;
-    runningNanos += elapsedNanos;
+    runningNanos += Math.min(gapNanos, MAX_RUNNING_GAP_NANOS);
     engine.sampleWriteNanos().ifPresent(nanos -> diskDelays.recordDelay(nowNanos, nanos));
     long waitNanos = loopTask.isDone() ? loopTask.join() : loopTaskWaitNanos.getAsLong();
+    accumulatedWaitNanos =
+        Math.max(
+            0,
+            accumulatedWaitNanos
+                + Math.max(0, waitNanos - countedWaitNanos)
+                - gapNanos * TOLERATED_WAIT_PERCENT / 100);
+    accumulatedWaitNanos = Math.min(accumulatedWaitNanos, MAX_ACCUMULATED_WAIT_NANOS);
+    countedWaitNanos = loopTask.isDone() ? 0 : Math.max(countedWaitNanos, waitNanos);
     if (cpuProbe.isDone()) {
       waitNanos = Math.max(waitNanos, cpuProbe.join());
       cpuProbe = CompletableFuture.completedFuture(0L);
@@ -136,11 +158,16 @@ final class MemberSampler {
   }
 
   void describeMember(MemberReport.Builder report) {
+    DelaySummary.Builder cpuDelay = cpuDelays.getSummary().toBuilder();
     long backoffNanos =
         FIRST_BACKOFF_NANOS << Math.clamp(outageCount - 1L, 0, MAX_BACKOFF_DOUBLING_COUNT);
     report
         .setDiskDelay(diskDelays.getSummary())
-        .setCpuDelay(cpuDelays.getSummary())
+        .setCpuDelay(
+            cpuDelay.setCurrentMs(
+                Math.max(
+                    cpuDelay.getCurrentMs(),
+                    (int) TimeUnit.NANOSECONDS.toMillis(accumulatedWaitNanos))))
         .setCpuPercent((int) (100 * cpuFraction))
         .setLoopDelayed(runningNanos - lastLoopDelayNanos < LOOP_DELAY_EXPIRY_NANOS)
         .setOutageCount(outageCount)

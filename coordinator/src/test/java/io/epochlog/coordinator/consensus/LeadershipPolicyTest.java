@@ -109,7 +109,7 @@ class LeadershipPolicyTest {
     MemberReport follower =
         createMember("c1", 0)
             .setReachedNodes(createCounts(followerWorkerCount, followerBlobNodeCount))
-            .setSearchingNodes(createCounts(1, 1))
+            .setSearchingNodes(createCounts(followerWorkerCount, followerBlobNodeCount))
             .build();
     return LeadershipPolicy.checkReach(leader, List.of(leader, follower))
         .map(LeadershipMove::getReason);
