@@ -85,7 +85,7 @@ final class Simulation {
             new PhasesNeedPlannedActors(world),
             new CheckpointsMatchSource(world),
             new CommitsMatchEngineCheckpoints(world),
-            new SavedRowsAreDurable(world),
+            new SavedRowsAreDurable(world, hasInfrastructureFaults || hasSmallDisks),
             new SinksSeeOnlySavedRows(world),
             new ChangesMatchTheirRows(world),
             output,

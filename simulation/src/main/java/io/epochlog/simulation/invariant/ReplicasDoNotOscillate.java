@@ -1,12 +1,12 @@
 package io.epochlog.simulation.invariant;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import io.epochlog.coordinator.proto.BlobNodeRecord;
 import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.ReplaceReplica;
-import io.epochlog.coordinator.state.BlobTable;
 import io.epochlog.fake.FakeNode;
 import io.epochlog.rpc.proto.RepairPriority;
 import io.epochlog.rpc.proto.RepairTask;
@@ -14,6 +14,7 @@ import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.simulation.model.World;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /** Without faults of blob nodes, no replica moves back to a node that it has left. */
@@ -32,7 +33,7 @@ public final class ReplicasDoNotOscillate extends Invariant {
       return;
     }
     ReplaceReplica move = command.getReplaceReplica();
-    if (movedBlobIds.remove(move.getBlobId()) && hasFullSpread(move.getBlobId())) {
+    if (movedBlobIds.remove(move.getBlobId()) && !raisesSpread(move)) {
       require(
           !formerNodeIds.containsEntry(move.getBlobId(), move.getNewNodeId()),
           "blob %d moved from %s back to %s",
@@ -44,15 +45,21 @@ public final class ReplicasDoNotOscillate extends Invariant {
   }
 
   /** A move that restores a blob's spread is not the balancer's. */
-  private boolean hasFullSpread(long blobId) {
-    BlobRecord blob = world.getMetadata().getBlobs().findBlob(blobId);
-    return blob != null
-        && world.getMetadata().getBlobNodes().values().stream()
-                .filter(node -> blob.getNodeIdsList().contains(node.getNode().getNodeId()))
-                .map(BlobNodeRecord::getFailureDomain)
-                .distinct()
-                .count()
-            == BlobTable.REPLICA_COUNT;
+  private boolean raisesSpread(ReplaceReplica move) {
+    BlobRecord blob = world.getMetadata().getBlobs().findBlob(move.getBlobId());
+    List<String> nodeIds = blob == null ? List.of() : blob.getNodeIdsList();
+    return countDomains(
+            Lists.transform(
+                nodeIds, id -> id.equals(move.getOldNodeId()) ? move.getNewNodeId() : id))
+        > countDomains(nodeIds);
+  }
+
+  private long countDomains(List<String> nodeIds) {
+    return world.getMetadata().getBlobNodes().values().stream()
+        .filter(node -> nodeIds.contains(node.getNode().getNodeId()))
+        .map(BlobNodeRecord::getFailureDomain)
+        .distinct()
+        .count();
   }
 
   @Override

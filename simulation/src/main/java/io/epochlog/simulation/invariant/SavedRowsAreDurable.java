@@ -11,11 +11,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 
-/** A checkpoint completes only after its bytes were synced on three nodes in two domains. */
+/** A checkpoint completes only after its bytes were synced on three nodes in enough domains. */
 public final class SavedRowsAreDurable extends Invariant {
-  /** Creates the invariant. */
-  public SavedRowsAreDurable(World world) {
+  private final int minDomainCount;
+
+  /** Creates the invariant, which accepts two domains only if {@code mayLoseDomain}. */
+  public SavedRowsAreDurable(World world, boolean mayLoseDomain) {
     super(world);
+    minDomainCount = mayLoseDomain ? 2 : BlobTable.REPLICA_COUNT;
   }
 
   @Override
@@ -46,7 +49,7 @@ public final class SavedRowsAreDurable extends Invariant {
             .map(BlobNodeRecord::getFailureDomain)
             .toList();
     require(
-        domains.size() == BlobTable.REPLICA_COUNT && Set.copyOf(domains).size() > 1,
+        domains.size() == BlobTable.REPLICA_COUNT && Set.copyOf(domains).size() >= minDomainCount,
         "blob %d on %s: its %d committed bytes were synced only on nodes of the failure domains %s",
         blobId,
         blob.getNodeIdsList(),
