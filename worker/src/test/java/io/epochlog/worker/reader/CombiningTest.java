@@ -113,6 +113,17 @@ class CombiningTest extends LaneFixture {
   }
 
   @Test
+  void leavesTheReadMemoryToOtherSinksOnceItStopsReadingInAnOutage() {
+    options = options.withSizes(options.memory(), 1, 2, 1 << 20);
+    log.keyCount = 0;
+    sink.refusing = true;
+    startLane();
+    ingestForSeconds(20);
+
+    assertThat(worker.getLiveBufferBytes()).isZero();
+  }
+
+  @Test
   void deliversRefusedChangesAsRowsInOneFurtherRead() {
     log.blockBytes = 1 << 20;
     sink.refusing = true;

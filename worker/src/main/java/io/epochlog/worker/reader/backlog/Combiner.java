@@ -174,6 +174,11 @@ public final class Combiner {
 
   /** Starts the next step if its blocks have arrived, and the reads of later blocks. */
   public void resumeReading() {
+    if (!connected && full && isAtBoundary()) {
+      // A stream may hold the memory for large blocks, which other sinks need during the outage.
+      closeStream();
+      return;
+    }
     if (stream == null) {
       long lastEpoch = failedEpochs == null ? Long.MAX_VALUE : failedEpochs.first() - 1;
       StreamRange range =
