@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Added partitions and compaction, through the command line and into PostgreSQL. */
 class KafkaTopicChangesIT {
@@ -117,9 +119,11 @@ class KafkaTopicChangesIT {
   }
 
   /** The restore takes no commit from the lane of partition 1, so only the other lanes stop. */
-  @Test
-  void movedKeysEndAtTheirLastVersionAfterARestoreToBeforeTheGrowth() throws Exception {
-    String name = "restored";
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void movedKeysEndAtTheirLastVersionAfterARestoreToBeforeTheGrowth(boolean keepsConnections)
+      throws Exception {
+    String name = "restored_" + keepsConnections;
     try (KafkaTopic topic = new KafkaTopic(kafka, 2)) {
       cluster.runCommand("job", "submit", writeJob(name, topic, "", UPSERT));
       cluster.runCommand("job", "set", name, "--retention", "1h");
@@ -127,23 +131,39 @@ class KafkaTopicChangesIT {
       waitForJob(name, job -> job.getSavedRows() == KEY_COUNT);
       cluster.runCommand("sink", "wait", name, name);
       Path backup = postgres.createBackup();
+      postgres.executeSql(
+          "CREATE TABLE %1$s_rows AS TABLE %1$s; CREATE TABLE %1$s_progress AS TABLE epochlog_progress"
+              .formatted(name));
       topic.sendValues(0, formatRows(1));
       topic.addPartitions(3);
       cluster.runCommand("job", "update", writeJob(name, topic, ", partitions: 3", UPSERT));
       topic.sendValues(0, List.of(formatRow(KEY_COUNT, 2)));
       waitForJob(name, job -> job.getSinks(0).getCommittedRows() == 2 * KEY_COUNT + 1);
 
-      postgres.stopImmediately();
+      if (keepsConnections) {
+        postgres.executeSql(
+            """
+            DELETE FROM %1$s;
+            INSERT INTO %1$s TABLE %1$s_rows;
+            DELETE FROM epochlog_progress WHERE sink_id = '%2$s';
+            INSERT INTO epochlog_progress SELECT * FROM %1$s_progress WHERE sink_id = '%2$s'
+            """
+                .formatted(name, cluster.getAdmin().getJobStatus(name).getSinks(0).getSinkId()));
+      } else {
+        postgres.stopImmediately();
+      }
       topic.sendValues(1, formatRows(2));
       waitForJob(name, job -> job.getSavedRows() == 3 * KEY_COUNT + 1);
       waitForEpochs(name, 5);
-      postgres.restoreBackup(backup);
+      if (!keepsConnections) {
+        postgres.restoreBackup(backup);
+      }
       waitForJob(name, job -> job.getSinks(0).getLastError().contains("sink rewind"));
       waitForEpochs(name, 15);
       cluster.runCommand("sink", "rewind", name, name);
       cluster.runCommand("sink", "wait", name, name, "--timeout", "2m");
 
-      assertThat(queryLongs("SELECT count(*) FROM restored WHERE v = 2"))
+      assertThat(queryLongs("SELECT count(*) FROM " + name + " WHERE v = 2"))
           .containsExactly(KEY_COUNT + 1L);
     }
   }

@@ -102,7 +102,8 @@ public final class LogLocator {
                       Lists.transform(lanes, PlannedLane::vnodes),
                       new Epoch(poll.getAfterEpoch()),
                       Math.max(poll.getAfterEpoch(), lastReadableEpoch))
-                  .setLastReadableEpoch(lastReadableEpoch);
+                  .setLastReadableEpoch(lastReadableEpoch)
+                  .setMinSequenceSum(OrderBarriers.computeMinSequenceSum(log, state));
           lanes.forEach(
               lane ->
                   response.putGenerationsByFirstVnode(lane.vnodes().start(), lane.generation()));

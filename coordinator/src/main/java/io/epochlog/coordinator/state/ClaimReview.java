@@ -124,7 +124,7 @@ public final class ClaimReview {
   /** A rewind or a failover starts new lanes, and their polls end at the barrier instead. */
   private boolean mayOvertakeLostRows() {
     return claim.hasSequenceSum()
-        && OrderBarriers.isBehindPassedBarrier(log, sink, claim.getSequenceSum())
+        && claim.getSequenceSum() < OrderBarriers.computeMinSequenceSum(log, sink)
         && IntStream.range(vnodes.start(), vnodes.end())
             .noneMatch(vnode -> claims.isRewindRequested(vnode) || claims.hasFailedOver(vnode));
   }

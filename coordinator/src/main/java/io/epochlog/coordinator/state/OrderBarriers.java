@@ -42,20 +42,25 @@ public final class OrderBarriers {
   }
 
   /**
-   * Returns whether a store whose sequences sum to {@code sequenceSum} lacks rows before a retained
-   * barrier that the lanes of {@code sink} may have read past.
+   * Returns the sum of sequences below which a store lacks rows before a retained barrier that the
+   * lanes of {@code sink} may have read past, or 0 without such a barrier.
    */
-  static boolean isBehindPassedBarrier(LogState log, SinkState sink, long sequenceSum) {
-    if (!waitsAtBarriers(sink.getSpec())
-        || sink.getSpec().getShardCount() > 1
-        || sequenceSum >= sink.getTruncated().getTotalRows()) {
-      return false;
+  public static long computeMinSequenceSum(LogState log, SinkState sink) {
+    List<Long> barriers = log.getSpec().getOrderBarrierEpochsList();
+    if (barriers.isEmpty()
+        || !waitsAtBarriers(sink.getSpec())
+        || sink.getSpec().getShardCount() > 1) {
+      return 0;
     }
     long releasedEpoch = sink.getReleasedEpoch(log.getAllVnodes()).value();
     long truncatedEpoch = sink.getTruncatedEpoch(log.getAllVnodes()).value();
-    return log.getSpec().getOrderBarrierEpochsList().stream()
-        .filter(epoch -> epoch > releasedEpoch && epoch <= truncatedEpoch)
-        .anyMatch(epoch -> sequenceSum < countRowsThrough(log, new Epoch(epoch)));
+    long rowCount =
+        barriers.stream()
+            .filter(epoch -> epoch > releasedEpoch && epoch <= truncatedEpoch)
+            .mapToLong(epoch -> countRowsThrough(log, new Epoch(epoch)))
+            .max()
+            .orElse(0);
+    return Math.min(rowCount, sink.getTruncated().getTotalRows());
   }
 
   /** The result is too high if the history has evicted checkpoints after {@code epoch}. */

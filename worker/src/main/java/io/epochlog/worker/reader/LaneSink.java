@@ -52,6 +52,10 @@ final class LaneSink {
     recordedStore = lane.assignment().getStore();
   }
 
+  long getMinSequenceSum() {
+    return lane.log().getMinSequenceSum();
+  }
+
   SinkTimeouts getTimeouts() {
     return timeouts;
   }

@@ -162,10 +162,18 @@ final class SinkCaller {
   }
 
   CompletableFuture<?> commitRows(List<ProgressUpdate> updates) {
+    long minSequenceSum = sink.getMinSequenceSum();
     return runTransactionTask(
             "commit",
             () -> {
-              Objects.requireNonNull(connection).commitRows(updates);
+              SinkConnection opened = Objects.requireNonNull(connection);
+              // A restore can keep the connection, and take no commit from this lane's own vnodes.
+              if (minSequenceSum > 0
+                  && opened.readSequenceSum().orElse(minSequenceSum) < minSequenceSum) {
+                throw new SinkException(
+                    SinkException.Kind.FENCED, "the sink has lost commits of other vnodes", null);
+              }
+              opened.commitRows(updates);
               return true;
             })
         .thenRun(this::recordCommit);

@@ -37,6 +37,7 @@ public final class LaneClient {
   private final SharedPolls sharedPolls;
   private long headEpoch = Long.MAX_VALUE;
   private long lastReadableEpoch = -1;
+  private long minSequenceSum;
   private long firstTailEpoch;
   private long firstCurrentEpoch;
   private long lastPollNanos;
@@ -85,6 +86,9 @@ public final class LaneClient {
               // An earlier release does not send last_readable_epoch.
               long locatedEpoch =
                   response.getThroughEpoch() > afterEpoch ? response.getThroughEpoch() : 0;
+              if (response.getLastReadableEpoch() >= lastReadableEpoch) {
+                minSequenceSum = response.getMinSequenceSum();
+              }
               lastReadableEpoch =
                   Longs.max(lastReadableEpoch, response.getLastReadableEpoch(), locatedEpoch);
               firstTailEpoch = Math.max(firstTailEpoch, response.getFirstTailEpoch());
@@ -107,6 +111,11 @@ public final class LaneClient {
    */
   public OptionalLong findLastReadableEpoch() {
     return lastReadableEpoch < 0 ? OptionalLong.empty() : OptionalLong.of(lastReadableEpoch);
+  }
+
+  /** Returns the sum of sequences that the sink's store must hold before the lane commits. */
+  public long getMinSequenceSum() {
+    return minSequenceSum;
   }
 
   /** Returns whether the last poll showed no committed epoch after {@code epoch}. */
