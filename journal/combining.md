@@ -47,3 +47,4 @@ We match the usual bare client, and take 1.6 to 2 times as long as the best of t
 - **Order between keys.** One lane used to deliver epoch by epoch, which a unique value that moves between keys depends on. Such tables get every row too. I found this by reading.
 - **Ascending keys in SQLite** were at first slower than `d15c373`: 48.8 s. I made two changes at once, so their shares are unknown: longer transactions for keys that do not repeat, and no call into Java for a new key's sums.
 - **Four faults that 600 simulator seeds missed**, and that about 3,000 found when every sink combined in little memory: two endless loops around passes, a gap that ended too early after a second failover, and a crash of a coordinated lane that started paused. None gave a wrong table. I took the first endless seed for a slow machine.
+- **A gap across an order barrier.** After a rewind, the gap of some vnodes waited at the barrier for the lane's other vnodes, which are not read during a gap. Found by reading; such a gap is now dropped and combined again.

@@ -243,10 +243,11 @@ final class CombiningCommitter implements Committer {
     }
     CombinedBacklog backlog = current.getBacklog();
     backlog.skipDeliveredEpochs();
+    if (!current.isOrderVerified()) {
+      return;
+    }
     if (backlog.hasCommittableTables()) {
-      if (current.isOrderVerified()) {
-        startTransaction(current, sink);
-      }
+      startTransaction(current, sink);
       return;
     }
     Optional<StreamRange> gap = current.takeGap();

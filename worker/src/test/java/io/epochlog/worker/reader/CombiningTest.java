@@ -2,6 +2,7 @@ package io.epochlog.worker.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.core.id.VnodeRange;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,6 +97,20 @@ class CombiningTest extends LaneFixture {
 
     assertThat(sink.commitCount).isGreaterThan(2);
     assertThat(sink.writtenChangeCount + sink.committedRowCount).isLessThan(3L * 16 * KEY_COUNT);
+  }
+
+  @Test
+  void bringsEveryVnodeToAnOrderBarrierThatLiesInsideTheGapOfSome() {
+    LaneController lane = startLane(sink, log.getPoints(new VnodeRange(0, 8), 0));
+    ingestForSeconds(2);
+    sink.refusing = true;
+    ingestForSeconds(30);
+    server.orderBarrierEpoch = 1;
+
+    replaceLaneAndLoseCommits(lane);
+    runForSeconds(10);
+
+    assertThat(server.truncation).isEqualTo(log.getPoints(log.vnodes, 1));
   }
 
   @Test

@@ -343,8 +343,9 @@ public final class Combiner {
     // A connected lane frees memory by committing.
     long excessBytes = connected ? 0 : sumAllocatedBytes(backlog.getVnodes()) - limitBytes;
     for (VnodeBacklog vnode : backlog.listBacklogs(backlog.getVnodes()).reversed()) {
-      if (vnode.hasTables()
-          && (excessBytes > 0 || vnode.getScanned().epoch() > lastReadableEpoch)) {
+      boolean passesBarrier =
+          (vnode.hasTables() || vnode.hasGap()) && vnode.getScanned().epoch() > lastReadableEpoch;
+      if (passesBarrier || (vnode.hasTables() && excessBytes > 0)) {
         evicted |= excessBytes > 0;
         excessBytes -= vnode.getAllocatedBytes();
         vnode.discardTables();
