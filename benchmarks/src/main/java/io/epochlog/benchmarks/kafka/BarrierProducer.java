@@ -1,6 +1,5 @@
 package io.epochlog.benchmarks.kafka;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.epochlog.cli.common.Polling;
 import io.epochlog.client.connector.SourceReader;
@@ -15,7 +14,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -32,8 +33,8 @@ final class BarrierProducer {
   private static final long IDLE_MILLIS = 100;
 
   /**
-   * A producer sends its share of these rows for each permit. Permits are granted round-robin, so
-   * equal amounts would starve the producers of hot vnodes whenever all are behind.
+   * A producer sends its share of these rows in each task. Tasks run round-robin, so equal amounts
+   * would starve the producers of hot vnodes whenever all are behind.
    */
   private static final int ROWS_PER_ROUND = 2_000_000;
 
@@ -42,10 +43,11 @@ final class BarrierProducer {
 
   /**
    * A worker runs its actors on a few threads. Without this limit, 400 producers that are behind
-   * take the processors from the JIT compiler and from their own network threads.
+   * take the processors from the JIT compiler and from their own network threads. A fair semaphore
+   * would wake its waiters one after another, and so leave most permits unused.
    */
-  private static final Semaphore SEND_PERMITS =
-      new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors() * 3 / 8), true);
+  private static final ExecutorService SEND_THREADS =
+      Executors.newFixedThreadPool(Math.max(2, Runtime.getRuntime().availableProcessors() * 3 / 8));
 
   private final int index;
   private final int[] partitions;
@@ -83,7 +85,7 @@ final class BarrierProducer {
     RecordFormat format = workload.createRecordFormat(rows.getSchema(), vnodes);
     double share =
         IntStream.range(vnodes.start(), vnodes.end()).mapToDouble(schedule::getShare).sum();
-    long rowsPerPermit = Math.max(POLL_ROW_COUNT, Math.round(share * ROWS_PER_ROUND));
+    long rowsPerTask = Math.max(POLL_ROW_COUNT, Math.round(share * ROWS_PER_ROUND));
     long polledCount = 0;
     long barrier = 0;
     boolean last = false;
@@ -105,15 +107,22 @@ final class BarrierProducer {
         if (polledCount >= dueCount) {
           Polling.sleepFor(Duration.ofMillis(Math.min(remainingMillis, IDLE_MILLIS)));
           dueCount = countDueRows(schedule, vnodes);
-        } else if (Uninterruptibles.tryAcquireUninterruptibly(
-            SEND_PERMITS, Duration.ofMillis(remainingMillis))) {
+        } else {
           dueCount = countDueRows(schedule, vnodes);
-          long endCount = Math.min(dueCount, polledCount + rowsPerPermit);
-          while (polledCount < endCount && System.currentTimeMillis() < deadlineMillis) {
-            polledCount += pollRows(reader, rows);
-            format.sendRows(rows, /* atBarrier= */ false, sender);
-          }
-          SEND_PERMITS.release();
+          long rowCount = Math.min(dueCount - polledCount, rowsPerTask);
+          polledCount +=
+              CompletableFuture.supplyAsync(
+                      () -> {
+                        long taskRowCount = 0;
+                        while (taskRowCount < rowCount
+                            && System.currentTimeMillis() < deadlineMillis) {
+                          taskRowCount += pollRows(reader, rows);
+                          format.sendRows(rows, /* atBarrier= */ false, sender);
+                        }
+                        return taskRowCount;
+                      },
+                      SEND_THREADS)
+                  .join();
         }
       }
       barrier = workload.getLastDueBarrier(System.currentTimeMillis());
