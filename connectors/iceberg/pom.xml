@@ -38,6 +38,19 @@
       <artifactId>parquet-column</artifactId>
       <version>1.17.1</version>
     </dependency>
+    <dependency>
+      <groupId>org.apache.iceberg</groupId>
+      <artifactId>iceberg-aws</artifactId>
+      <version>${iceberg.version}</version>
+      <scope>runtime</scope>
+    </dependency>
+    <!-- The AWS SDK at the version that iceberg-aws is built with, with its libraries relocated. -->
+    <dependency>
+      <groupId>org.apache.iceberg</groupId>
+      <artifactId>iceberg-aws-bundle</artifactId>
+      <version>${iceberg.version}</version>
+      <scope>runtime</scope>
+    </dependency>
     <!-- Parquet needs Hadoop's Configuration and codec classes, and nothing else of its tree. -->
     <dependency>
       <groupId>org.apache.hadoop</groupId>
@@ -110,6 +123,7 @@
         <configuration>
           <environmentVariables>
             <TEST_CATALOG_TOKEN>test-token</TEST_CATALOG_TOKEN>
+            <TEST_S3_SECRET_KEY>test-secret-key</TEST_S3_SECRET_KEY>
           </environmentVariables>
         </configuration>
       </plugin>

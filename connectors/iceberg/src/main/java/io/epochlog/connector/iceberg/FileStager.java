@@ -42,6 +42,7 @@ final class FileStager {
   private final PartitionKey nextPartition;
   private final OutputFileFactory fileNames;
   private final long targetFileBytes;
+  private final boolean isOnS3;
   private final PartitionBuffer buffer = new PartitionBuffer();
   private final List<String> locations = new ArrayList<>();
   private final List<DataFile> closedFiles = new ArrayList<>();
@@ -70,6 +71,7 @@ final class FileStager {
     this.view = view;
     this.dictionaries = dictionaries;
     this.memory = memory;
+    isOnS3 = WarehouseFileIo.isS3Location(table.locationProvider().newDataLocation("file"));
     partition = new PartitionKey(table.spec(), table.schema());
     nextPartition = partition.copy();
     fileNames =
@@ -81,6 +83,10 @@ final class FileStager {
             table.properties(),
             TableProperties.WRITE_TARGET_FILE_SIZE_BYTES,
             TableProperties.WRITE_TARGET_FILE_SIZE_BYTES_DEFAULT);
+  }
+
+  boolean isOnS3() {
+    return isOnS3;
   }
 
   /** Builds the writer of an unpartitioned table. It creates its file with the first row group. */

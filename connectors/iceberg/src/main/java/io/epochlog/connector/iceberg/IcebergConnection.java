@@ -102,7 +102,8 @@ final class IcebergConnection implements CoordinatedConnection {
     if (lastRangeHadRows) {
       FileStager created = callCatalog(this::createStager);
       stager = created;
-      runCall(
+      callStager(
+          created,
           () -> {
             created.prepareWriter();
             return true;
@@ -114,7 +115,8 @@ final class IcebergConnection implements CoordinatedConnection {
   public void writeRows(RowBatch rows) throws SinkException {
     FileStager current = stager == null ? callCatalog(this::createStager) : stager;
     stager = current;
-    runCall(
+    callStager(
+        current,
         () -> {
           current.writeRows(rows);
           return true;
@@ -124,7 +126,7 @@ final class IcebergConnection implements CoordinatedConnection {
   @Override
   public byte[] stageRows() throws SinkException {
     FileStager current = stager;
-    byte[] description = current == null ? new byte[0] : runCall(current::finishFiles);
+    byte[] description = current == null ? new byte[0] : callStager(current, current::finishFiles);
     stager = null;
     lastRangeHadRows = description.length > 0;
     return description;
@@ -158,14 +160,16 @@ final class IcebergConnection implements CoordinatedConnection {
         .forEach(call -> call.cancel(true));
   }
 
-  /** Does not wait for the catalog, which may still be in an aborted call. */
+  /** Does not wait for the catalog or S3, which may still be in an aborted call. */
   @Override
   public void close() {
     if (catalogExecutor.isShutdown()) {
       return;
     }
     abort();
-    if (stager != null) {
+    if (stager != null && stager.isOnS3()) {
+      catalogExecutor.execute(stager::discardFiles);
+    } else if (stager != null) {
       stager.discardFiles();
     }
     catalogExecutor.execute(this::closeCatalog);
@@ -177,7 +181,7 @@ final class IcebergConnection implements CoordinatedConnection {
       catalog = Catalogs.openCatalog(options.catalogName(), options.resolveProperties());
     }
     if (table == null) {
-      table = TableSchemas.openTable(catalog, options.table(), schema);
+      table = TableSchemas.openTable(catalog, options.table(), schema, options.partitionTerms());
       TableSchemas.prepareTable(table, schema, keys);
     }
     return table;
@@ -206,6 +210,11 @@ final class IcebergConnection implements CoordinatedConnection {
     } catch (IOException | RuntimeException failure) {
       LOG.debug("closing catalog {} failed", options.catalogName(), failure);
     }
+  }
+
+  /** A request to S3 can block for minutes, so it runs where {@link #abort} interrupts it. */
+  private <T> T callStager(FileStager target, Callable<T> call) throws SinkException {
+    return target.isOnS3() ? callCatalog(call) : runCall(call);
   }
 
   private <T> T callCatalog(Callable<T> call) throws SinkException {

@@ -27,7 +27,8 @@ record IcebergOptions(
     TableIdentifier table,
     Map<String, String> properties,
     Map<String, SecretVariable> secretVariables,
-    int maxConnections) {
+    int maxConnections,
+    List<String> partitionTerms) {
   private static final int DEFAULT_MAX_CONNECTIONS = 16;
   private static final Pattern SCHEME_PATTERN = Pattern.compile("^[A-Za-z][A-Za-z0-9+.-]*:");
   private static final String SECRET_ADVICE =
@@ -44,7 +45,7 @@ record IcebergOptions(
     boolean isJdbc = uri.startsWith("jdbc:");
     properties.put(CatalogProperties.URI, uri);
     properties.put(CatalogUtil.ICEBERG_CATALOG_TYPE, isJdbc ? "jdbc" : "rest");
-    properties.putIfAbsent(CatalogProperties.FILE_IO_IMPL, LocalFileIo.class.getName());
+    properties.putIfAbsent(CatalogProperties.FILE_IO_IMPL, WarehouseFileIo.class.getName());
     // A REST server may interpret the warehouse as a name.
     (isJdbc ? Optional.of(parseWarehouse(options)) : options.findString("warehouse"))
         .ifPresent(value -> properties.put(CatalogProperties.WAREHOUSE_LOCATION, value));
@@ -55,7 +56,8 @@ record IcebergOptions(
             .orElseThrow(() -> options.createMissingKeyError("table")),
         properties,
         options.getSecretVariables("secrets_env"),
-        (int) options.getLong("max_connections", DEFAULT_MAX_CONNECTIONS, 1, 10_000));
+        (int) options.getLong("max_connections", DEFAULT_MAX_CONNECTIONS, 1, 10_000),
+        options.getList(PartitionTerms.KEY));
   }
 
   /** Returns the catalog's properties, with the secrets from this process's environment. */

@@ -23,7 +23,9 @@ public final class IcebergSinkFactory implements SinkFactory {
   @Override
   public Sink createSink(ConnectorOptions options, Schema schema) {
     TableSchemas.validateColumnNames(schema);
-    return new IcebergSink(IcebergOptions.parse(options), schema);
+    IcebergOptions parsed = IcebergOptions.parse(options);
+    TableSchemas.validatePartitionTerms(parsed.partitionTerms(), schema);
+    return new IcebergSink(parsed, schema);
   }
 
   @Override

@@ -61,14 +61,21 @@ final class TableSchemas {
     }
   }
 
+  static void validatePartitionTerms(List<String> partitionTerms, Schema schema) {
+    if (!partitionTerms.isEmpty()) {
+      PartitionTerms.buildSpec(partitionTerms, convertSchema(schema));
+    }
+  }
+
   /** Loads the table. Lanes race to create it, and the losers load the winner's. */
-  static Table openTable(Catalog catalog, TableIdentifier name, Schema schema) {
+  static Table openTable(
+      Catalog catalog, TableIdentifier name, Schema schema, List<String> partitionTerms) {
     try {
       return catalog.loadTable(name);
     } catch (NoSuchTableException | NoSuchNamespaceException missing) {
       try {
         createNamespace((SupportsNamespaces) catalog, name.namespace());
-        return createTable(catalog, name, schema);
+        return createTable(catalog, name, convertSchema(schema), partitionTerms);
       } catch (RuntimeException failure) {
         if (!catalog.tableExists(name)) {
           throw failure;
@@ -225,7 +232,7 @@ final class TableSchemas {
     }
   }
 
-  private static Table createTable(Catalog catalog, TableIdentifier name, Schema schema) {
+  private static org.apache.iceberg.Schema convertSchema(Schema schema) {
     List<Types.NestedField> fields = new ArrayList<>();
     Stream.concat(schema.columns().stream(), Stream.of(EPOCH, VNODE, SEQUENCE))
         .forEach(
@@ -233,8 +240,17 @@ final class TableSchemas {
                 fields.add(
                     Types.NestedField.optional(
                         fields.size() + 1, column.name(), getType(column.type()))));
+    return new org.apache.iceberg.Schema(fields);
+  }
+
+  private static Table createTable(
+      Catalog catalog,
+      TableIdentifier name,
+      org.apache.iceberg.Schema schema,
+      List<String> partitionTerms) {
     return catalog
-        .buildTable(name, new org.apache.iceberg.Schema(fields))
+        .buildTable(name, schema)
+        .withPartitionSpec(PartitionTerms.buildSpec(partitionTerms, schema))
         .withProperty(TableProperties.FORMAT_VERSION, "2")
         .withProperty(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, "true")
         .create();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.base.Throwables;
+import io.epochlog.client.connector.MemoryDemand;
 import io.epochlog.client.connector.TableProgress;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.schema.Column;
@@ -15,11 +16,14 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PartitionedTableTest {
   private static final String MARKER = "4111111111111111";
@@ -50,6 +54,28 @@ class PartitionedTableTest {
     assertThat(fixture.readColumn("id")).hasSize(640).doesNotHaveDuplicates();
     assertThat(fixture.readRecords())
         .allMatch(row -> row.getField("name").equals("p" + (Long) row.getField("id") % 64));
+  }
+
+  /** With the least memory these rows fill the buffer once before the end of the range. */
+  @ParameterizedTest
+  @CsvSource({"64, true, 1", "64, false, 2", "300, true, 1"})
+  void boundsFileCountOfLargeRange(int partitionCount, boolean hasMaxMemory, int filesPerPartition)
+      throws Exception {
+    SinkDriver driver = fixture.openDriver(SCHEMA);
+    fixture.loadTable().updateSpec().addField("name").commit();
+    MemoryDemand demand = fixture.createSink(SCHEMA).getMemoryDemand();
+    driver.getConnection().setMemoryLimit(hasMaxMemory ? demand.maxBytes() : demand.minBytes());
+    int rowCount = 50_000;
+    for (int id = 1; id <= rowCount; id++) {
+      driver.addRow(0, id, "p" + id % partitionCount);
+      if (id % 1000 == 0) {
+        driver.writeRows();
+      }
+    }
+    driver.commitRows();
+    List<DataFile> files = fixture.listDataFiles();
+    assertThat(files.size()).isBetween(partitionCount, partitionCount * filesPerPartition);
+    assertThat(files.stream().mapToLong(DataFile::recordCount).sum()).isEqualTo(rowCount);
   }
 
   @Test

@@ -16,6 +16,7 @@ import io.epochlog.testing.SinkDriver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -38,11 +39,16 @@ final class TableFixture implements AutoCloseable {
   private ConnectorOptions options;
 
   TableFixture(Path directory) {
+    this(directory, directory.resolve("warehouse").toString(), Map.of());
+  }
+
+  /** {@code ioProperties} apply to the fixture's own catalog client, and not to the sink. */
+  TableFixture(Path directory, String warehouse, Map<String, String> ioProperties) {
     String uri = "jdbc:sqlite:" + directory.resolve("catalog.db");
-    String warehouse = directory.resolve("warehouse").toString();
-    catalog.initialize(
-        "default",
-        Map.of("uri", uri, "warehouse", warehouse, "io-impl", LocalFileIo.class.getName()));
+    Map<String, String> properties = new HashMap<>(ioProperties);
+    properties.putAll(
+        Map.of("uri", uri, "warehouse", warehouse, "io-impl", WarehouseFileIo.class.getName()));
+    catalog.initialize("default", properties);
     options =
         ConnectorOptions.create("iceberg", directory)
             .withOption("uri", uri)
