@@ -44,7 +44,7 @@
       <version>${iceberg.version}</version>
       <scope>runtime</scope>
     </dependency>
-    <!-- The AWS SDK at the version that iceberg-aws is built with, with its libraries relocated. -->
+    <!-- The AWS SDK at the version that iceberg-aws is built with. -->
     <dependency>
       <groupId>org.apache.iceberg</groupId>
       <artifactId>iceberg-aws-bundle</artifactId>
