@@ -262,7 +262,7 @@ public final class ConnectorHealth {
     return probes;
   }
 
-  /** Takes the failing uses, and the workers that do not use their shard, in turns. */
+  /** Takes the failing uses, and their peers, in turns. */
   private void startComparison(Owner owner, List<String> healthyNodeIds) {
     List<Map.Entry<ConnectorUse, UseState>> failing =
         owner.uses.entrySet().stream()
@@ -275,11 +275,7 @@ public final class ConnectorHealth {
     Map.Entry<ConnectorUse, UseState> suspect = failing.get(index % failing.size());
     ConnectorUse use = suspect.getKey();
     Set<String> excludedIds = getExcludedNodeIds(use.ownerId());
-    List<String> peerIds = new ArrayList<>(healthyNodeIds);
-    peerIds.removeAll(excludedIds);
-    owner.uses.keySet().stream()
-        .filter(other -> other.shardIndex() == use.shardIndex())
-        .forEach(other -> peerIds.remove(other.nodeId()));
+    List<String> peerIds = listPeerIds(owner, use, healthyNodeIds);
     owner.nextSearchNanos = clock.getAsLong() + COMPARISON_INTERVAL_NANOS;
     if (!peerIds.isEmpty() && !excludedIds.contains(use.nodeId())) {
       owner.nextComparisonNanos = owner.nextSearchNanos;
@@ -290,6 +286,27 @@ public final class ConnectorHealth {
               Set.of(),
               List.of(use.nodeId(), peerIds.get(index % peerIds.size()), use.nodeId()));
     }
+  }
+
+  /**
+   * Returns the workers that do not use the shard of {@code use}. If there are none, and the
+   * suspect also has a lane without an error, returns the workers without an error: that lane may
+   * only be idle, and it keeps {@link #judgeError} from starting a comparison.
+   */
+  private List<String> listPeerIds(Owner owner, ConnectorUse use, List<String> healthyNodeIds) {
+    Set<String> workingIds = new TreeSet<>();
+    Set<String> failingIds = new TreeSet<>(getExcludedNodeIds(use.ownerId()));
+    owner.uses.forEach(
+        (other, state) -> {
+          if (other.shardIndex() == use.shardIndex()) {
+            (state.error().isEmpty() ? workingIds : failingIds).add(other.nodeId());
+          }
+        });
+    List<String> peerIds = healthyNodeIds.stream().filter(id -> !failingIds.contains(id)).toList();
+    List<String> unusedIds = peerIds.stream().filter(id -> !workingIds.contains(id)).toList();
+    return unusedIds.isEmpty() && !owner.source && workingIds.contains(use.nodeId())
+        ? peerIds
+        : unusedIds;
   }
 
   void recordProbeResult(ConnectorProbe probe, boolean passed) {

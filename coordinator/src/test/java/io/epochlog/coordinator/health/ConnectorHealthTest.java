@@ -60,6 +60,21 @@ class ConnectorHealthTest {
   }
 
   @Test
+  void movesAFailingLaneWhoseWorkerAlsoHasAnIdleLane() {
+    reportStates(5, createStatesWithIdleLanes(), Set.of("worker-0"));
+
+    assertThat(connectors.getExcludedNodeIds("sink")).containsExactly("worker-0");
+  }
+
+  @Test
+  void keepsAWorkerWithAnIdleLaneUnlessOnlyItsProbesFail() {
+    reportStates(60, createStatesWithIdleLanes(), Set.of());
+    reportStates(60, createStatesWithIdleLanes(), Set.copyOf(fixture.workerIds));
+
+    assertThat(fixture.events).isEmpty();
+  }
+
+  @Test
   void clearsAWorkerWhoseErrorFollowsItsVnodes() {
     Set<String> allIds = Set.copyOf(fixture.workerIds);
     connectors.recordSourceState(createUse(1, HIGH), "");
@@ -68,6 +83,15 @@ class ConnectorHealthTest {
 
     assertThat(connectors.getExcludedNodeIds("sink")).isEmpty();
     assertThat(fixture.events).hasSize(2);
+  }
+
+  /** Every worker has a lane without an error, and worker-0 also has a failing lane. */
+  private static Map<ConnectorUse, String> createStatesWithIdleLanes() {
+    return Map.of(
+        createUse(0, LOW), "login failed",
+        createUse(0, new VnodeRange(8, 10)), "",
+        createUse(1, new VnodeRange(10, 12)), "",
+        createUse(2, new VnodeRange(12, 16)), "");
   }
 
   private static ConnectorUse createUse(int workerIndex, VnodeRange vnodes) {
