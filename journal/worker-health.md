@@ -44,6 +44,7 @@ The lossy worker was already excluded when the checkpoint of 175 ms happened; it
 | A lane that reported no error showed that the sink works | In the simulator an outage was blamed on the only lane that had something to commit | A probe on the other worker must pass |
 | Saturation counted against any unsaturated peer | In the simulator, with two workers and slow disks, one was degraded at 99% of the other's rate | Slow peers count as saturated |
 | A job's only writer had fixed limits | With a load average of 235 on 32 cores it was excluded in its first checkpoint | The limits grow when most workers compete with other processes |
+| A lane without an error cleared its worker | In seed 4008800011 an idle lane kept a failing lane on its worker for 55 s | Probes decide: two failures on the suspect, and a pass on a peer between them |
 
 The simulator's first 102 seeds of this scenario had 5 failures, which are the three rows that name it.
 
@@ -53,4 +54,4 @@ The simulator's first 102 seeds of this scenario had 5 failures, which are the t
 - In a cluster of up to five workers a restart always ends the probation, because users restart a worker to repair it and cannot spare it. A crash loop there costs a rollback for each crash.
 - Read rates are no evidence against a worker. Catch-up rebalancing moves vnodes off slow lanes instead.
 - Healthy workers all have the same weight, whatever their processors. A weight is measured only once a worker is late or saturated.
-- A worker that delays only some checkpoints, by 100 to 200 ms, can take longer than 10 s to exclude. Seed 4000001163 fails for that reason: exclusion takes 23 s. It was the only failure among 170 new seeds. Lower limits were not tried, because they approach the pauses of healthy machines.
+- A worker that delays only some checkpoints, by 100 to 200 ms, can take longer than 10 s to exclude. Of 340 seeds from 4,000,000,000, 4 fail for that reason, of the 20 with a slow processor (7, 24, 126 and 228; the first three need 10.9, 20.9 and 10.1 s). In those three, 4 of the first 10 checkpoints are late by 90 ms or more. Halving `SEVERE_EXCESS_NANOS` passes the first 34 seeds, but was not adopted: two consecutive delays of 250 ms would exclude a worker, which approaches the pauses of healthy machines.
