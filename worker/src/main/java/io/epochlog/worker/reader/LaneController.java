@@ -383,7 +383,7 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
         lane.name(),
         lane.vnodes(),
         Committer.countRows(updates));
-    handleCall(claim.caller(), claim.caller().commitRows(updates), _ -> {});
+    handleCall(claim.caller(), claim.caller().commitGap(updates), _ -> {});
     disconnectSink();
   }
 

@@ -162,7 +162,15 @@ final class SinkCaller {
   }
 
   CompletableFuture<?> commitRows(List<ProgressUpdate> updates) {
-    long minSequenceSum = sink.getMinSequenceSum();
+    return commitRows(updates, sink.getMinSequenceSum());
+  }
+
+  /** Moves the progress of a store that is known to be behind, and writes no row. */
+  CompletableFuture<?> commitGap(List<ProgressUpdate> updates) {
+    return commitRows(updates, 0);
+  }
+
+  private CompletableFuture<?> commitRows(List<ProgressUpdate> updates, long minSequenceSum) {
     return runTransactionTask(
             "commit",
             () -> {
