@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,10 +30,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Writes one lane's rows of one range of epochs to Parquet files, which no snapshot has yet. One
- * file is open at a time, and the rows of other partitions wait in a {@link PartitionBuffer}.
+ * file is open at a time, and the rows of other partitions wait in a {@link PartitionBuffer}, which
+ * overflows to a {@link PartitionSpill}.
  */
 final class FileStager {
   private static final Logger LOG = LoggerFactory.getLogger(FileStager.class);
+
+  /** A full buffer with less than this for each partition goes to the spill file. */
+  private static final long MIN_FLUSH_BYTES_PER_PARTITION = 1L << 20;
+
+  private static final long MAX_SPILL_BYTES = 128L << 20;
 
   private final Table table;
   private final DictionaryAdvisor dictionaries;
@@ -52,6 +59,7 @@ final class FileStager {
 
   private @Nullable DataWriter<RowView> writer;
   private @Nullable BatchWriter columns;
+  private @Nullable PartitionSpill spill;
   private boolean hasRows;
 
   /** The files follow the present metadata of {@code liveTable}, whatever a later refresh finds. */
@@ -113,9 +121,7 @@ final class FileStager {
       row = runEnd;
     }
     buffer.finishBatch();
-    if (buffer.getRetainedBytes() > memory.get().getBufferBytes()) {
-      flushBuffer();
-    }
+    limitBuffer(rows.getSchema());
     closeFileIfFull();
   }
 
@@ -137,7 +143,7 @@ final class FileStager {
   /** Deletes the files, as far as possible. No description of them may have left the connection. */
   void discardFiles() {
     try {
-      try {
+      try (PartitionSpill _ = spill) {
         closeFile();
       } finally {
         locations.forEach(table.io()::deleteFile);
@@ -190,8 +196,54 @@ final class FileStager {
     return RowFailures.hideValues(failure, action, table.spec());
   }
 
-  /** The file of the largest partition stays open. */
+  private void limitBuffer(Schema schema) throws IOException {
+    long limitBytes = memory.get().getBufferBytes();
+    if (buffer.getRetainedBytes() + (spill == null ? 0 : spill.getRetainedBytes()) <= limitBytes) {
+      return;
+    }
+    if (spill == null
+        && buffer.getRetainedBytes() < MIN_FLUSH_BYTES_PER_PARTITION * buffer.getPartitionCount()) {
+      spill = new PartitionSpill(schema);
+    }
+    if (spill != null) {
+      spillBuffer(spill);
+    }
+    if (spill == null
+        || spill.getFileBytes() > MAX_SPILL_BYTES
+        || spill.getRetainedBytes() > limitBytes / 2) {
+      flushBuffer();
+    }
+  }
+
+  private void spillBuffer(PartitionSpill target) throws IOException {
+    for (Map.Entry<PartitionKey, List<PartitionBuffer.Run>> entry : buffer.removePartitions()) {
+      target.writeSegment(entry.getKey(), entry.getValue());
+    }
+  }
+
+  private void flushSpill(PartitionSpill source) throws IOException {
+    try (source) {
+      spillBuffer(source);
+      for (PartitionKey key : source.getPartitions()) {
+        closeFile();
+        openPartition = key;
+        source.readRows(
+            key,
+            rows -> {
+              writeRun(rows, 0, rows.getRowCount());
+              closeFileIfFull();
+            });
+      }
+    }
+  }
+
+  /** Writes all waiting rows. Without a spill file, the largest partition's file stays open. */
   private void flushBuffer() throws IOException {
+    if (spill != null) {
+      flushSpill(spill);
+      spill = null;
+    }
+
     for (Map.Entry<PartitionKey, List<PartitionBuffer.Run>> entry : buffer.removePartitions()) {
       closeFile();
       openPartition = entry.getKey();

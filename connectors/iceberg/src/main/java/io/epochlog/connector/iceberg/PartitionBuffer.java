@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * file takes over a megabyte even without rows.
  */
 final class PartitionBuffer {
+  static final int PARTITION_BYTES = 256;
   private static final int RUN_BYTES = 32;
-  private static final int PARTITION_BYTES = 256;
   private static final int COLUMN_VECTOR_BYTES = 256;
 
   /** The rows {@code [startRow, endRow)} of a batch. */
@@ -47,6 +47,10 @@ final class PartitionBuffer {
 
   void finishBatch() {
     batchCopy = null;
+  }
+
+  int getPartitionCount() {
+    return runsByPartition.size();
   }
 
   long getRetainedBytes() {

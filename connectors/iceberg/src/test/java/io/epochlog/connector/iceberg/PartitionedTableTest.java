@@ -1,6 +1,7 @@
 package io.epochlog.connector.iceberg;
 
 import static io.epochlog.connector.iceberg.TableFixture.SCHEMA;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -8,22 +9,27 @@ import com.google.common.base.Throwables;
 import io.epochlog.client.connector.MemoryDemand;
 import io.epochlog.client.connector.TableProgress;
 import io.epochlog.core.id.Epoch;
+import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.SinkDriver;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PartitionedTableTest {
   private static final String MARKER = "4111111111111111";
@@ -56,26 +62,62 @@ class PartitionedTableTest {
         .allMatch(row -> row.getField("name").equals("p" + (Long) row.getField("id") % 64));
   }
 
-  /** With the least memory these rows fill the buffer once before the end of the range. */
+  /** With the minimum memory these rows fill the buffer several times. */
   @ParameterizedTest
-  @CsvSource({"64, true, 1", "64, false, 2", "300, true, 1"})
-  void boundsFileCountOfLargeRange(int partitionCount, boolean hasMaxMemory, int filesPerPartition)
-      throws Exception {
-    SinkDriver driver = fixture.openDriver(SCHEMA);
-    fixture.loadTable().updateSpec().addField("name").commit();
-    MemoryDemand demand = fixture.createSink(SCHEMA).getMemoryDemand();
+  @ValueSource(booleans = {false, true})
+  void writesOneFileForEachPartitionOfLargeRange(boolean hasMaxMemory) throws Exception {
+    Schema schema =
+        new Schema(
+            List.of(
+                new Column("id", ColumnType.INT64),
+                new Column("name", ColumnType.STRING),
+                new Column("text", ColumnType.STRING),
+                new Column("amount", ColumnType.parse("decimal(30,0)"))),
+            List.of());
+    fixture.setOption("partition_by", "name");
+    SinkDriver driver = fixture.openDriver(schema);
+    fixture.loadTable().updateSchema().addColumn("_op", Types.StringType.get()).commit();
+    MemoryDemand demand = fixture.createSink(schema).getMemoryDemand();
     driver.getConnection().setMemoryLimit(hasMaxMemory ? demand.maxBytes() : demand.minBytes());
-    int rowCount = 50_000;
-    for (int id = 1; id <= rowCount; id++) {
-      driver.addRow(0, id, "p" + id % partitionCount);
-      if (id % 1000 == 0) {
-        driver.writeRows();
+    List<String> expectedRows = new ArrayList<>();
+    for (int id = 0; id < 50_000; id++) {
+      String name = "p" + id % 64;
+      String text = id % 7 == 0 ? null : "é".repeat(id % 101);
+      BigDecimal amount = id % 5 == 0 ? null : BigDecimal.valueOf(-id).pow(5);
+      boolean isDelete = id % 11 == 0;
+      driver.addChange(
+          isDelete ? Operation.DELETE : Operation.INSERT, id % 3, id, name, text, amount);
+      expectedRows.add(
+          "Record(%d, %s, %s, %s, %d, %d, %d, %s)"
+              .formatted(
+                  id,
+                  name,
+                  text,
+                  amount,
+                  1 + id / 1000,
+                  id % 3,
+                  id / 3,
+                  isDelete ? "delete" : "insert"));
+      if (id % 1000 == 999) {
+        driver.startNextEpoch();
       }
     }
     driver.commitRows();
-    List<DataFile> files = fixture.listDataFiles();
-    assertThat(files.size()).isBetween(partitionCount, partitionCount * filesPerPartition);
-    assertThat(files.stream().mapToLong(DataFile::recordCount).sum()).isEqualTo(rowCount);
+    assertThat(fixture.listDataFiles()).map(DataFile::recordCount).hasSize(64);
+    assertThat(
+            fixture.readRecords().stream()
+                .sorted(Comparator.comparing(row -> row.get(0, Long.class)))
+                .map(Object::toString)
+                .toList())
+        .isEqualTo(expectedRows);
+    assertThat(fixture.listDataFiles())
+        .allSatisfy(
+            file ->
+                assertThat(
+                        StandardCharsets.UTF_8
+                            .decode(requireNonNull(file.lowerBounds().get(2)))
+                            .toString())
+                    .isEqualTo(file.partition().get(0, String.class)));
   }
 
   @Test

@@ -106,7 +106,8 @@ final class TableFixture implements AutoCloseable {
   }
 
   List<DataFile> listDataFiles() throws IOException {
-    try (CloseableIterable<FileScanTask> tasks = loadTable().newScan().planFiles()) {
+    try (CloseableIterable<FileScanTask> tasks =
+        loadTable().newScan().includeColumnStats().planFiles()) {
       return ImmutableList.copyOf(Iterables.transform(tasks, FileScanTask::file));
     }
   }
