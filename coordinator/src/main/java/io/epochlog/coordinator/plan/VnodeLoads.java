@@ -94,13 +94,14 @@ public final class VnodeLoads {
 
   /**
    * Returns the ends of {@code range}, and between them every vnode or only the first of each
-   * writer.
+   * writer, if the writers are known.
    */
   int[] listCuts(VnodeRange range, boolean betweenWriters) {
     return IntStream.rangeClosed(range.start(), range.end())
         .filter(
             cut ->
                 !betweenWriters
+                    || writerBoundaries.length == 0
                     || cut == range.start()
                     || cut == range.end()
                     || Arrays.binarySearch(writerBoundaries, cut) >= 0)
