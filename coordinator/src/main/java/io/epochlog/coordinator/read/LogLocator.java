@@ -46,7 +46,7 @@ public final class LogLocator {
     this.blobNodes = blobNodes;
     polls =
         new LongPolls(
-            term.getLoop(), () -> term.getOptions().pollTimeouts().getLogTimeout(countLanes()));
+            term.getLoop(), () -> term.getOptions().pollTimeouts().getLogTimeout(countLanes(log)));
     advanceState();
   }
 
@@ -71,7 +71,7 @@ public final class LogLocator {
     return first;
   }
 
-  private int countLanes() {
+  static int countLanes(LogState log) {
     return log.getSinks().stream()
         .mapToInt(sink -> sink.getReaders().getPlan().getGroupsCount())
         .sum();

@@ -22,6 +22,13 @@ public final class ReadBudgetScheduler {
   private static final long MAX_REQUEST_BYTES = 64L << 20;
   private static final long MAX_READ_BYTES = 4L << 20;
   private static final int MIN_READS_PER_SECOND = 8;
+
+  /** Each lane may hold one unspent grant, so together they hold the budget of 1/4 s. */
+  private static final int MIN_READS_PER_LANE_SECOND = 4;
+
+  /** Bounds the request rate of many lanes. */
+  private static final long MIN_LANE_GRANT_BYTES = 1L << 20;
+
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
 
   /** Unused budget is kept for this long, which covers the time between two ticks. */
@@ -43,10 +50,16 @@ public final class ReadBudgetScheduler {
 
   /** Returns the largest read that keeps the rate even under the ceiling, or 0 without one. */
   static long getMaxReadBytes(LogState log) {
-    return log.getSpec().hasHistoricalReadLimit()
-        ? Math.clamp(
-            log.getSpec().getHistoricalReadLimit() / MIN_READS_PER_SECOND, 1, MAX_READ_BYTES)
-        : 0;
+    if (!log.getSpec().hasHistoricalReadLimit()) {
+      return 0;
+    }
+    long bytesPerSecond = log.getSpec().getHistoricalReadLimit();
+    long laneBytes =
+        bytesPerSecond / MIN_READS_PER_LANE_SECOND / Math.max(1, LogLocator.countLanes(log));
+    return Math.clamp(
+        bytesPerSecond / MIN_READS_PER_SECOND,
+        1,
+        Math.clamp(laneBytes, MIN_LANE_GRANT_BYTES, MAX_READ_BYTES));
   }
 
   /** Returns whether the ceiling has recently kept a lane waiting. */

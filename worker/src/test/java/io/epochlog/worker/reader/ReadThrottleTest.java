@@ -52,6 +52,18 @@ class ReadThrottleTest extends LaneFixture {
     assertThat(server.readBytes).isGreaterThan(5 * BYTES_PER_SECOND / 2);
   }
 
+  @Test
+  void holdsOneGrantForEachLaneWhileReadsArePaused() {
+    long maxReadBytes = 1 << 20;
+    server.laneResponse.setMaxHistoricalReadBytes(maxReadBytes);
+    runEpoch(Duration.ofSeconds(1));
+
+    writer.startCut(workerClock.getNanoTime());
+    cluster.runFor(Duration.ofMillis(200));
+
+    assertThat(server.grantedBytes - server.readBytes).isBetween(1L, 4 * maxReadBytes);
+  }
+
   /** Returns for how long a barrier waits behind the reads. */
   private Duration runEpoch(Duration interval) {
     Duration untilBarrier = interval.minusMillis(30);

@@ -10,7 +10,8 @@ import java.util.function.LongPredicate;
 /**
  * Keeps historical reads within their job's {@code historical_read_limit}, if it has one. It asks
  * the coordinator only for reads that have their memory, so no grant is held while the lane waits
- * for its sink.
+ * for its sink. It asks again only once the granted reads are sent, because grants that accumulate
+ * in the {@link ReadThrottle} would be spent in a burst above the limit.
  */
 final class ReadBudget {
   private final LaneClient log;
@@ -21,6 +22,7 @@ final class ReadBudget {
   private final ArrayDeque<ReadAdmission.Read> waitingReads = new ArrayDeque<>();
   private final Backoff backoff;
   private long grantedBytes;
+  private int unsentReadCount;
   private boolean requesting;
 
   ReadBudget(
@@ -42,6 +44,14 @@ final class ReadBudget {
       return;
     }
     waitingReads.add(read);
+    scheduleRequest();
+  }
+
+  void cancelReads() {
+    waitingReads.clear();
+  }
+
+  private void scheduleRequest() {
     if (!requesting) {
       requesting = true;
       // Deferred, so that one request covers all reads that the current task enqueues.
@@ -49,12 +59,8 @@ final class ReadBudget {
     }
   }
 
-  void cancelReads() {
-    waitingReads.clear();
-  }
-
   private void requestBudget() {
-    if (waitingReads.isEmpty()) {
+    if (waitingReads.isEmpty() || unsentReadCount > 0) {
       requesting = false;
       return;
     }
@@ -91,8 +97,21 @@ final class ReadBudget {
     onGrant.run();
     while (!waitingReads.isEmpty() && waitingReads.element().byteCount() <= grantedBytes) {
       grantedBytes -= waitingReads.element().byteCount();
-      output.accept(waitingReads.remove());
+      submitGrantedRead(waitingReads.remove());
     }
     requestBudget();
+  }
+
+  private void submitGrantedRead(ReadAdmission.Read read) {
+    unsentReadCount++;
+    output.accept(
+        new ReadAdmission.Read(
+            read.byteCount(),
+            read.epoch(),
+            priority -> {
+              unsentReadCount--;
+              scheduleRequest();
+              return read.sender().apply(priority);
+            }));
   }
 }
