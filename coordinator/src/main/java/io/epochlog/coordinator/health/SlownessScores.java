@@ -118,6 +118,7 @@ final class SlownessScores {
   }
 
   private final Map<String, Score> scores = new HashMap<>();
+  private final RecentDelays recentDelays = new RecentDelays();
   private final NodeHealth health;
 
   SlownessScores(NodeHealth health) {
@@ -137,6 +138,7 @@ final class SlownessScores {
       Predicate<WriterSample> isExplained) {
     double decay = StrictMath.pow(0.5, seconds / HALF_LIFE_SECONDS);
     double stallDecay = StrictMath.pow(0.5, seconds / STALL_HALF_LIFE_SECONDS);
+    recentDelays.advanceWindow(seconds);
     double totalStallCount = 0;
     for (Score score : scores.values()) {
       score.stallCount *= stallDecay;
@@ -161,13 +163,26 @@ final class SlownessScores {
       score.relativeRate +=
           (peers.computeRelativeRate(sample) - score.relativeRate) * seconds / score.slowSeconds;
       double peerStallCount = (totalStallCount - score.stallCount) / Math.max(1, peers.count());
-      if (computeExcessNanos(sample, peers, diskNanos) > STALL_EXCESS_NANOS
+      double excessNanos = computeExcessNanos(sample, peers, diskNanos);
+      if (excessNanos > STALL_EXCESS_NANOS
           && peers.count() > 0
           && peers.computeRelativeRate(sample) < OVERLOAD_RATE) {
         score.stallCount += seconds;
       }
+      if (excessNanos > MARGIN_NANOS) {
+        recentDelays.addDelay(sample.nodeId(), seconds);
+      }
+      boolean hasComparableLoad =
+          peers.count() > 0
+              && !peers.saturated()
+              && !sample.saturated()
+              && score.relativeRate < OVERLOAD_RATE;
       boolean stallsOften =
-          score.stallCount >= MAX_STALL_COUNT + STALL_PEER_FACTOR * peerStallCount;
+          score.stallCount >= MAX_STALL_COUNT + STALL_PEER_FACTOR * peerStallCount
+              // Without stalls the worker is only slightly slow, and first gets less work.
+              || (hasComparableLoad
+                  && score.stallCount >= 1
+                  && recentDelays.takeEvidence(sample.nodeId()));
       if (stallsOften) {
         score.stallCount = 0;
       }

@@ -126,6 +126,25 @@ class WriterMonitorTest {
     assertThat(fixture.health.isExcluded(SUSPECT)).isEqualTo(expectedExclusion);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "4, 1, 20, true",
+    "4, 2, 20, true",
+    "3, 1, 20, false",
+    "4, 3, 20, false",
+    "4, 1, 170, false"
+  })
+  void excludesTheOnlyLateWorkerAfterFourDelaysInTenSeconds(
+      int delayCount, int gapSeconds, long peerMillis, boolean expectedExclusion) {
+    fixture.runCheckpoints(1, id -> createSample(id, id.equals("worker-1") ? peerMillis : 20));
+    for (int count = 0; count < delayCount; count++) {
+      fixture.runCheckpoints(1, id -> createSample(id, id.equals(SUSPECT) ? 170 : 20));
+      fixture.runCheckpoints(gapSeconds, id -> createSample(id, 20));
+    }
+
+    assertThat(fixture.health.isExcluded(SUSPECT)).isEqualTo(expectedExclusion);
+  }
+
   @Test
   void neverBlamesTheOnlyWorker() {
     HealthFixture single = new HealthFixture(1);
