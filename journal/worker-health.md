@@ -54,4 +54,4 @@ The simulator's first 102 seeds of this scenario had 5 failures, which are the t
 - In a cluster of up to five workers a restart always ends the probation, because users restart a worker to repair it and cannot spare it. A crash loop there costs a rollback for each crash.
 - Read rates are no evidence against a worker. Catch-up rebalancing moves vnodes off slow lanes instead.
 - Healthy workers all have the same weight, whatever their processors. A weight is measured only once a worker is late or saturated.
-- A worker that delays fewer than four checkpoints in ten, by 100 to 200 ms, takes longer than 10 s to exclude. With the score alone, 4 of 340 seeds from 4,000,000,000 failed (7, 24, 126 and 228; the first three needed 10.9, 20.9 and 10.1 s). `RecentDelays` therefore excludes after four late reports in 10 s while no peer is late. All 340 then pass; seed 4000000381 still fails. The rule is more sensitive, and was not measured on real machines. Halving `SEVERE_EXCESS_NANOS` also passed the first 34 seeds, but two consecutive delays of 250 ms would then exclude a worker, which approaches the pauses of healthy machines. Reporting the delay of the worker's own tasks would be direct evidence, and was not tried.
+- A worker that delays fewer than four checkpoints in ten, by 100 to 200 ms, takes longer than 10 s to exclude. With the score alone, 4 of 340 seeds from 4,000,000,000 failed (7, 24, 126 and 228; the first three needed 10.9, 20.9 and 10.1 s). `RecentDelays` therefore excludes after four late reports in 10 s while no peer is late. All 340 then pass, but 6 of the next 49 seeds with a slow processor still fail (381, 534, 585, 636, 704 and 908), with 10.1 to 46 s. The rule is more sensitive, and was not measured on real machines. Halving `SEVERE_EXCESS_NANOS` also passed the first 34 seeds, but two consecutive delays of 250 ms would then exclude a worker, which approaches the pauses of healthy machines. Reporting the delay of the worker's own tasks would be direct evidence, and was not tried.
