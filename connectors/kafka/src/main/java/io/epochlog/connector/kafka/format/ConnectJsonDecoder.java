@@ -3,6 +3,7 @@ package io.epochlog.connector.kafka.format;
 import io.epochlog.connector.text.FieldTarget;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.connector.text.JsonObjectParser;
+import io.epochlog.connector.text.JsonObjectParser.RawValueDecoder;
 import io.epochlog.connector.text.JsonText;
 import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.Schema;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -98,15 +100,7 @@ final class ConnectJsonDecoder implements PayloadDecoder {
     switch (current) {
       case FieldTarget.Ignored _ -> {}
       case FieldTarget.Leaf(int column) ->
-          parser.setDecoder(
-              column,
-              type.isObject()
-                  ? values.findDecoder(
-                      column,
-                      LogicalType.fromConnectName(
-                          type.path("name").asString(""),
-                          type.path("parameters").path("scale").asInt(0)))
-                  : values.findSchemalessDecoder(column));
+          parser.setDecoder(column, findValueDecoder(column, type));
       case FieldTarget.Multiple(List<FieldTarget> parts) ->
           parts.forEach(part -> assignDecoders(parser, part, type));
       case FieldTarget.Container container -> {
@@ -126,5 +120,17 @@ final class ConnectJsonDecoder implements PayloadDecoder {
         }
       }
     }
+  }
+
+  private @Nullable RawValueDecoder findValueDecoder(int column, JsonNode type) {
+    if (!type.isObject()) {
+      return values.findSchemalessDecoder(column);
+    }
+    LogicalType logicalType =
+        LogicalType.fromConnectName(
+            type.path("name").asString(""), type.path("parameters").path("scale").asInt(0));
+    return type.path("type").asString("").equals("string")
+        ? values.findStringDecoder(column, logicalType)
+        : values.findDecoder(column, logicalType);
   }
 }

@@ -10,6 +10,7 @@ import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.ColumnType.Kind;
 import io.epochlog.core.schema.Schema;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -19,6 +20,9 @@ import tools.jackson.databind.json.JsonMapper;
 /** Reads the JSON encodings that Kafka Connect and Debezium give to decimals, times and JSON. */
 final class ConnectValues {
   private static final int MAX_STRUCTURE_BYTES = 4096;
+
+  /** Random base64 of this length is also lowercase hexadecimal with a probability of 2^-32. */
+  private static final int MIN_SCHEMALESS_HEX_DIGIT_COUNT = 16;
 
   private final Schema schema;
   private final DebeziumOptions options;
@@ -67,8 +71,55 @@ final class ConnectValues {
       case DATE -> findDecoder(column, LogicalType.DATE);
       case JSON -> findDecoder(column, LogicalType.JSON);
       case DECIMAL -> this::decodeUndeclaredDecimal;
+      case BYTES -> findHexDecoder(MIN_SCHEMALESS_HEX_DIGIT_COUNT);
       default -> null;
     };
+  }
+
+  /** Like {@link #findDecoder}, for a field whose Kafka Connect type is {@code string}. */
+  @Nullable RawValueDecoder findStringDecoder(int column, LogicalType type) {
+    return writer.getKind(column) == Kind.BYTES ? findHexDecoder(1) : findDecoder(column, type);
+  }
+
+  /** The output of {@code binary.handling.mode=hex} is also valid base64. */
+  private @Nullable RawValueDecoder findHexDecoder(int minAmbiguousDigitCount) {
+    Boolean hasHexBytes = options.hasHexBytes();
+    if (hasHexBytes != null) {
+      return hasHexBytes ? ConnectValues::decodeHexBytes : null;
+    }
+    return (_, _, json, start, end) -> {
+      if (json[start] == '"'
+          && end - start - 2 >= minAmbiguousDigitCount
+          && isLowercaseHex(json, start + 1, end - 1)) {
+        throw new InputException(
+            "the value is both hexadecimal and base64; set %s to true if the connector has binary.handling.mode=hex, and otherwise to false"
+                .formatted(DebeziumOptions.HEX_BYTES));
+      }
+      return false;
+    };
+  }
+
+  private static boolean isLowercaseHex(byte[] text, int start, int end) {
+    int index = start;
+    while (index < end && "0123456789abcdef".indexOf(text[index]) >= 0) {
+      index++;
+    }
+    return index == end;
+  }
+
+  private static boolean decodeHexBytes(
+      RowBuilder row, int column, byte[] json, int start, int end) {
+    if (json[start] != '"') {
+      return false;
+    }
+    byte[] value;
+    try {
+      value = HexFormat.of().parseHex(new String(json, start + 1, end - start - 2, UTF_8));
+    } catch (IllegalArgumentException e) {
+      throw InputException.createMismatch("pairs of hexadecimal digits");
+    }
+    row.setBytes(column, value, 0, value.length);
+    return true;
   }
 
   private boolean decodeJsonText(RowBuilder row, int column, byte[] json, int start, int end) {

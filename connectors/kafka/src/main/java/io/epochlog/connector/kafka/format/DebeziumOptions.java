@@ -8,18 +8,22 @@ import io.epochlog.core.schema.Schema;
 import io.epochlog.core.text.Suggestions;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the user states about a Debezium connector, because its events do not.
  *
  * @param scalesByColumn the scales of base64 decimals in JSON without a schema
+ * @param hasHexBytes whether binary values are hexadecimal instead of base64, or null if unknown
  * @param trustsBefore whether {@code before} holds real values outside the table's key
  */
 record DebeziumOptions(
     Map<String, Integer> scalesByColumn,
     boolean hasDecimalStrings,
+    @Nullable Boolean hasHexBytes,
     boolean trustsBefore,
     UnavailableValues unavailableValues) {
+  static final String HEX_BYTES = "debezium.hex_bytes";
   private static final String DECIMAL_SCALE = "debezium.decimal_scale";
 
   static DebeziumOptions parse(ConnectorOptions options) {
@@ -28,6 +32,7 @@ record DebeziumOptions(
             options.getMap(DECIMAL_SCALE).keySet(),
             column -> (int) options.getLong(DECIMAL_SCALE + "." + column, 0, -1000, 1000)),
         options.getBoolean("debezium.decimal_strings", false),
+        options.findString(HEX_BYTES).map(_ -> options.getBoolean(HEX_BYTES, false)).orElse(null),
         options.getBoolean("debezium.full_before", false),
         new UnavailableValues(
             options.getString(

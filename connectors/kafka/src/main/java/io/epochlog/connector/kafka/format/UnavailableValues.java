@@ -18,15 +18,18 @@ import java.util.stream.Stream;
 final class UnavailableValues {
   private final byte[] placeholder;
 
-  /** The placeholder of each array type and of hstore, as a json column receives it. */
+  /** The placeholder of bytea, each array type and hstore, as a string or json column gets it. */
   private final List<byte[]> jsonPlaceholders;
 
   UnavailableValues(String text) {
     placeholder = text.getBytes(UTF_8);
+    String base64 = Base64.getEncoder().encodeToString(placeholder);
     jsonPlaceholders =
         Stream.of(
+                base64,
+                "\"" + base64 + "\"",
                 "[\"" + text + "\"]",
-                "[\"" + Base64.getEncoder().encodeToString(placeholder) + "\"]",
+                "[\"" + base64 + "\"]",
                 "[\"" + UUID.nameUUIDFromBytes(placeholder) + "\"]",
                 Arrays.toString(placeholder).replace(" ", ""),
                 "{\"" + text + "\":\"" + text + "\"}",

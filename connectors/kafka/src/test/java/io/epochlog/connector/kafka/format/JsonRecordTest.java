@@ -93,6 +93,12 @@ class JsonRecordTest {
       json @ '[1]' @ @ @ |[1]
       string @ '__debezium_unavailable_value' @ @ @ REPLICA IDENTITY FULL
       json @ '__debezium_unavailable_value' @ @ @ REPLICA IDENTITY FULL
+      string @ 'Pw==' @ debezium.unavailable_value_placeholder @ ? @ REPLICA IDENTITY FULL
+      bytes @ '00112233deadbeef' @ @ @ set debezium.hex_bytes
+      bytes @ 'dead' @ debezium.hex_bytes @ true @ |dead
+      bytes @ 'dead' @ @ @ |75e69d
+      bytes @ 'deaddeaddeaddead' @ debezium.hex_bytes @ false @ |75e69d75e69d
+      bytes @ '3q2+796tvu/erb7v' @ @ @ |deadbeefdeadbeefdeadbeef
       json @ [63] @ debezium.unavailable_value_placeholder @ ? @ REPLICA IDENTITY FULL
       """)
   void readsValueWithoutASchemaOrNamesTheOption(
@@ -102,6 +108,17 @@ class JsonRecordTest {
       fixture.setOption(option, optionValue);
     }
     assertThat(fixture.decodeText(null, "{'op':'u','after':{'id':1,'v':" + json + "}}"))
+        .contains(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"bytes, INSERT 75e69d", "string, set debezium.hex_bytes"})
+  void rejectsAmbiguousBytesOnlyInAStringField(String fieldType, String expected) {
+    String value =
+        "{'schema':{'fields':[{'field':'id','type':'%s'}]},'payload':{'id':'dead'}}"
+            .formatted(fieldType);
+    assertThat(
+            new DecoderFixture("id bytes").setOption("envelope", "connect").decodeText(null, value))
         .contains(expected);
   }
 
