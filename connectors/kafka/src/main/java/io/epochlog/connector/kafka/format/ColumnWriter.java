@@ -29,6 +29,11 @@ final class ColumnWriter {
   /** Debezium's stand-ins for PostgreSQL's infinite timestamps are beyond this, in every unit. */
   private static final long MAX_FINITE_COUNT = 9_223_372_036_000_000_000L;
 
+  /** PostgreSQL's first and last dates. Debezium encodes infinite dates as days outside them. */
+  private static final long MIN_FINITE_EPOCH_DAY = -2_440_588;
+
+  private static final long MAX_FINITE_EPOCH_DAY = 2_145_042_905;
+
   private final Schema schema;
   private final Kind[] kinds;
   private final TimeOptions times;
@@ -171,6 +176,10 @@ final class ColumnWriter {
         };
     if (kinds[column] != expectedKind) {
       throw createTypeError(type.describeType());
+    }
+    if (expectedKind == Kind.DATE
+        && (count < MIN_FINITE_EPOCH_DAY || count > MAX_FINITE_EPOCH_DAY)) {
+      throw InputException.createMismatch("a finite date");
     }
     if (count > MAX_FINITE_COUNT || count < -MAX_FINITE_COUNT) {
       throw InputException.createMismatch("a finite time");

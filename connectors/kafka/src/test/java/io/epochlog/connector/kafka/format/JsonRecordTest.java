@@ -99,6 +99,9 @@ class JsonRecordTest {
       bytes @ 'dead' @ @ @ |75e69d
       bytes @ 'deaddeaddeaddead' @ debezium.hex_bytes @ false @ |75e69d75e69d
       bytes @ '3q2+796tvu/erb7v' @ @ @ |deadbeefdeadbeefdeadbeef
+      date @ -2147472692 @ @ @ expected a finite date
+      date @ -622191233 @ @ @ expected a finite date
+      date @ 2932896 @ @ @ |9999-12-31
       json @ [63] @ debezium.unavailable_value_placeholder @ ? @ REPLICA IDENTITY FULL
       """)
   void readsValueWithoutASchemaOrNamesTheOption(
