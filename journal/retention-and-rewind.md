@@ -79,3 +79,11 @@ I expected the memory budget to be the cost, but the 6% goes with the retention.
 ## Left
 
 A restore that keeps both OIDs (`TRUNCATE` and a data-only restore) of only the rows is invisible, because the owner may delete rows. Two standbys that are promoted from the same primary have the same timeline number; moving between them stops the sink, which then needs the command.
+
+## Retention at saturation
+
+On one idle 32-core machine, `bench --rate max` gave 1.9 to 4.5M rows/s, against 7.0 to 7.2M for the release. I guessed
+that the health model had excluded workers. It had not: `7b0e2b1`, which has retention and no health model, gave 2.0 to 3.3M
+beside 1.9 to 2.0M. In all six of those runs the disks held about 15 GiB, wrote 410 to 440 MB/s, and kept the processes waiting.
+The release deletes each blob within seconds, so presumably it rewrites blocks that this virtual disk has already
+allocated. Another machine ran the same code at 7.8M rows/s.
