@@ -87,3 +87,17 @@ that the health model had excluded workers. It had not: `7b0e2b1`, which has ret
 beside 1.9 to 2.0M. In all six of those runs the disks held about 15 GiB, wrote 410 to 440 MB/s, and kept the processes waiting.
 The release deletes each blob within seconds, so presumably it rewrites blocks that this virtual disk has already
 allocated. Another machine ran the same code at 7.8M rows/s.
+
+## A restore to before an order barrier
+
+An audit restored an `upsert` table to before a topic's growth. A lane that had lost no commit wrote the later rows of
+moved keys, and the rewind then overwrote them: 336 of 1,001 keys were right, without an error.
+
+| Option | Result |
+|---|---|
+| Each claim reports the sum of the store's sequences, and waits while that is below the barrier's | All keys right after a restart of the database. Still 336 if the restore keeps the connections, because no lane claims again. |
+| Also compare that sum before each commit, while a passed barrier is retained | Chosen: 1,001 in both cases. It costs one query for each such commit, which was not timed. |
+| Require only that the sum never falls on one connection | Not built: an idle lane may not have seen the higher sum. |
+| Stop a rewind if other vnodes are past the barrier | Not built: it needs each vnode's sequence at the barrier, and a rewind lowers positions only to marks, so it could stop falsely. |
+
+The first version also checked the commit that skips an accepted gap, which could then never succeed. That commit is exempt.
