@@ -17,16 +17,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** This release opens the committed files of format version 1, and finishes their job. */
+/**
+ * This release opens the committed files of each released format version, and finishes their job.
+ */
 class StoredFormatIT {
   @TempDir Path directory;
 
-  @Test
-  void drainsAClusterOfFormatVersion1() throws IOException, SQLException {
-    StoredCluster.copyFiles(Path.of("stored-formats/version-1"), directory);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void drainsAClusterOfFormatVersion(int version) throws IOException, SQLException {
+    StoredCluster.copyFiles(Path.of("stored-formats/version-" + version), directory);
     try (LocalCluster cluster = StoredCluster.startCluster(directory);
         AdminClient admin = cluster.createAdminClient()) {
       JobStatus stored = admin.getJobStatus("events");
