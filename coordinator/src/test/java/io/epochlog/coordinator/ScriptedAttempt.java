@@ -24,16 +24,27 @@ final class ScriptedAttempt {
   final VnodeRangeMessage vnodes;
   final BlobPlacement blob;
   private final ScriptedCoordinator coordinator;
+  private final String owner;
   private long cutNumber;
   private long rowCount;
   private long pollNumber;
   private long heldBytes;
 
   ScriptedAttempt(ScriptedCoordinator coordinator, String name, int start, int end) {
+    this(coordinator, name, start, end, OpenWriterRequest.newBuilder());
+  }
+
+  ScriptedAttempt(
+      ScriptedCoordinator coordinator,
+      String name,
+      int start,
+      int end,
+      OpenWriterRequest.Builder request) {
+    owner = request.getOwner();
     this.coordinator = coordinator;
     vnodes = VnodeRanges.toMessage(new VnodeRange(start, end));
     OpenWriterRequest open =
-        OpenWriterRequest.newBuilder()
+        request
             .setLogId(ScriptedCoordinator.LOG_ID)
             .setWorker(ScriptedCoordinator.getWorker(name))
             .setVnodes(vnodes)
@@ -104,6 +115,7 @@ final class ScriptedAttempt {
     PollWriterRequest.Builder poll =
         PollWriterRequest.newBuilder()
             .setWriter(id)
+            .setOwner(owner)
             .setPollNumber(++pollNumber)
             .setHeldCreditBytes(Math.max(heldBytes, rowCount * ROW_BYTES))
             .setBackpressured(backpressured);
@@ -113,6 +125,10 @@ final class ScriptedAttempt {
             .getPollWriter()
             .getCreditLimitBytes();
     return heldBytes - rowCount * ROW_BYTES;
+  }
+
+  void closeWriter() {
+    coordinator.call(Request.newBuilder().setCloseWriter(id));
   }
 
   @Nullable BlobRecord findBlob() {

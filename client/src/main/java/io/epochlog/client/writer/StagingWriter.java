@@ -62,6 +62,8 @@ public final class StagingWriter implements AutoCloseable {
   /** A writer without credit cuts sooner, because rows that are not staged count twice on disk. */
   private static final long BACKPRESSURED_CUT_AGE_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private record EndedCut(long endNanos, boolean automatic) {}
+
   private final CoordinatorSession session;
   private final Listener listener;
   private final CutWriter cuts;
@@ -69,8 +71,8 @@ public final class StagingWriter implements AutoCloseable {
   private final ReentrantLock actorLock = new ReentrantLock();
   private final Deque<ReportPhaseRequest> durableCuts = new ArrayDeque<>();
 
-  /** When each cut that is not yet durable was ended, oldest first. */
-  private final Queue<Long> cutEndNanos = new ConcurrentLinkedQueue<>();
+  /** The cuts that are not yet durable, oldest first. */
+  private final Queue<EndedCut> endedCuts = new ConcurrentLinkedQueue<>();
 
   private volatile long lastStagedCut;
   private volatile boolean waitingForCapacity;
@@ -160,9 +162,13 @@ public final class StagingWriter implements AutoCloseable {
 
   /** Ends the current cut and returns its number. */
   public long endCut() {
+    return endCut(/* automatic= */ false);
+  }
+
+  private long endCut(boolean automatic) {
     actorLock.lock();
     try {
-      cutEndNanos.add(cuts.loop.getNanoTime());
+      endedCuts.add(new EndedCut(cuts.loop.getNanoTime(), automatic));
       cutHasRows = false;
       actor.endCut(List.of(), false);
       return actor.getCutNumber() - 1;
@@ -183,7 +189,7 @@ public final class StagingWriter implements AutoCloseable {
     if (cuts.loop.getNanoTime() - lastCutNanos > maxAgeNanos && actorLock.tryLock()) {
       try {
         if (lastStagedCut == actor.getCutNumber() - 1) {
-          endCut();
+          endCut(/* automatic= */ true);
         }
       } finally {
         actorLock.unlock();
@@ -230,7 +236,9 @@ public final class StagingWriter implements AutoCloseable {
 
     @Override
     public void handleDurableCut(ReportPhaseRequest.Builder report) {
-      long uploadNanos = cuts.loop.getNanoTime() - cutEndNanos.remove();
+      EndedCut ended = endedCuts.remove();
+      long uploadNanos = cuts.loop.getNanoTime() - ended.endNanos();
+      report.getCutBuilder().setAutomatic(ended.automatic());
       durableCuts.add(report.setUploadMicros(TimeUnit.NANOSECONDS.toMicros(uploadNanos)).build());
       if (durableCuts.size() == 1) {
         stageOldestCut();

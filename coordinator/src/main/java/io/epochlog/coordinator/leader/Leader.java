@@ -109,7 +109,13 @@ public final class Leader {
               .thenApply(response::setPollAssignments);
       case PING_LEADER -> completedFuture(createEmptyResponse());
       case POLL_WRITER -> pollWriter(request.getPollWriter()).thenApply(response::setPollWriter);
-      case DESCRIBE_LOG, OPEN_WRITER, STAGE_CUT, CLOSE_WRITER, COMMIT_CUTS, VERIFY_RESTORE ->
+      case DESCRIBE_LOG,
+          OPEN_WRITER,
+          STAGE_CUT,
+          CLOSE_WRITER,
+          PREPARE_CHECKPOINT,
+          COMMIT_CUTS,
+          VERIFY_RESTORE ->
           handleExternalRequest(request);
       case ALLOCATE_BLOBS ->
           allocateBlobs(request.getAllocateBlobs()).thenApply(response::setAllocateBlobs);
@@ -212,7 +218,7 @@ public final class Leader {
                       new ExternalLog(
                               term.getState().getJob(request.getDescribeLog().getJobName()),
                               term.getState().getBlobs())
-                          .describeLog()));
+                          .describeLog(request.getDescribeLog().getRunId())));
       case VERIFY_RESTORE ->
           term.readLinearizably(
               () -> {
@@ -229,6 +235,10 @@ public final class Leader {
       case STAGE_CUT ->
           getExternalWriters(request.getStageCut().getPhase().getLogId())
               .stageCut(cluster.getBlobs().addOrphansToCut(request.getStageCut()))
+              .thenApply(response::setEmpty);
+      case PREPARE_CHECKPOINT ->
+          getExternalWriters(request.getPrepareCheckpoint().getLogId())
+              .prepareCheckpoint(request.getPrepareCheckpoint())
               .thenApply(response::setEmpty);
       case CLOSE_WRITER ->
           getExternalWriters(request.getCloseWriter().getLogId())

@@ -4,11 +4,7 @@ import io.epochlog.coordinator.proto.AttemptRecord;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.CutReport;
-import io.epochlog.rpc.proto.VnodeCounts;
 import io.epochlog.rpc.proto.WriterId;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 
 /** One run of an outside engine's writer, with the cuts that it has staged. */
@@ -19,12 +15,12 @@ public final class Attempt {
   /** All cuts, committed or not, indexed by vnode - vnodes.start(). */
   private final VnodeCounters written;
 
-  private final Deque<CutReport> stagedCuts = new ArrayDeque<>();
+  private final StagedCuts stagedCuts;
+  private final boolean preparesCheckpoints;
+  private final String owner;
   private boolean closed;
   private long lastStagedCut;
   private long lastCommittedCut;
-  private long stagedRows;
-  private long stagedBytes;
 
   Attempt(AttemptRecord stored) {
     writer = stored.getWriter();
@@ -33,7 +29,9 @@ public final class Attempt {
     closed = stored.getClosed();
     lastStagedCut = stored.getLastStagedCut();
     lastCommittedCut = stored.getLastCommittedCut();
-    stored.getStagedCutsList().forEach(this::retainCut);
+    stagedCuts = new StagedCuts(stored.getStagedCutsList());
+    preparesCheckpoints = stored.getPreparesCheckpoints();
+    owner = stored.getOwner();
   }
 
   AttemptRecord toRecord() {
@@ -46,7 +44,9 @@ public final class Attempt {
         .setLastCommittedCut(lastCommittedCut)
         .addAllNextSequences(written.getSequences(indexes))
         .addAllStoredBytes(written.getStoredByteCounts(indexes))
-        .addAllStagedCuts(stagedCuts)
+        .addAllStagedCuts(stagedCuts.toRecords())
+        .setPreparesCheckpoints(preparesCheckpoints)
+        .setOwner(owner)
         .build();
   }
 
@@ -81,11 +81,30 @@ public final class Attempt {
   }
 
   long getStagedRows() {
-    return stagedRows;
+    return stagedCuts.getRowCount();
   }
 
   public long getStagedBytes() {
-    return stagedBytes;
+    return stagedCuts.getStoredBytes();
+  }
+
+  /** Returns an estimate of the heap that this attempt takes, which may differ between members. */
+  public long estimateHeapBytes() {
+    return 2L * Long.BYTES * vnodes.getSize() + stagedCuts.getHeapBytes();
+  }
+
+  /** Returns whether its application prepares each checkpoint before it stores it. */
+  public boolean preparesCheckpoints() {
+    return preparesCheckpoints;
+  }
+
+  /** Returns the application's name, which is recorded only if {@link #preparesCheckpoints}. */
+  public String getOwner() {
+    return owner;
+  }
+
+  StagedCuts getStagedCuts() {
+    return stagedCuts;
   }
 
   /** Returns the next sequence of an owned vnode, counted from the start of the attempt. */
@@ -96,36 +115,16 @@ public final class Attempt {
   void stageCut(CutReport cut) {
     lastStagedCut = cut.getCutNumber();
     written.addCounts(cut.getCounts(), vnodes.start());
-    if (cut.getExtentsCount() > 0) {
-      retainCut(cut);
-    }
+    stagedCuts.addCut(cut);
   }
 
-  /** Removes and returns the staged cuts through {@code cutNumber}, oldest first. */
+  /** See {@link StagedCuts#takeCuts}. */
   List<CutReport> takeCuts(long cutNumber) {
     lastCommittedCut = cutNumber;
-    List<CutReport> cuts = new ArrayList<>();
-    while (!stagedCuts.isEmpty() && stagedCuts.element().getCutNumber() <= cutNumber) {
-      cuts.add(stagedCuts.remove());
-      countCut(cuts.getLast(), -1);
-    }
-    return cuts;
+    return stagedCuts.takeCuts(cutNumber);
   }
 
   void markClosed() {
     closed = true;
-  }
-
-  private void retainCut(CutReport cut) {
-    stagedCuts.add(cut);
-    countCut(cut, 1);
-  }
-
-  private void countCut(CutReport cut, int sign) {
-    VnodeCounts counts = cut.getCounts();
-    for (int i = 0; i < counts.getVnodesCount(); i++) {
-      stagedRows += sign * counts.getRowCounts(i);
-      stagedBytes += sign * counts.getStoredBytes(i);
-    }
   }
 }

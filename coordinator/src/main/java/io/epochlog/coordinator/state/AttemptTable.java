@@ -2,6 +2,7 @@ package io.epochlog.coordinator.state;
 
 import static io.epochlog.coordinator.state.Refusals.createError;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochlog.coordinator.proto.AttemptRecord;
 import io.epochlog.rpc.proto.ErrorCode;
 import java.util.List;
@@ -53,12 +54,20 @@ public final class AttemptTable {
     return attempts.values().stream().mapToLong(Attempt::getStagedBytes).sum();
   }
 
+  /** Returns an estimate of the heap of all attempts, which may differ between members. */
+  public long estimateHeapBytes() {
+    return attempts.values().stream().mapToLong(Attempt::estimateHeapBytes).sum();
+  }
+
   @Nullable Attempt findAttempt(long number) {
     return attempts.get(number);
   }
 
-  void addAttempt(AttemptRecord stored) {
-    attempts.put(stored.getWriter().getGeneration(), new Attempt(stored));
+  @CanIgnoreReturnValue
+  Attempt addAttempt(AttemptRecord stored) {
+    Attempt attempt = new Attempt(stored);
+    attempts.put(attempt.getNumber(), attempt);
+    return attempt;
   }
 
   void removeAttempt(Attempt attempt) {

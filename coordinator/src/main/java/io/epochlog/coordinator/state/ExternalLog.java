@@ -27,17 +27,15 @@ import io.epochlog.rpc.proto.VnodeRangeMessage;
 import io.epochlog.rpc.proto.WriterId;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.SequencedCollection;
-import java.util.Set;
 
 /**
  * The commands and queries of a log whose checkpoints belong to an outside engine. Each command
  * validates before it writes.
  *
- * <p>The log never aborts on its own. A staged cut stays until it is committed, or until a later
- * attempt for one of its vnodes commits without it.
+ * <p>The log never aborts on its own. A prepared checkpoint stays until its chain commits that
+ * epoch; see {@link CheckpointChains} and {@link AttemptReclaimer}.
  */
 public final class ExternalLog {
   private static final String RESTORE_ADVICE =
@@ -46,6 +44,8 @@ public final class ExternalLog {
   private final LogState log;
   private final BlobTable blobs;
   private final AttemptTable attempts;
+  private final CheckpointChains chains;
+  private final AttemptReclaimer reclaimer;
 
   /** Refuses a log that has a source. */
   public ExternalLog(LogState log, BlobTable blobs) {
@@ -57,10 +57,12 @@ public final class ExternalLog {
     this.log = log;
     this.blobs = blobs;
     attempts = log.getAttempts();
+    chains = log.getChains();
+    reclaimer = new AttemptReclaimer(log, blobs);
   }
 
-  /** Returns the log's identity, settings and last checkpoint. */
-  public DescribeLogResponse describeLog() {
+  /** Returns the log's identity, settings and last checkpoint, and the state of a run if any. */
+  public DescribeLogResponse describeLog(long runId) {
     List<SinkSpec> sinks = log.getSinks().stream().map(SinkState::getSpec).toList();
     return DescribeLogResponse.newBuilder()
         .setLogId(log.getId().toString())
@@ -68,6 +70,11 @@ public final class ExternalLog {
         .setHead(getHead())
         .setRequiresKeyOrder(sinks.stream().anyMatch(ExternalLog::hasKeyOrderRequirement))
         .setRequiresPairedUpdates(sinks.stream().anyMatch(sink -> hasMode(sink, "upsert")))
+        .setRunEnded(chains.getRun(runId).getEnded())
+        .setMinContinuableEpoch(
+            runId == 0
+                ? log.getCommittedEpoch().value()
+                : Math.min(chains.findLastChainEpoch(runId), findLastEpochWithRows()))
         .build();
   }
 
@@ -88,6 +95,27 @@ public final class ExternalLog {
         checkPredecessor(checkpoint);
       }
       checkpoint.getCutsList().forEach(this::getStagingAttempt);
+    }
+    chains.checkChain(checkpoint, log.getSpec().getName());
+  }
+
+  /** Records that the engine is about to store a checkpoint, whose cuts may still be in staging. */
+  void prepareCheckpoint(ExternalCheckpoint checkpoint) {
+    if (isCommitted(checkpoint) || checkpoint.getCutsCount() == 0) {
+      if (checkpoint.getSender().getDiscardsPending()) {
+        verifyRestore(checkpoint);
+        chains.discardOtherChain(checkpoint);
+      }
+      return;
+    }
+    if (checkpoint.getId().getEpoch() == log.getCommittedEpoch().value() + 1) {
+      checkPredecessor(checkpoint);
+    }
+    List<Attempt> preparing = checkpoint.getCutsList().stream().map(this::getAttempt).toList();
+    checkOwnership(checkpoint);
+    chains.recordPrepared(checkpoint);
+    if (!checkpoint.getSender().getIsStored()) {
+      reclaimer.discardAfterPrepare(preparing);
     }
   }
 
@@ -111,17 +139,21 @@ public final class ExternalLog {
     log.getWriters().endGeneration();
     long number = log.getWriters().getGeneration().value();
     List<Long> zeros = Collections.nCopies(vnodes.getEnd() - vnodes.getStart(), 0L);
-    attempts.addAttempt(
-        AttemptRecord.newBuilder()
-            .setWriter(
-                WriterId.newBuilder()
-                    .setLogId(request.getLogId())
-                    .setGeneration(number)
-                    .setWorker(request.getWorker()))
-            .setVnodes(vnodes)
-            .addAllNextSequences(zeros)
-            .addAllStoredBytes(zeros)
-            .build());
+    Attempt opened =
+        attempts.addAttempt(
+            AttemptRecord.newBuilder()
+                .setWriter(
+                    WriterId.newBuilder()
+                        .setLogId(request.getLogId())
+                        .setGeneration(number)
+                        .setWorker(request.getWorker()))
+                .setVnodes(vnodes)
+                .addAllNextSequences(zeros)
+                .addAllStoredBytes(zeros)
+                .setPreparesCheckpoints(request.getPreparesCheckpoints())
+                .setOwner(request.getPreparesCheckpoints() ? request.getOwner() : "")
+                .build());
+    reclaimer.discardAfterOpen(opened);
     return number;
   }
 
@@ -165,14 +197,23 @@ public final class ExternalLog {
 
   void commitCuts(CommitCuts command) {
     ExternalCheckpoint checkpoint = command.getCheckpoint();
-    if (isCommitted(checkpoint)) {
+    if (checkpoint.getEndsRun() && chains.getRun(checkpoint.getRunId()).getEnded()) {
+      discardRepeatedOutput(checkpoint);
+      return;
+    }
+    if (isEvictedCommit(checkpoint) || isCommitted(checkpoint)) {
       return;
     }
     checkPredecessor(checkpoint);
     List<Attempt> committing =
         checkpoint.getCutsList().stream().map(this::getStagingAttempt).toList();
     checkCoverage(checkpoint, committing);
+    checkOwnership(checkpoint);
 
+    if (checkpoint.getMayMoveKeys()
+        && committing.stream().anyMatch(attempt -> attempt.getLastCommittedCut() == 0)) {
+      OrderBarriers.addExternalBarrier(log);
+    }
     CheckpointRecord.Builder header =
         CheckpointRecord.newBuilder()
             .setEpoch(checkpoint.getId().getEpoch())
@@ -186,7 +227,46 @@ public final class ExternalLog {
     }
     new PendingEpoch(log, blobs, header, cuts).commitEpoch(0, false);
     cuts.forEach(cut -> cut.getExtentsList().forEach(blobs::releaseExtent));
-    discardSupersededAttempts(committing);
+    chains.recordCommit(checkpoint);
+    reclaimer.discardAfterCommit(committing);
+  }
+
+  private void checkOwnership(ExternalCheckpoint checkpoint) {
+    chains.checkChain(checkpoint, log.getSpec().getName());
+    chains.checkNotReplaced(checkpoint, log.getSpec().getName());
+  }
+
+  /** A failover has repeated the writers of a run whose whole output is committed. */
+  private void discardRepeatedOutput(ExternalCheckpoint checkpoint) {
+    for (StagedCutMessage cut : checkpoint.getCutsList()) {
+      Attempt attempt = attempts.findAttempt(cut.getWriter().getGeneration());
+      if (attempt != null
+          && attempt.getWriter().equals(cut.getWriter())
+          && attempt.getLastCommittedCut() == 0) {
+        reclaimer.discardAttempt(attempt);
+      }
+    }
+  }
+
+  /** A restore repeats every commit of its checkpoint, which may be more than the history holds. */
+  private boolean isEvictedCommit(ExternalCheckpoint checkpoint) {
+    long epoch = checkpoint.getId().getEpoch();
+    return checkpoint.getSender().getIsStored()
+        && epoch > 0
+        && epoch <= chains.getRun(checkpoint.getRunId()).getLastEpoch()
+        && log.getHistory().isEvictedAfter(new Epoch(epoch - 1));
+  }
+
+  /** Returns the epoch before the oldest of the history if none of those has rows. */
+  private long findLastEpochWithRows() {
+    long epoch = log.getCommittedEpoch().value();
+    for (CheckpointRecord record : log.getHistory().getRecordsAfter(new Epoch(0)).reversed()) {
+      if (record.getRowCount() > 0) {
+        break;
+      }
+      epoch = record.getEpoch() - 1;
+    }
+    return epoch;
   }
 
   /** A sink that release 0.1.0 stored has no list of requirements. */
@@ -253,24 +333,29 @@ public final class ExternalLog {
         RESTORE_ADVICE);
   }
 
-  private Attempt getStagingAttempt(StagedCutMessage cut) {
+  private Attempt getAttempt(StagedCutMessage cut) {
     long number = cut.getWriter().getGeneration();
     Attempt attempt = attempts.findAttempt(number);
     if (attempt == null) {
       throw createError(
           ErrorCode.FAILED_PRECONDITION,
-          "the cuts of writer attempt %d were discarded when job %s committed a later attempt; %s",
+          "the cuts of writer attempt %d were discarded, because later writers of job %s have replaced it; %s",
           number,
           log.getSpec().getName(),
           RESTORE_ADVICE);
     }
+    return attempt;
+  }
+
+  private Attempt getStagingAttempt(StagedCutMessage cut) {
+    Attempt attempt = getAttempt(cut);
     long firstCut = Math.max(1, attempt.getLastCommittedCut());
     require(
         cut.getCutNumber() >= firstCut && cut.getCutNumber() <= attempt.getLastStagedCut(),
         ErrorCode.FAILED_PRECONDITION,
         "the checkpoint names cut %d of writer attempt %d; expected cut %d to %d",
         cut.getCutNumber(),
-        number,
+        attempt.getNumber(),
         firstCut,
         attempt.getLastStagedCut());
     return attempt;
@@ -319,24 +404,5 @@ public final class ExternalLog {
         "cuts %s of epoch %d do not match the writers that staged them",
         tracker.getMissingActors().keySet(),
         phase.getEpoch());
-  }
-
-  /** An attempt that opened after those of the commit may belong to the engine's next run. */
-  private void discardSupersededAttempts(List<Attempt> committing) {
-    Set<Attempt> kept = new HashSet<>(committing);
-    for (Attempt attempt : attempts.listAttempts()) {
-      if (!kept.contains(attempt)
-          && committing.stream()
-              .anyMatch(
-                  later ->
-                      later.getNumber() > attempt.getNumber()
-                          && later.getVnodes().overlaps(attempt.getVnodes()))) {
-        attempt
-            .takeCuts(Long.MAX_VALUE)
-            .forEach(cut -> cut.getExtentsList().forEach(blobs::releaseExtent));
-        blobs.closeBlobs(log, attempt.getNumber());
-        attempts.removeAttempt(attempt);
-      }
-    }
   }
 }

@@ -32,6 +32,7 @@ public final class LogState {
   private final VnodeCounters saved;
   private final CheckpointHistory history;
   private final AttemptTable attempts;
+  private final CheckpointChains chains;
   private final Map<String, SinkState> sinksById = new LinkedHashMap<>();
   private JobSpec spec;
   private boolean paused;
@@ -52,6 +53,7 @@ public final class LogState {
     saved = new VnodeCounters(stored.getNextSequencesList(), stored.getStoredBytesList());
     history = new CheckpointHistory(stored.getHistoryList());
     attempts = new AttemptTable(stored.getAttemptsList());
+    chains = new CheckpointChains(stored.getChains());
     stored.getSinksList().forEach(sink -> sinksById.put(sink.getSinkId(), new SinkState(sink)));
     paused = stored.getPaused();
     inputEnded = stored.getInputEnded();
@@ -78,6 +80,7 @@ public final class LogState {
         .addAllSinks(getSinks().stream().map(SinkState::toRecord).toList())
         .addAllHistory(history.getRecordsAfter(new Epoch(0)))
         .addAllAttempts(attempts.toRecords())
+        .setChains(chains.toRecord())
         .build();
   }
 
@@ -113,6 +116,10 @@ public final class LogState {
   /** Returns the writers of an outside engine, of which a log with a source has none. */
   public AttemptTable getAttempts() {
     return attempts;
+  }
+
+  CheckpointChains getChains() {
+    return chains;
   }
 
   public boolean isPaused() {

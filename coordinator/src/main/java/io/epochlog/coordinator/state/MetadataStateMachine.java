@@ -156,6 +156,9 @@ public final class MetadataStateMachine {
               .stageCut(command.getStageCut());
       case CLOSE_WRITER ->
           getExternalLog(command.getCloseWriter().getLogId()).closeWriter(command.getCloseWriter());
+      case PREPARE_CHECKPOINT ->
+          getExternalLog(command.getPrepareCheckpoint().getLogId())
+              .prepareCheckpoint(command.getPrepareCheckpoint());
       case COMMIT_CUTS ->
           getExternalLog(command.getCommitCuts().getCheckpoint().getLogId())
               .commitCuts(command.getCommitCuts());

@@ -57,9 +57,9 @@ public final class OrderBarriers {
     long rowCount =
         barriers.stream()
             .filter(epoch -> epoch > releasedEpoch && epoch <= truncatedEpoch)
-            .mapToLong(epoch -> countRowsThrough(log, new Epoch(epoch)))
-            .max()
-            .orElse(0);
+            .max(Long::compare)
+            .map(epoch -> countRowsThrough(log, new Epoch(epoch)))
+            .orElse(0L);
     return Math.min(rowCount, sink.getTruncated().getTotalRows());
   }
 
@@ -82,6 +82,18 @@ public final class OrderBarriers {
           sink.getName());
     }
     appendBarrier(log, spec);
+  }
+
+  /**
+   * Adds the last checkpoint of {@code log} to its barriers, before the first epoch of an outside
+   * engine that may map keys to other vnodes than its predecessor.
+   */
+  static void addExternalBarrier(LogState log) {
+    if (log.getCommittedEpoch().value() > 0) {
+      JobSpec.Builder spec = log.getSpec().toBuilder();
+      appendBarrier(log, spec);
+      log.setSpec(spec.build());
+    }
   }
 
   /** If the source's splits have ended only to request a barrier, adds it and reopens the input. */

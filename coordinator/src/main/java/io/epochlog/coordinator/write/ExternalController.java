@@ -50,6 +50,9 @@ public final class ExternalController {
   /** Each caller waits for its own command, so no command depends on another that is in flight. */
   private static final int MAX_IN_FLIGHT_ENTRIES = 4;
 
+  /** For the open attempts of a log, and for all if its writers do not prepare checkpoints. */
+  private static final long MAX_ATTEMPT_HEAP_BYTES = 64L << 20;
+
   /** What the leader knows of an open attempt. */
   private static final class OpenAttempt {
     final Attempt attempt;
@@ -85,7 +88,7 @@ public final class ExternalController {
     this.onCheckpoint = onCheckpoint;
     announcedEpoch = log.getCommittedEpoch().value();
     commands = new CommandQueue(term, MAX_IN_FLIGHT_ENTRIES);
-    owners = new WriterOwners(term);
+    owners = new WriterOwners(term, log);
     space = new StagingSpace(log, blobs.getDisks());
     polls = new WriterPolls(term, log, blobs, _ -> PollTimeouts.SHORT_TIMEOUT, new PollDriver());
   }
@@ -139,7 +142,14 @@ public final class ExternalController {
   /** Starts an attempt. The same entry records its first blob, which saves the writer a commit. */
   public CompletableFuture<OpenWriterResponse> openWriter(
       OpenWriterRequest request, BlobService blobs) {
-    owners.acquireLease(request, log.getSpec().getName());
+    require(
+        request.getPreparesCheckpoints()
+            || log.getAttempts().estimateHeapBytes() < MAX_ATTEMPT_HEAP_BYTES,
+        ErrorCode.FAILED_PRECONDITION,
+        "the uncommitted writer attempts of job %s fill %d MiB of the coordinator's heap; upgrade the Flink sink or the client library, whose failed attempts are then discarded",
+        log.getSpec().getName(),
+        MAX_ATTEMPT_HEAP_BYTES >> 20);
+    owners.acquireLease(request);
     List<ReplicaSet> replicaSets =
         blobs.reserveReplicas(List.of(BlobConstraint.getDefaultInstance()));
     CompletableFuture<CommandResult> opened =
@@ -158,8 +168,22 @@ public final class ExternalController {
                     .build());
   }
 
-  /** Replicates a durable cut. */
+  /**
+   * Replicates a durable cut. At the limit of their metadata it fails the writer, because without
+   * credit the barrier of a checkpoint that could commit them would wait behind a blocked row.
+   */
   public CompletableFuture<Empty> stageCut(ReportPhaseRequest report) {
+    long heapBytes =
+        openAttempts.values().stream().mapToLong(open -> open.attempt.estimateHeapBytes()).sum();
+    OpenAttempt staging = openAttempts.get(report.getPhase().getGeneration());
+    require(
+        heapBytes < MAX_ATTEMPT_HEAP_BYTES
+            || staging == null
+            || staging.attempt.estimateHeapBytes() * openAttempts.size() < heapBytes,
+        ErrorCode.FAILED_PRECONDITION,
+        "the cuts that job %s has staged without a commit fill %d MiB of the coordinator's heap; make the engine's checkpoints complete, restore the last one and open a new writer",
+        log.getSpec().getName(),
+        MAX_ATTEMPT_HEAP_BYTES >> 20);
     blobNodes.recordGrowth(report.getCut().getExtentsList());
     return runCommand(Command.newBuilder().setStageCut(report.toBuilder().clearUploadMicros()));
   }
@@ -170,8 +194,15 @@ public final class ExternalController {
         .whenComplete((_, _) -> owners.releaseLease(writer.getWorker()));
   }
 
+  /** Keeps other applications from discarding {@code checkpoint}, which is about to be stored. */
+  public CompletableFuture<Empty> prepareCheckpoint(ExternalCheckpoint checkpoint) {
+    owners.checkSender(checkpoint);
+    return runCommand(Command.newBuilder().setPrepareCheckpoint(checkpoint));
+  }
+
   /** Makes the cuts of {@code checkpoint} the log's next epoch. */
   public CompletableFuture<Empty> commitCuts(ExternalCheckpoint checkpoint) {
+    owners.checkSender(checkpoint);
     CommitCuts.Builder commit =
         CommitCuts.newBuilder()
             .setCheckpoint(checkpoint)

@@ -70,13 +70,16 @@ final class StagingSpace {
 
   /**
    * Returns the holders' part of the space below the cap. The part of the vnodes that have no
-   * writer is reserved, or the first writer to open would hold all credit.
+   * writer is reserved, or the first writer to open would hold all credit. Abandoned bytes count
+   * only toward the disk limit, because the commit that discards them needs credit.
    */
   long computeAvailableBytes() {
     long availableBytes =
         Math.min(
             updateDiskBytes(),
-            log.getSpec().getBacklogCapBytes() - log.getBacklogBytes() - stagedBytes);
+            log.getSpec().getBacklogCapBytes()
+                - log.getBacklogBytes()
+                - (stagedBytes - abandonedBytes));
     int vnodeCount = log.getSpec().getVnodeCount();
     return heldVnodeCount >= vnodeCount
         ? availableBytes

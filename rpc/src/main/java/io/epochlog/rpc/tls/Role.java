@@ -34,7 +34,13 @@ public enum Role {
       case READ_BLOB, VERIFY_BLOB -> this == WORKER || this == BLOB || this == INSPECTOR;
       case LOCATE_ROWS, CHECK_REPLICA -> this == ADMINISTRATOR || this == INSPECTOR;
       case GET_BLOB_COUNTERS -> this == COORDINATOR || this == ADMINISTRATOR;
-      case DESCRIBE_LOG, OPEN_WRITER, STAGE_CUT, CLOSE_WRITER, COMMIT_CUTS, VERIFY_RESTORE ->
+      case DESCRIBE_LOG,
+          OPEN_WRITER,
+          STAGE_CUT,
+          CLOSE_WRITER,
+          PREPARE_CHECKPOINT,
+          COMMIT_CUTS,
+          VERIFY_RESTORE ->
           this == WRITER;
       case RAFT -> this == COORDINATOR;
       case BLOB_HEARTBEAT -> this == BLOB;
