@@ -42,6 +42,7 @@ import io.epochlog.rpc.proto.ReportLanesRequest;
 import io.epochlog.rpc.proto.ReportLanesResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.ReportPhaseResponse;
+import io.epochlog.rpc.proto.ReportSplitsRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.WriterId;
@@ -122,13 +123,7 @@ public final class Leader {
       case REPORT_PHASE ->
           reportPhase(request.getReportPhase()).thenApply(response::setReportPhase);
       case ADD_SPLITS -> addSplits(request.getAddSplits());
-      case REPORT_SPLITS ->
-          completedFuture(
-              response.setReportSplits(
-                  cluster
-                      .getJob(request.getReportSplits().getLogId())
-                      .getSplits()
-                      .handleReport(request.getReportSplits())));
+      case REPORT_SPLITS -> reportSplits(request.getReportSplits());
       case POLL_LOG -> pollLog(request.getPollLog()).thenApply(response::setPollLog);
       case ACQUIRE_READ_BUDGET ->
           acquireReadBudget(request.getAcquireReadBudget())
@@ -249,6 +244,12 @@ public final class Leader {
               .commitCuts(request.getCommitCuts())
               .thenApply(response::setEmpty);
     };
+  }
+
+  private CompletableFuture<Response.Builder> reportSplits(ReportSplitsRequest report) {
+    return completedFuture(
+        Response.newBuilder()
+            .setReportSplits(cluster.getJob(report.getLogId()).getSplits().handleReport(report)));
   }
 
   private ExternalController getExternalWriters(String logId) {
