@@ -45,7 +45,7 @@ class FieldMappingTest {
       delimiter = '@',
       textBlock =
           """
-          {"id":1,"card":{"token":"t","pan":"4111"}} @ in "card": unknown field "pan"
+          {"id":1,"card":{"token":"t","pan":"4111"}} @ in "card": unknown field at position 2
           {"id":1,"card":{"4111":1}}                 @ whose name may be data
           {"id":1,"token":"4111"}                    @ set ignore_fields
           {"id":1,"card":"4111"}                     @ expected an object, but got a string

@@ -248,4 +248,13 @@ final class FileSourceTest {
     memory.gc();
     return memory.getHeapMemoryUsage().getUsed();
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{\"id\":1,\"Erika Mustermann\":2}", "{\"Erika Mustermann\":2,\"id\":1}"})
+  void keepsUnknownJsonKeyOutOfTheError(String record) throws IOException {
+    files.writeFile("a.jsonl", record);
+    assertThat(files.readAll().errors().toString())
+        .contains("unknown field at position")
+        .doesNotContain("Erika");
+  }
 }

@@ -43,18 +43,23 @@ public final class FieldNames {
 
   /**
    * Returns the error for a name that denotes no column. The name may be data, as in an object that
-   * is keyed by customer, so it is shown only if it is an identifier among names of columns.
+   * is keyed by customer, so it is shown only if it is an identifier that a schema or header
+   * declares.
    *
    * @param fieldIndex the field's index in its record
-   * @param isAmongColumns whether the record's other names show that it holds field names
+   * @param isDeclared whether the name is from a schema or a certain header, and not from a record
    */
-  public InputException createUnknownFieldError(
-      String name, int fieldIndex, boolean isAmongColumns) {
+  public InputException createUnknownFieldError(String name, int fieldIndex, boolean isDeclared) {
     String cause =
-        isAmongColumns && IDENTIFIER_PATTERN.matcher(name).matches()
+        isDeclared && IDENTIFIER_PATTERN.matcher(name).matches()
             ? Suggestions.describeUnknown("field", name, names)
-            : "unknown field at position %d, whose name may be data and is not shown; expected one of: %s"
-                .formatted(fieldIndex + 1, String.join(", ", names));
+            : "unknown field at position %d, whose name may be data and is not shown; %s one of: %s"
+                .formatted(
+                    fieldIndex + 1,
+                    Suggestions.findNearest(name, names)
+                        .map(nearest -> "did you mean \"" + nearest + "\"? Expected")
+                        .orElse("expected"),
+                    String.join(", ", names));
     return new InputException(cause + "; " + IGNORE_ADVICE);
   }
 

@@ -95,7 +95,7 @@ public sealed interface FieldTarget {
     public FieldTarget getMapEntry(String key, int entryIndex, Set<FieldTarget> seenTargets) {
       FieldTarget target = findField(key);
       if (target == null) {
-        throw createUnknownFieldError(key, entryIndex, /* isAmongColumns= */ false);
+        throw createUnknownFieldError(key, entryIndex, /* isDeclared= */ false);
       }
       if (!seenTargets.add(target) && !(target instanceof Ignored)) {
         throw addPath(new InputException("the map has a key twice"));
@@ -115,9 +115,8 @@ public sealed interface FieldTarget {
     }
 
     /** See {@link FieldNames#createUnknownFieldError}. */
-    public InputException createUnknownFieldError(
-        String name, int fieldIndex, boolean isAmongColumns) {
-      return addPath(names.createUnknownFieldError(name, fieldIndex, isAmongColumns));
+    public InputException createUnknownFieldError(String name, int fieldIndex, boolean isDeclared) {
+      return addPath(names.createUnknownFieldError(name, fieldIndex, isDeclared));
     }
 
     /** Returns the error for a value that is {@code actual}, such as "a string". */

@@ -138,7 +138,7 @@ public final class JsonObjectParser {
           parseTarget(row, field.target, depth);
         } else {
           throw container.createUnknownFieldError(
-              field.getName(), fieldIndex, fieldIndex > 0 || skipToKnownField(table, field, depth));
+              field.getName(), fieldIndex, /* isDeclared= */ false);
         }
         fieldIndex++;
       } while (reader.takeSymbol(','));
@@ -152,18 +152,6 @@ public final class JsonObjectParser {
         new InputException(
             "the object has the field \"%s\" twice; if the spellings differ, list one in ignore_fields"
                 .formatted(field.getName())));
-  }
-
-  /** Returns whether a field after {@code unknown} has a target. */
-  private boolean skipToKnownField(JsonFieldTable table, JsonFieldTable.Field unknown, int depth) {
-    reader.skipValue(depth);
-    while (reader.takeSymbol(',')) {
-      if (table.readName(reader, unknown).target != null) {
-        return true;
-      }
-      reader.skipValue(depth);
-    }
-    return false;
   }
 
   private void parseColumn(RowBuilder row, int column, int depth) {

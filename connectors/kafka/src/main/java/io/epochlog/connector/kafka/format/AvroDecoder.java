@@ -121,8 +121,7 @@ final class AvroDecoder implements PayloadDecoder {
     return (input, _) -> {
       Schema type = field.schema().isUnion() ? input.readBranch(field.schema()) : field.schema();
       if (type.getType() != Schema.Type.NULL) {
-        throw container.createUnknownFieldError(
-            field.name(), field.pos(), /* isAmongColumns= */ true);
+        throw container.createUnknownFieldError(field.name(), field.pos(), /* isDeclared= */ true);
       }
     };
   }

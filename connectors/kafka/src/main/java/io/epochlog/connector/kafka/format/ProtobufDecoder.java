@@ -128,7 +128,7 @@ final class ProtobufDecoder implements PayloadDecoder {
             ? message.getRepeatedFieldCount(field) > 0
             : message.hasField(field)) {
           throw container.createUnknownFieldError(
-              field.getName(), field.getIndex(), /* isAmongColumns= */ true);
+              field.getName(), field.getIndex(), /* isDeclared= */ true);
         }
       } else if (!(target instanceof FieldTarget.Ignored)
           && (!field.hasPresence() || field.hasDefaultValue() || message.hasField(field))) {

@@ -71,7 +71,7 @@ class JsonRecordTest {
       Struct{id=1} @ @ set tombstones: skip
       @ {'op':'t'} @ was truncated
       @ {'id':1,'v':2} @ expected a Debezium change event
-      @ {'op':'c','after':{'id':1,'pan':2}} @ unknown field "pan"
+      @ {'op':'c','after':{'id':1,'pan':2}} @ unknown field at position 2
       """)
   void convertsChangeEvents(String key, String value, String expected) {
     assertThat(
