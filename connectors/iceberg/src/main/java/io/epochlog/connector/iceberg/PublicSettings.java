@@ -31,10 +31,15 @@ final class PublicSettings {
   private static final Set<PGProperty> POSTGRES_SECRETS =
       Set.of(PGProperty.PASSWORD, PGProperty.SSL_PASSWORD);
 
-  /** Azure locations have a container name before "@". Oracle's URLs have USER/PASSWORD there. */
+  /**
+   * A password may hold any character, so no delimiter before the "@" ends the search. Only a path
+   * without a colon may have an "@", and an HTTP URL spells even that as %40.
+   */
   private static final Pattern USER_INFO_PATTERN =
-      Pattern.compile(
-          "//[^/]*:[^/]*@|(?<!(abfs|abfss|wasb|wasbs):)//[^/]*@|^jdbc:(?!sqlite:)[^?]*@");
+      Pattern.compile("(?is)//.*:.*@|//[^/]*@|https?://.*@|^[^/:]+:(?!/)[^:]*@");
+
+  private static final Pattern AZURE_CONTAINER_PATTERN =
+      Pattern.compile("^(abfss?|wasbs?)://[^/:@]*@");
 
   private static final Pattern PARAMETER_PATTERN = Pattern.compile("[?&;]([^?&;=]+)=([^?&;]*)");
 
@@ -57,10 +62,21 @@ final class PublicSettings {
   /** Returns whether a URI in {@code value} has user information or a non-public parameter. */
   static boolean hasCredentials(String value) {
     String prefix = value.startsWith("jdbc:") ? JdbcCatalog.PROPERTY_PREFIX : "";
-    return USER_INFO_PATTERN.matcher(value).find()
+    return hasUserInfo(value)
         || PARAMETER_PATTERN
             .matcher(value)
             .results()
             .anyMatch(match -> !isPublicProperty(prefix + match.group(1), match.group(2)));
+  }
+
+  private static boolean hasUserInfo(String value) {
+    if (value.startsWith("jdbc:")) {
+      // A parameter may name a user@server. Oracle's URLs have USER/PASSWORD before the "@".
+      return !value.startsWith(Catalogs.SQLITE_PREFIX)
+          && PARAMETER_PATTERN.matcher(value).replaceAll("?$1").contains("@");
+    }
+    return USER_INFO_PATTERN
+        .matcher(AZURE_CONTAINER_PATTERN.matcher(value).replaceFirst("$1://"))
+        .find();
   }
 }

@@ -33,6 +33,14 @@ class IcebergOptionsTest {
     "properties.s3.endpoint, https://localhost/?sig=hunter2",
     "properties.oauth2-server-uri, https://hunter2@localhost/",
     "warehouse, abfss://lake@localhost/tables?sv=1&sig=hunter2",
+    "warehouse, s3a://loader:hunter2/K7@lake/warehouse",
+    "warehouse, s3a://domain/loader:hunter2@lake/warehouse",
+    "warehouse, abfss://loader:a/hunter2@localhost/tables",
+    "uri, http://loader:hunter2/K7@localhost:8181/catalog",
+    "uri, https://hunter2/K7@localhost/catalog",
+    "uri, jdbc:postgresql://loader:a/b?hunter2@localhost/lake",
+    "properties.s3.endpoint, http://loader:a/hunter2@localhost",
+    "properties.http-client.proxy-endpoint, loader:hunter2@localhost:3128",
     "uri, https://localhost/?api_key=hunter2",
     "uri, jdbc:sqlite:catalog.db?key=hunter2",
     "uri, jdbc:oracle:thin:loader/hunter2@localhost"
@@ -60,6 +68,9 @@ class IcebergOptionsTest {
     "properties.jdbc.user, loader@server",
     "properties.jdbc.sslrootcert, /etc/authority.crt",
     "warehouse, abfss://lake@localhost/tables",
+    "warehouse, s3://lake/a@b/tables",
+    "warehouse, file:///home/a@b/tables",
+    "properties.client.assume-role.arn, arn:aws:iam::1:role/a@b",
     "uri, jdbc:postgresql://localhost/lake?sslmode=require&currentSchema=a&user=loader@server",
     "uri, jdbc:sqlite:/home/a@b/catalog.db?journal_mode=WAL&busy_timeout=5000"
   })

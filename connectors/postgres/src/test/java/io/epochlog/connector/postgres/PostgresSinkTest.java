@@ -420,6 +420,7 @@ final class PostgresSinkTest extends PostgresLockContract {
   @ParameterizedTest
   @CsvSource({
     "url,jdbc:postgresql://localhost/db?user=a&password=s3cret",
+    "url,jdbc:postgresql://localhost:5432/s3cret?x@localhost/db",
     "url,postgres://a:s3cret@localhost/db",
     "password,s3cret",
     "password_env,s3cret!"
