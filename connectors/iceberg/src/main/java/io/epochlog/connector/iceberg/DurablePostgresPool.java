@@ -1,14 +1,11 @@
 package io.epochlog.connector.iceberg;
 
-import io.epochlog.connector.postgres.PostgresConnections;
 import io.epochlog.connector.sql.Statements;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.Map;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.jdbc.JdbcClientPool;
-import org.apache.iceberg.jdbc.UncheckedSQLException;
 
 /**
  * The connections of a catalog in PostgreSQL. Iceberg's own keep the server's {@code
@@ -17,6 +14,16 @@ import org.apache.iceberg.jdbc.UncheckedSQLException;
 final class DurablePostgresPool extends JdbcClientPool {
   private static final String UNLOGGED_SQL =
       "SELECT 1 FROM pg_class WHERE oid = to_regclass('iceberg_tables') AND relpersistence <> 'p'";
+
+  /**
+   * A reload changes {@code reset_val}, and not a value that the session has set. So a reload to
+   * "off" has no effect, and one to a stricter setting applies from the next action.
+   */
+  private static final String SYNCHRONOUS_COMMIT_SQL =
+      """
+      SELECT set_config(name, CASE reset_val WHEN 'off' THEN 'on' ELSE reset_val END, false)
+      FROM pg_settings WHERE name = 'synchronous_commit'
+      """;
 
   DurablePostgresPool(Map<String, String> properties) {
     super(properties.get(CatalogProperties.URI), properties);
@@ -31,20 +38,9 @@ final class DurablePostgresPool extends JdbcClientPool {
             throw new UnsafeCatalogException(
                 "the catalog is unlogged, so a crash would empty it; run ALTER TABLE iceberg_tables SET LOGGED");
           }
+          Statements.queryRows(connection, SYNCHRONOUS_COMMIT_SQL, _ -> true);
           return action.run(connection);
         },
         retry);
-  }
-
-  @Override
-  protected Connection newClient() {
-    Connection connection = super.newClient();
-    try (Statement statement = connection.createStatement()) {
-      statement.execute("SELECT " + PostgresConnections.SYNCHRONOUS_COMMIT_SQL);
-      return connection;
-    } catch (SQLException failure) {
-      close(connection);
-      throw new UncheckedSQLException(failure, "cannot enable synchronous_commit");
-    }
   }
 }

@@ -1,5 +1,6 @@
 package io.epochlog.connector.iceberg;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import io.epochlog.client.connector.SinkClaim;
@@ -7,9 +8,11 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
@@ -18,11 +21,13 @@ import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.PartitionKey;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.DataWriter;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.OutputFileFactory;
 import org.apache.iceberg.parquet.Parquet;
+import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.PropertyUtil;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +54,7 @@ final class FileStager {
   private final PartitionKey nextPartition;
   private final OutputFileFactory fileNames;
   private final long targetFileBytes;
+  private final String manifestLocation;
   private final boolean isOnS3;
   private final PartitionBuffer buffer = new PartitionBuffer();
   private final List<String> locations = new ArrayList<>();
@@ -69,17 +75,19 @@ final class FileStager {
       SinkClaim claim,
       DictionaryAdvisor dictionaries,
       Supplier<WriterMemory> memory) {
+    TableOperations operations = ((HasTableOperations) liveTable).operations();
+    manifestLocation = operations.metadataFileLocation("staged-" + UUID.randomUUID() + ".avro");
     table =
         new BaseTable(
             new StaticTableOperations(
-                ((HasTableOperations) liveTable).operations().current(),
-                liveTable.io(),
-                liveTable.locationProvider()),
+                operations.current(), liveTable.io(), liveTable.locationProvider()),
             liveTable.name());
     this.view = view;
     this.dictionaries = dictionaries;
     this.memory = memory;
-    isOnS3 = WarehouseFileIo.isS3Location(table.locationProvider().newDataLocation("file"));
+    isOnS3 =
+        WarehouseFileIo.isS3Location(table.locationProvider().newDataLocation("file"))
+            || WarehouseFileIo.isS3Location(manifestLocation);
     partition = new PartitionKey(table.spec(), table.schema());
     nextPartition = partition.copy();
     fileNames =
@@ -133,8 +141,11 @@ final class FileStager {
     }
     flushBuffer();
     closeFile();
+    locations.add(manifestLocation);
     try {
-      return StagedFiles.encodeFiles(closedFiles, table.specs());
+      return StagedFiles.writeManifest(
+              closedFiles, table.spec(), table.io().newOutputFile(manifestLocation))
+          .encodeDescription();
     } catch (RuntimeException failure) {
       throw RowFailures.hideValues(failure, "describe the data files", table.spec());
     }
@@ -165,6 +176,7 @@ final class FileStager {
     view.selectRow(rows, firstRow, rowCount);
     try {
       partition.partition(view);
+      checkDecimalPrecision();
       for (view.advanceRow(); view.getRow() < rowCount; view.advanceRow()) {
         nextPartition.partition(view);
         if (!nextPartition.equals(partition)) {
@@ -174,6 +186,18 @@ final class FileStager {
       return view.getRow();
     } catch (RuntimeException failure) {
       throw describeRowFailure(failure);
+    }
+  }
+
+  /** Truncation rounds down, so it can give a negative decimal one digit more than its type. */
+  private void checkDecimalPrecision() {
+    List<Types.NestedField> fields = table.spec().partitionType().fields();
+    for (int index = 0; index < fields.size(); index++) {
+      if (fields.get(index).type() instanceof Types.DecimalType type
+          && partition.get(index, Object.class) instanceof BigDecimal value) {
+        checkArgument(
+            value.precision() <= type.precision(), "the partition value exceeds %s", type);
+      }
     }
   }
 
@@ -271,6 +295,7 @@ final class FileStager {
         .setAll(memory.get().getParquetProperties(table))
         .set(TableProperties.PARQUET_ROW_GROUP_CHECK_MIN_RECORD_COUNT, chunkRowCount)
         .set(TableProperties.PARQUET_ROW_GROUP_CHECK_MAX_RECORD_COUNT, chunkRowCount)
+        .set(TableProperties.PARQUET_ROW_GROUP_SIZE_TRACK_UNCOMPRESSED, "false")
         .withPartition(openPartition)
         .createWriterFunc(
             (schema, fileSchema) -> {

@@ -9,6 +9,7 @@ import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Schema;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -135,19 +136,25 @@ final class IcebergConnection implements CoordinatedConnection {
   @Override
   public void commitStagedRows(
       TableProgress expected, TableProgress next, List<byte[]> descriptions) throws SinkException {
-    List<byte[]> withFiles = descriptions.stream().filter(bytes -> bytes.length > 0).toList();
+    List<StagedFiles> staged = new ArrayList<>();
     callCatalog(
         () -> {
-          getCommitter().commitFiles(expected, next, withFiles);
+          for (byte[] description : descriptions) {
+            if (description.length > 0) {
+              staged.add(StagedFiles.decodeDescription(description));
+            }
+          }
+          getCommitter().commitFiles(expected, next, staged);
           return true;
         });
-    // Nothing waits for the result. The next call repeats what has failed.
+    // Nothing waits for the result. A failure costs a later read, or leaves orphan files.
     prefetchCall =
         catalogExecutor.submit(
             () ->
                 runCall(
                     () -> {
                       getCommitter().prefetchMetadata();
+                      getCommitter().deleteStagedManifests(staged);
                       return true;
                     }));
   }
@@ -220,6 +227,9 @@ final class IcebergConnection implements CoordinatedConnection {
   private <T> T callCatalog(Callable<T> call) throws SinkException {
     return runCall(
         () -> {
+          if (options.needsUploadDirectory()) {
+            UploadDirectory.INSTANCE.createIfMissing();
+          }
           Future<T> result = catalogExecutor.submit(() -> runCall(call));
           catalogCall = result;
           if (aborted) {

@@ -71,7 +71,16 @@ record IcebergOptions(
       }
       resolved.put(secret.getKey(), value.get());
     }
+    resolved.putIfAbsent(UploadDirectory.PROPERTY, UploadDirectory.INSTANCE.getPath().toString());
     return resolved;
+  }
+
+  /** Returns whether {@code io-impl} may use {@link UploadDirectory} and does not create it. */
+  boolean needsUploadDirectory() {
+    return properties
+            .getOrDefault(CatalogProperties.FILE_IO_IMPL, "")
+            .matches(".*[.](S3|Resolving)FileIO")
+        && !properties.containsKey(UploadDirectory.PROPERTY);
   }
 
   /** Replaces each secret in {@code message} with the name of its variable. */

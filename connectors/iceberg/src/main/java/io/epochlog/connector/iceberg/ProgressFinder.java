@@ -28,6 +28,9 @@ final class ProgressFinder {
   private final PropertyKeys keys;
   private @Nullable ProgressMarker derivedMarker;
 
+  /** The last result, with its head's id. It outlasts the expiry of that snapshot's ancestors. */
+  private ProgressMarker lastResult = ProgressMarker.NONE;
+
   ProgressFinder(FileIO files, PropertyKeys keys) {
     this.files = files;
     this.keys = keys;
@@ -42,7 +45,7 @@ final class ProgressFinder {
     return findCurrentMarker(metadata).progress();
   }
 
-  ProgressMarker findCurrentMarker(TableMetadata metadata) throws SinkException {
+  private ProgressMarker findCurrentMarker(TableMetadata metadata) throws SinkException {
     Snapshot head = metadata.currentSnapshot();
     if (head == null) {
       return ProgressMarker.NONE;
@@ -59,8 +62,12 @@ final class ProgressFinder {
       if (isDerived && (lastCommit == null || keys.areCopiedInto(metadata))) {
         return ProgressMarker.NONE;
       }
-      snapshot = history.findParent(snapshot);
-      held = snapshot == null ? null : findHeldMarker(metadata, snapshot);
+      if (isDerived && lastResult.snapshotId() == snapshot.snapshotId()) {
+        held = lastResult;
+      } else {
+        snapshot = history.findParent(snapshot);
+        held = snapshot == null ? null : findHeldMarker(metadata, snapshot);
+      }
     }
     if (lastCommit == null) {
       return Objects.requireNonNull(held);
@@ -71,8 +78,9 @@ final class ProgressFinder {
     if (held == null || (hasCherryPick && !held.progress().equals(lastCommit.progress()))) {
       throw createUnknownProgressError(lastCommit.withSnapshotId(head.snapshotId()));
     }
+    lastResult = held.withSnapshotId(head.snapshotId());
     if (isDerived) {
-      derivedMarker = held.withSnapshotId(head.snapshotId());
+      derivedMarker = lastResult;
     }
     return held;
   }
@@ -107,13 +115,10 @@ final class ProgressFinder {
   }
 
   /**
-   * Returns whether a file of {@code commit} is live or, as after a compaction, the table has
-   * exactly the sink's number of rows: in all, or with a value in {@code _epoch}.
+   * Returns whether a file of {@code commit} is live. A count of rows would prove nothing, because
+   * other writers may have added as many as a rollback has removed.
    */
   private boolean containsCommit(TableMetadata metadata, ProgressMarker commit) {
-    Integer epochFieldId = FieldIds.readStored(metadata, keys).get(TableSchemas.EPOCH.name());
-    long rowCount = 0;
-    long epochValueCount = 0;
     for (ManifestFile manifest : metadata.currentSnapshot().dataManifests(files)) {
       try (ManifestReader<DataFile> liveFiles =
           ManifestFiles.read(manifest, files, metadata.specsById())) {
@@ -121,21 +126,12 @@ final class ProgressFinder {
           if (Objects.equals(file.dataSequenceNumber(), commit.sequenceNumber())) {
             return true;
           }
-          rowCount += file.recordCount();
-          if (epochFieldId != null
-              && file.valueCounts() != null
-              && file.nullValueCounts() != null) {
-            epochValueCount +=
-                file.valueCounts().getOrDefault(epochFieldId, 0L)
-                    - file.nullValueCounts().getOrDefault(epochFieldId, 0L);
-          }
         }
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
       }
     }
-    return commit.progress().rowCount() - commit.skippedRowCount()
-        == (epochValueCount > 0 ? epochValueCount : rowCount);
+    return false;
   }
 
   private SinkException createUnknownProgressError(ProgressMarker assumed) {

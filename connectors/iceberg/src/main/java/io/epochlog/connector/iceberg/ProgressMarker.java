@@ -7,15 +7,9 @@ import io.epochlog.client.connector.TableProgress;
 import io.epochlog.core.id.Epoch;
 import java.util.Map;
 
-/**
- * The stored form of a sink's progress. An absent number is 0.
- *
- * @param skippedRowCount the rows of accepted gaps, which {@code progress} counts and the table
- *     lacks
- */
-record ProgressMarker(
-    TableProgress progress, long skippedRowCount, long sequenceNumber, long snapshotId) {
-  static final ProgressMarker NONE = new ProgressMarker(TableProgress.NONE, 0, 0, 0);
+/** The stored form of a sink's progress. An absent number is 0. */
+record ProgressMarker(TableProgress progress, long sequenceNumber, long snapshotId) {
+  static final ProgressMarker NONE = new ProgressMarker(TableProgress.NONE, 0, 0);
 
   private static final int FORMAT_VERSION = 1;
 
@@ -29,19 +23,17 @@ record ProgressMarker(
     return new ProgressMarker(
         new TableProgress(
             new Epoch(Long.parseLong(fields.get("epoch"))), Long.parseLong(fields.get("rows"))),
-        Long.parseLong(fields.getOrDefault("skipped-rows", "0")),
         Long.parseLong(fields.getOrDefault("sequence-number", "0")),
         Long.parseLong(fields.getOrDefault("snapshot-id", "0")));
   }
 
   ProgressMarker withSnapshotId(long newSnapshotId) {
-    return new ProgressMarker(progress, skippedRowCount, 0, newSnapshotId);
+    return new ProgressMarker(progress, 0, newSnapshotId);
   }
 
   String formatText() {
     return "version=%d epoch=%d rows=%d"
             .formatted(FORMAT_VERSION, progress.epoch().value(), progress.rowCount())
-        + (skippedRowCount == 0 ? "" : " skipped-rows=" + skippedRowCount)
         + (sequenceNumber == 0 ? "" : " sequence-number=" + sequenceNumber)
         + (snapshotId == 0 ? "" : " snapshot-id=" + snapshotId);
   }

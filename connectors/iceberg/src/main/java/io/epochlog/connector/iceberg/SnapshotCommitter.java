@@ -3,11 +3,11 @@ package io.epochlog.connector.iceberg;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TableProgress;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import org.apache.iceberg.AppendFiles;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
@@ -72,17 +72,26 @@ final class SnapshotCommitter {
    * a lost reply the JDBC client repeats its update and reports a conflict, and Iceberg's clean-up
    * would then delete the manifests of a committed snapshot. Nothing is deleted here.
    */
-  void commitFiles(TableProgress expected, TableProgress next, List<byte[]> descriptions)
-      throws SinkException {
+  void commitFiles(TableProgress expected, TableProgress next, List<StagedFiles> staged)
+      throws SinkException, IOException {
     // These checks only avoid useless manifests, so cached metadata suffices unless they fail.
-    ProgressMarker current = finder.findCurrentMarker(operations.current());
-    if (!current.progress().equals(expected)) {
-      current = checkProgress(operations.refresh(), expected);
+    if (!finder.findProgress(operations.current()).equals(expected)) {
+      checkProgress(operations.refresh(), expected);
     }
-    long skippedRowCount =
-        current.skippedRowCount()
-            + (descriptions.isEmpty() ? next.rowCount() - expected.rowCount() : 0);
     CommitClock.checkCommitTime(operations.current());
+    try {
+      appendFiles(expected, next, staged);
+    } catch (IllegalArgumentException rejection) {
+      // Otherwise the same files would be rejected after the partitioning has been corrected.
+      for (StagedFiles lane : staged) {
+        lane.checkSpecIsDefault(operations.current());
+      }
+      throw rejection;
+    }
+  }
+
+  private void appendFiles(TableProgress expected, TableProgress next, List<StagedFiles> staged)
+      throws SinkException, IOException {
     // Iceberg polls for the tasks of a thread pool, with a sleep of 10 ms for each step.
     ExecutorService sameThread = MoreExecutors.newDirectExecutorService();
     AppendFiles append =
@@ -90,19 +99,21 @@ final class SnapshotCommitter {
             .newAppend()
             .scanManifestsWith(sameThread)
             .writeManifestsWith(sameThread, 1)
-            .set(keys.progress(), new ProgressMarker(next, skippedRowCount, 0, 0).formatText());
-    for (byte[] description : descriptions) {
-      for (DataFile file : StagedFiles.decodeFiles(description, table.specs())) {
-        checkFileExists(file);
-        append.appendFile(file);
+            .set(keys.progress(), new ProgressMarker(next, 0, 0).formatText());
+    for (StagedFiles lane : staged) {
+      if (!lane.hasSpecIn(operations.current())) {
+        lane.checkSpecExists(operations.refresh());
       }
+      lane.readFiles(table.io(), operations.current()).forEach(append::appendFile);
     }
     for (int attempt = 1; ; attempt++) {
       Snapshot snapshot = writeManifests(append);
       TableMetadata base = operations.current();
       checkProgress(base, expected);
-      String marker =
-          new ProgressMarker(next, skippedRowCount, snapshot.sequenceNumber(), 0).formatText();
+      for (StagedFiles lane : staged) {
+        lane.checkSpecExists(base);
+      }
+      String marker = new ProgressMarker(next, snapshot.sequenceNumber(), 0).formatText();
       try {
         operations.commit(
             base,
@@ -117,6 +128,11 @@ final class SnapshotCommitter {
         }
       }
     }
+  }
+
+  /** Deletes the manifests of lanes whose files are committed. The snapshot has its own. */
+  void deleteStagedManifests(List<StagedFiles> staged) {
+    staged.forEach(lane -> table.io().deleteFile(lane.manifest().path()));
   }
 
   /** Caches the metadata and the manifest list, which the next commit needs unless they change. */
@@ -136,11 +152,8 @@ final class SnapshotCommitter {
     }
   }
 
-  /** Returns the marker of {@code expected}. */
-  private ProgressMarker checkProgress(TableMetadata metadata, TableProgress expected)
-      throws SinkException {
-    ProgressMarker marker = finder.findCurrentMarker(metadata);
-    TableProgress actual = marker.progress();
+  private void checkProgress(TableMetadata metadata, TableProgress expected) throws SinkException {
+    TableProgress actual = finder.findProgress(metadata);
     if (!actual.equals(expected)) {
       throw new SinkException(
           SinkException.Kind.FENCED,
@@ -151,18 +164,6 @@ final class SnapshotCommitter {
                   actual.epoch(),
                   expected.rowCount(),
                   expected.epoch()),
-          null);
-    }
-    return marker;
-  }
-
-  /** A removal of orphan files during a long outage of the catalog can take a staged file. */
-  private void checkFileExists(DataFile file) throws SinkException {
-    if (!table.io().newInputFile(file.location()).exists()) {
-      throw new SinkException(
-          SinkException.Kind.FENCED,
-          "the staged file %s is missing; every worker must see the same warehouse"
-              .formatted(file.location()),
           null);
     }
   }

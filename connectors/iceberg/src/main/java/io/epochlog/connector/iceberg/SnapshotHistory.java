@@ -1,6 +1,9 @@
 package io.epochlog.connector.iceberg;
 
-import java.util.Iterator;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -10,16 +13,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Walks from a snapshot to its ancestors, including expired ones. Expiry deletes no metadata file,
- * so the files of the metadata log still list them. It holds one of those files at a time.
+ * so the files of the metadata log still list them, and each has the log of still older files. It
+ * holds one of those files at a time.
  */
 final class SnapshotHistory {
   private final FileIO files;
-  private final Iterator<TableMetadata.MetadataLogEntry> olderVersions;
+
+  /** The metadata files that are still to be read, from the newest to the oldest. */
+  private final Deque<String> olderLocations = new ArrayDeque<>();
+
+  private final Set<String> listedLocations = new HashSet<>();
   private TableMetadata version;
 
   SnapshotHistory(TableMetadata current, FileIO files) {
     this.files = files;
-    olderVersions = current.previousFiles().reversed().iterator();
     version = current;
   }
 
@@ -45,9 +52,14 @@ final class SnapshotHistory {
   }
 
   private boolean loadOlderVersion() {
-    while (olderVersions.hasNext()) {
+    for (TableMetadata.MetadataLogEntry entry : version.previousFiles().reversed()) {
+      if (listedLocations.add(entry.file())) {
+        olderLocations.addLast(entry.file());
+      }
+    }
+    while (!olderLocations.isEmpty()) {
       try {
-        version = TableMetadataParser.read(files, olderVersions.next().file());
+        version = TableMetadataParser.read(files, olderLocations.removeFirst());
         return true;
       } catch (NotFoundException _) {
         // An older file may list the same snapshots.

@@ -1,51 +1,134 @@
 package io.epochlog.connector.iceberg;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
+import io.epochlog.client.connector.SinkException;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import org.apache.iceberg.ContentFileParser;
+import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ManifestReader;
+import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.util.JsonUtil;
 
-/** The description of a lane's files: a format version, and each file in Iceberg's JSON form. */
-final class StagedFiles {
-  private static final int FORMAT_VERSION = 1;
+/**
+ * A lane's files of one range. They are listed in a manifest that no snapshot refers to, so the
+ * size of their description does not depend on their number.
+ *
+ * @param partitioning the fields of the files' partition spec. Its id does not identify it, because
+ *     Iceberg reuses the id of a spec that an expiry has removed.
+ */
+record StagedFiles(ManifestFile manifest, String partitioning) {
+  private static final int FORMAT_VERSION = 2;
+  private static final int MANIFEST_FORMAT_VERSION = 2;
+
+  /** Iceberg reads no manifest without a snapshot id. The commit assigns the real one. */
+  private static final long PLACEHOLDER_SNAPSHOT_ID = -1;
+
   private static final String VERSION_FIELD = "format-version";
-  private static final String FILES_FIELD = "files";
+  private static final String MANIFEST_FIELD = "manifest";
+  private static final String PARTITIONING_FIELD = "partitioning";
 
-  private StagedFiles() {}
+  static StagedFiles writeManifest(List<DataFile> files, PartitionSpec spec, OutputFile output)
+      throws IOException {
+    ManifestWriter<DataFile> writer =
+        ManifestFiles.write(MANIFEST_FORMAT_VERSION, spec, output, PLACEHOLDER_SNAPSHOT_ID);
+    try (writer) {
+      writer.addAll(files);
+    }
+    return new StagedFiles(writer.toManifestFile(), describePartitioning(spec));
+  }
 
-  static byte[] encodeFiles(List<DataFile> files, Map<Integer, PartitionSpec> specs) {
+  static StagedFiles decodeDescription(byte[] description) throws SinkException, IOException {
+    Map<String, String> fields =
+        JsonUtil.parse(
+            new String(description, StandardCharsets.UTF_8),
+            json ->
+                json.properties().stream()
+                    .collect(
+                        Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().asText())));
+    if (!Integer.toString(FORMAT_VERSION).equals(fields.get(VERSION_FIELD))) {
+      throw createRestagingError(
+          "a lane staged files in format %s, and this worker reads format %d"
+              .formatted(fields.get(VERSION_FIELD), FORMAT_VERSION));
+    }
+    return new StagedFiles(
+        ManifestFiles.decode(Base64.getDecoder().decode(fields.get(MANIFEST_FIELD))),
+        fields.getOrDefault(PARTITIONING_FIELD, ""));
+  }
+
+  byte[] encodeDescription() {
     return JsonUtil.generate(
             json -> {
               json.writeStartObject();
               json.writeNumberField(VERSION_FIELD, FORMAT_VERSION);
-              json.writeArrayFieldStart(FILES_FIELD);
-              for (DataFile file : files) {
-                ContentFileParser.toJson(file, specs.get(file.specId()), json);
-              }
-              json.writeEndArray();
+              json.writeBinaryField(MANIFEST_FIELD, ManifestFiles.encode(manifest));
+              json.writeStringField(PARTITIONING_FIELD, partitioning);
               json.writeEndObject();
             },
             false)
         .getBytes(StandardCharsets.UTF_8);
   }
 
-  static List<DataFile> decodeFiles(byte[] description, Map<Integer, PartitionSpec> specs) {
-    return JsonUtil.parse(
-        new String(description, StandardCharsets.UTF_8),
-        json -> {
-          int version = JsonUtil.getInt(VERSION_FIELD, json);
-          checkArgument(
-              version == FORMAT_VERSION,
-              "a lane staged files in format %s; this worker reads format %s",
-              version,
-              FORMAT_VERSION);
-          return JsonUtil.getObjectList(
-              FILES_FIELD, json, file -> (DataFile) ContentFileParser.fromJson(file, specs));
-        });
+  boolean hasSpecIn(TableMetadata metadata) {
+    PartitionSpec spec = metadata.spec(manifest.partitionSpecId());
+    return spec != null && partitioning.equals(describePartitioning(spec));
+  }
+
+  /** Has the rows staged again unless the table still has the spec of their files. */
+  void checkSpecExists(TableMetadata metadata) throws SinkException {
+    if (!hasSpecIn(metadata)) {
+      throw createRestagingError("the partition spec of the staged files has been removed");
+    }
+  }
+
+  /** Has the rows staged again unless that would give their files the same spec. */
+  void checkSpecIsDefault(TableMetadata metadata) throws SinkException {
+    if (manifest.partitionSpecId() != metadata.defaultSpecId() || !hasSpecIn(metadata)) {
+      throw createRestagingError("the table's partitioning has changed since the rows were staged");
+    }
+  }
+
+  /** Requires {@link #checkSpecExists} to have accepted {@code metadata}. */
+  List<DataFile> readFiles(FileIO io, TableMetadata metadata) throws SinkException, IOException {
+    checkFileExists(io, manifest.path());
+    List<DataFile> files = new ArrayList<>();
+    try (ManifestReader<DataFile> reader = ManifestFiles.read(manifest, io, metadata.specsById())) {
+      reader.forEach(files::add);
+    } catch (RuntimeException failure) {
+      throw RowFailures.hideValues(failure, "read a staged manifest", metadata.spec());
+    }
+    for (DataFile file : files) {
+      checkFileExists(io, file.location());
+    }
+    return files;
+  }
+
+  /** A removal of orphan files during a long outage of the catalog can take a staged file. */
+  private static void checkFileExists(FileIO io, String location) throws SinkException {
+    if (!io.newInputFile(location).exists()) {
+      throw createRestagingError(
+          "the staged file %s is missing; every worker must see the same warehouse"
+              .formatted(location));
+    }
+  }
+
+  /** Leaves out the names of the fields, which may change. */
+  private static String describePartitioning(PartitionSpec spec) {
+    return spec.fields().stream()
+        .map(field -> "%d=%s(%d)".formatted(field.fieldId(), field.transform(), field.sourceId()))
+        .collect(Collectors.joining(","));
+  }
+
+  private static SinkException createRestagingError(String message) {
+    return new SinkException(SinkException.Kind.FENCED, message, null);
   }
 }

@@ -25,6 +25,7 @@ import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.TableUtil;
 import org.apache.iceberg.Transaction;
+import org.apache.iceberg.UpdateProperties;
 import org.apache.iceberg.UpdateSchema;
 import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.catalog.Catalog;
@@ -102,7 +103,10 @@ final class TableSchemas {
       validateTable(table, columns, fieldIds);
       List<Column> missing =
           schema.columns().stream().filter(column -> !fieldIds.containsKey(column.name())).toList();
-      if (missing.isEmpty() && fieldIds.equals(FieldIds.readStored(base, keys))) {
+      boolean deletesMetadata = deletesMetadataAtDefaultLimit(base);
+      if (missing.isEmpty()
+          && !deletesMetadata
+          && fieldIds.equals(FieldIds.readStored(base, keys))) {
         return fieldIds;
       }
       try {
@@ -111,7 +115,11 @@ final class TableSchemas {
           checkNamesAvailable(table, missing, fieldIds);
           fieldIds.putAll(addColumns(transaction, missing));
         }
-        transaction.updateProperties().set(keys.fieldIds(), FieldIds.formatJson(fieldIds)).commit();
+        UpdateProperties properties = transaction.updateProperties();
+        if (deletesMetadata) {
+          properties.remove(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED);
+        }
+        properties.set(keys.fieldIds(), FieldIds.formatJson(fieldIds)).commit();
         // A transaction's own retry would apply this mapping to another schema.
         operations.commit(base, ((HasTableOperations) transaction.table()).operations().current());
       } catch (CommitFailedException conflict) {
@@ -121,6 +129,16 @@ final class TableSchemas {
       }
       table.refresh();
     }
+  }
+
+  /**
+   * A restored catalog refers to an earlier metadata file, and the default limit of 100 files
+   * covers only minutes. Earlier releases created tables so. An explicit limit is the user's
+   * choice.
+   */
+  private static boolean deletesMetadataAtDefaultLimit(TableMetadata metadata) {
+    return metadata.propertyAsBoolean(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, false)
+        && !metadata.properties().containsKey(TableProperties.METADATA_PREVIOUS_VERSIONS_MAX);
   }
 
   private static void checkNamesAvailable(
@@ -252,7 +270,6 @@ final class TableSchemas {
         .buildTable(name, schema)
         .withPartitionSpec(PartitionTerms.buildSpec(partitionTerms, schema))
         .withProperty(TableProperties.FORMAT_VERSION, "2")
-        .withProperty(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, "true")
         .create();
   }
 

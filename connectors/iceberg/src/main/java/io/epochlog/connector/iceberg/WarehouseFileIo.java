@@ -65,6 +65,13 @@ public final class WarehouseFileIo implements FileIO, SupportsStorageCredentials
 
   @Override
   public OutputFile newOutputFile(String location) {
+    if (isS3Location(location)
+        && UploadDirectory.INSTANCE
+            .getPath()
+            .toString()
+            .equals(properties.get(UploadDirectory.PROPERTY))) {
+      UploadDirectory.INSTANCE.createIfMissing();
+    }
     return selectIo(location).newOutputFile(location);
   }
 

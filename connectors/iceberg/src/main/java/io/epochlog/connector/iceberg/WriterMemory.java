@@ -23,6 +23,9 @@ record WriterMemory(long limitBytes, int columnCount) {
    */
   private static final long DEFAULT_DICTIONARY_BYTES = 64L << 10;
 
+  /** Parquet needs 64 bytes. {@link #COLUMN_BYTES} covers the heap of a dictionary of this size. */
+  private static final long MIN_DICTIONARY_BYTES = 128;
+
   /** The heap of a dictionary of short strings, relative to its encoded size. */
   private static final int DICTIONARY_HEAP_FACTOR = 12;
 
@@ -51,7 +54,7 @@ record WriterMemory(long limitBytes, int columnCount) {
             table,
             TableProperties.PARQUET_DICT_SIZE_BYTES,
             DEFAULT_DICTIONARY_BYTES,
-            shareBytes / DICTIONARY_HEAP_FACTOR / columnCount));
+            Math.max(MIN_DICTIONARY_BYTES, shareBytes / DICTIONARY_HEAP_FACTOR / columnCount)));
   }
 
   /** Returns the size that an open row group must not exceed between calls. */

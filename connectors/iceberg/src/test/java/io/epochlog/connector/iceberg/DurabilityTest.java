@@ -1,6 +1,8 @@
 package io.epochlog.connector.iceberg;
 
 import static io.epochlog.connector.iceberg.TableFixture.SCHEMA;
+import static org.apache.iceberg.TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED;
+import static org.apache.iceberg.TableProperties.METADATA_PREVIOUS_VERSIONS_MAX;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import jdk.jfr.consumer.RecordingStream;
@@ -110,5 +113,85 @@ class DurabilityTest {
         .anyMatch(path -> path.endsWith(".parquet"))
         .isSubsetOf(syncedPaths);
     assertThat(syncedPaths).contains(directory.toString());
+  }
+
+  @Test
+  void commitsSynchronouslyAfterEachReloadOfThePostgresCatalog() throws Exception {
+    try (PostgresServer server = PostgresServer.startNew();
+        Connection connection = server.openConnection()) {
+      fixture.setOption("uri", server.getUrl());
+      fixture.setOption("properties.jdbc.user", PostgresServer.USER);
+      reloadSynchronousCommit(server, connection, "on");
+      SinkDriver driver = fixture.openDriver(SCHEMA);
+      server.executeSql(
+          """
+          CREATE TABLE commit_settings (position serial, setting text);
+          CREATE RULE record_setting AS ON UPDATE TO iceberg_tables DO ALSO
+            INSERT INTO commit_settings (setting) VALUES (current_setting('synchronous_commit'))
+          """);
+      for (String setting : List.of("off", "remote_apply", "off")) {
+        reloadSynchronousCommit(server, connection, setting);
+        driver.addRow(0, 1, setting).commitRows();
+      }
+      assertThat(
+              Statements.queryRows(
+                  connection,
+                  "SELECT setting FROM commit_settings ORDER BY position",
+                  row -> row.getString(1)))
+          .containsExactly("on", "remote_apply", "on");
+    }
+  }
+
+  /** The server accepts the last connection only after it has signaled every session. */
+  private static void reloadSynchronousCommit(
+      PostgresServer server, Connection connection, String setting) throws Exception {
+    Statements.executeSql(connection, "ALTER SYSTEM SET synchronous_commit = " + setting);
+    Statements.queryRows(connection, "SELECT pg_reload_conf()", _ -> true);
+    while (!Statements.queryRows(connection, "SHOW synchronous_commit", row -> row.getString(1))
+        .contains(setting)) {
+      Thread.sleep(10);
+    }
+    server.executeSql("SELECT 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuesFromCatalogBackupThatIsOlderThanTheMetadataLog(boolean isTableOfEarlierRelease)
+      throws Exception {
+    Path file = directory.resolve("catalog.db");
+    SinkDriver driver = fixture.openDriver(SCHEMA);
+    if (isTableOfEarlierRelease) {
+      fixture
+          .loadTable()
+          .updateProperties()
+          .set(METADATA_DELETE_AFTER_COMMIT_ENABLED, "true")
+          .commit();
+    }
+    driver.addRow(0, 1, "a").commitRows();
+    byte[] backup = Files.readAllBytes(file);
+    driver.addRow(0, 2, "b").commitRows();
+    driver.close();
+    fixture.fillMetadataLog();
+
+    Files.write(file, backup);
+
+    SinkDriver restored = fixture.openDriver(SCHEMA);
+    assertThat(restored.getCommittedRowCount()).isEqualTo(1);
+    restored.addRow(0, 2, "b").commitRows();
+    assertThat(fixture.readColumn("id")).containsExactlyInAnyOrder(1L, 2L);
+  }
+
+  @Test
+  void keepsDeletionOfMetadataFilesWithAnExplicitLimit() throws Exception {
+    SinkDriver driver = fixture.openDriver(SCHEMA);
+    fixture
+        .loadTable()
+        .updateProperties()
+        .set(METADATA_DELETE_AFTER_COMMIT_ENABLED, "true")
+        .set(METADATA_PREVIOUS_VERSIONS_MAX, "500")
+        .commit();
+    driver.addRow(0, 1, "a").commitRows();
+    assertThat(fixture.loadTable().properties())
+        .containsEntry(METADATA_DELETE_AFTER_COMMIT_ENABLED, "true");
   }
 }

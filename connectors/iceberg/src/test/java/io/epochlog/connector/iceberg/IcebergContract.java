@@ -181,7 +181,7 @@ abstract class IcebergContract extends SinkContract {
     String metadata = Files.readString(file);
     Files.writeString(
         file, metadata.replaceFirst("(\"last-updated-ms\" *: *)\\d+", "$1" + 4_102_444_800_000L));
-    Set<String> metadataFiles = Set.of(file.getParent().toFile().list());
+    Set<String> metadataFiles = listCommitFiles(file.getParent());
 
     SinkDriver driver = openDriver(1);
     List<byte[]> staged = List.of(stageRows(driver.addRow(0, 2, "b")));
@@ -189,7 +189,7 @@ abstract class IcebergContract extends SinkContract {
     TableProgress next = new TableProgress(new Epoch(2), 2);
     assertThatThrownBy(() -> getTableConnection(driver).commitStagedRows(expected, next, staged))
         .hasMessageContaining("dated 2100-01-01T00:00:00Z, and this worker's clock");
-    assertThat(file.getParent().toFile().list()).hasSameElementsAs(metadataFiles);
+    assertThat(listCommitFiles(file.getParent())).hasSameElementsAs(metadataFiles);
     Schema extended = createSchema("id int64", "name string", "score float64");
     assertThatThrownBy(() -> openDriver(createSink(extended), extended, 1))
         .hasMessageContaining("the clocks of this worker, the catalog and the last writer differ");
@@ -225,6 +225,11 @@ abstract class IcebergContract extends SinkContract {
 
     assertThat(readRows(extended))
         .containsExactlyInAnyOrder(Arrays.asList(1L, "a", null), List.of(2L, "b", 0.5));
+  }
+
+  /** Leaves out the manifests that lanes stage, which a commit only reads. */
+  private static Set<String> listCommitFiles(Path metadataDirectory) {
+    return Set.of(metadataDirectory.toFile().list((_, name) -> !name.startsWith("staged-")));
   }
 
   static CoordinatedConnection getTableConnection(SinkDriver driver) {

@@ -97,8 +97,9 @@ class JdbcCatalogTest extends IcebergContract {
             List.of(1L, 0.5, price, "eu", 7L), List.of(2L, 1.5, price, "eu", 7L));
   }
 
-  @Test
-  void keepsColumnsAlignedAcrossPagesAndRowGroups() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"false", "true"})
+  void keepsColumnsAlignedAcrossPagesAndRowGroups(String tracksUncompressedSize) throws Exception {
     Schema schema = createSchema("id int64", "name string", "score float64", "price decimal(9,0)");
     SinkDriver driver = openDriver(createSink(schema), schema, 1);
     loadTable()
@@ -106,6 +107,7 @@ class JdbcCatalogTest extends IcebergContract {
         .set(TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES, "10000")
         .set(TableProperties.PARQUET_PAGE_ROW_LIMIT, "50")
         .set(TableProperties.PARQUET_ROW_GROUP_CHECK_MIN_RECORD_COUNT, "7")
+        .set(TableProperties.PARQUET_ROW_GROUP_SIZE_TRACK_UNCOMPRESSED, tracksUncompressedSize)
         .commit();
     List<List<Object>> expected = new ArrayList<>();
     for (long id = 0; id < 3000; id++) {

@@ -19,8 +19,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types;
@@ -159,6 +161,21 @@ class PartitionedTableTest {
         catchThrowable(() -> driver.addRow(0, new BigDecimal("-9999999999999999")).commitRows());
     assertThat(Throwables.getStackTraceAsString(failure))
         .doesNotContain("10000000000000000", "9999999999")
-        .contains("amount_trunc");
+        .contains("amount_trunc", "the row at vnode 0, sequence 0");
+  }
+
+  @Test
+  void writesWideTableWithTheMinimumMemory() throws Exception {
+    Schema schema =
+        TableFixture.createSchema(
+            IntStream.range(0, 700).mapToObj(index -> "c" + index).toArray(String[]::new));
+    fixture.setOption("partition_by", "id");
+    SinkDriver driver = fixture.openDriver(schema);
+    driver.getConnection().setMemoryLimit(fixture.createSink(schema).getMemoryDemand().minBytes());
+    Object[] values = new Object[schema.getColumnCount()];
+    Arrays.fill(values, "a");
+    values[0] = 1L;
+    driver.addRow(0, values).commitRows();
+    assertThat(fixture.readColumn("c699")).containsExactly("a");
   }
 }

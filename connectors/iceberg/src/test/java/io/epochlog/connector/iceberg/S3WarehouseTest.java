@@ -11,12 +11,17 @@ import io.epochlog.core.id.Epoch;
 import io.epochlog.testing.BlackHoleProxy;
 import io.epochlog.testing.SinkDriver;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import jdk.jfr.consumer.RecordingStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -117,5 +122,32 @@ class S3WarehouseTest {
             failure -> assertThat(failure.getKind()).isEqualTo(SinkException.Kind.RETRYABLE))
         .hasMessageContaining("Connection refused");
     assertThat(fixture.readRecords()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "io.epochlog.connector.iceberg.WarehouseFileIo",
+        "org.apache.iceberg.aws.s3.S3FileIO"
+      })
+  void buffersUploadsInAPrivateDirectory(String fileIo) throws Exception {
+    fixture.setOption("properties.io-impl", fileIo);
+    Set<Path> writtenFiles = ConcurrentHashMap.newKeySet();
+    try (RecordingStream recording = new RecordingStream()) {
+      recording.enable("jdk.FileWrite").withoutThreshold().with("throttle", "off");
+      recording.onEvent(
+          "jdk.FileWrite",
+          event -> writtenFiles.add(Path.of(String.valueOf(event.getString("path")))));
+      recording.startAsync();
+      fixture.openDriver(SCHEMA).addRow(0, 1, "a").commitRows();
+      recording.stop();
+    }
+    assertThat(writtenFiles)
+        .filteredOn(file -> file.toString().contains("s3fileio-"))
+        .isNotEmpty()
+        .allSatisfy(
+            file ->
+                assertThat(Files.getPosixFilePermissions(file.getParent()))
+                    .isEqualTo(PosixFilePermissions.fromString("rwx------")));
   }
 }

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.io.CloseableIterable;
@@ -80,6 +81,14 @@ final class TableFixture implements AutoCloseable {
 
   Table loadTable() {
     return catalog.loadTable(IcebergContract.TABLE);
+  }
+
+  /** Commits until the metadata log lists none of the present metadata files. */
+  void fillMetadataLog() {
+    Table table = loadTable();
+    for (int index = 0; index <= TableProperties.METADATA_PREVIOUS_VERSIONS_MAX_DEFAULT; index++) {
+      table.updateProperties().set("filler", UUID.randomUUID().toString()).commit();
+    }
   }
 
   Sink createSink(Schema schema) {

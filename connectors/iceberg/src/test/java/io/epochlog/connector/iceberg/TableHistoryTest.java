@@ -60,7 +60,8 @@ class TableHistoryTest {
         "append expire clearParents",
         "append append expire clearParents deleteMetadataLog",
         "append compact append expire clearParents",
-        "append compact append expire clearParents deleteMetadataLog",
+        "deleteRow append compact expire fillMetadataLog",
+        "append compact read expire deleteMetadataLog",
         "deleteRow append compact rewriteManifests expire clearParents",
         "deleteRow expire clearParents append expire clearParents",
         "deleteRow append expire read deleteMetadataLog",
@@ -81,6 +82,7 @@ class TableHistoryTest {
       strings = {
         "rollBack rewriteManifests expire",
         "rollBack append expire clearParents",
+        "rollBack appendWithEpoch compact expire fillMetadataLog",
         "rollBack append compact expire append expire",
         "rollBack rewriteManifests expire read deleteMetadataLog",
         "rollBack expire rewriteManifests expire clearParents"
@@ -101,6 +103,8 @@ class TableHistoryTest {
       strings = {
         "rollBack rewriteManifests rewriteManifests expire deleteMetadataLog",
         "rollBack append compact expire deleteMetadataLog",
+        "rollBack appendWithEpoch compact expire deleteMetadataLog",
+        "append compact append expire clearParents deleteMetadataLog",
         "rollBack append cherryPick"
       })
   void stopsIfProgressCannotBeDetermined(String steps) throws Exception {
@@ -114,7 +118,7 @@ class TableHistoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"read", "append compact append expire clearParents deleteMetadataLog"})
+  @ValueSource(strings = {"read", "append compact append expire clearParents"})
   void fencesAnEarlierCommitWithAGapAndContinuesAfterIt(String steps) throws Exception {
     CoordinatedConnection table = getTableConnection(driver);
     table.commitStagedRows(table.readProgress(), new TableProgress(new Epoch(9), 10), List.of());
@@ -171,6 +175,11 @@ class TableHistoryTest {
           Record record = GenericRecord.create(table.schema()).copy("id", 100L);
           table.newAppend().appendFile(writeFile(table, List.of(record))).commit();
         }
+        case "appendWithEpoch" -> {
+          Record record = GenericRecord.create(table.schema()).copy("id", 100L, "_epoch", 1L);
+          table.newAppend().appendFile(writeFile(table, List.of(record))).commit();
+        }
+        case "fillMetadataLog" -> fixture.fillMetadataLog();
         case "compact" -> {
           RewriteFiles rewrite = table.newRewrite();
           fixture.listDataFiles().forEach(rewrite::deleteFile);
