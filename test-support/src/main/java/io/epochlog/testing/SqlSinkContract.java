@@ -274,6 +274,27 @@ public abstract class SqlSinkContract extends SinkContract {
     assertThat(queryText("SELECT c1 FROM events")).containsExactly("7");
   }
 
+  @Test
+  void skipsDeadLettersThatOutlivedARestore() throws Exception {
+    executeSql("CREATE TABLE events (id bigint CHECK (id > 0), name text)");
+    Map<String, String> options = Map.of("dead_letter_table", "rejects");
+    try (SinkDriver driver = openDriver(SCHEMA, options)) {
+      driver.addRow(0, -1, "a").addRow(0, 1, "b").commitRows();
+    }
+    executeSql("DELETE FROM events");
+    executeSql("DELETE FROM epochlog_progress");
+
+    openDriver(SCHEMA, options)
+        .addRow(0, -1, "a")
+        .addRow(0, 1, "b")
+        .addRow(0, -2, "c")
+        .addRow(1, -3, "d")
+        .commitRows();
+
+    assertThat(queryText("SELECT _vnode, _seq FROM rejects ORDER BY 1, 2"))
+        .containsExactly("0|0", "0|2", "1|0");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"UNIQUE", "CHECK (name = 'a')"})
   void keepsValuesOutOfConstraintErrors(String constraint) throws Exception {

@@ -40,6 +40,24 @@ public interface SinkConnection extends AutoCloseable {
   }
 
   /**
+   * Returns whether the target may hold rows of this sink, although it has no progress for any of
+   * its vnodes. A failover then does not explain the missing progress. Called after a claim that
+   * has returned {@linkplain VnodeProgress#isMissing missing} progress.
+   */
+  default boolean hasRowsWithoutProgress() throws SinkException {
+    return false;
+  }
+
+  /**
+   * Returns whether a server that has replaced this one may be about to become reachable. The log
+   * then releases no row on the evidence of this store. Called after {@link #identifyStore}, and
+   * does not block.
+   */
+  default boolean isFailoverSuspected() {
+    return false;
+  }
+
+  /**
    * Reads the progress of the claimed vnodes from the store again, every few seconds and between
    * transactions. The log keeps committed rows until such a read has confirmed them. If the result
    * is empty, the reader closes this connection and claims through a new one instead.

@@ -13,14 +13,28 @@ import java.util.stream.Stream;
  * @param tableName the table that holds the rows
  * @param tableId changes when that table is replaced by another of its name
  * @param progressId changes when the table that holds the progress is replaced
+ * @param timelineId differs between replicas that have each taken over with the same {@code
+ *     timeline}
  */
 public record StoreIdentity(
-    String systemId, long timeline, String tableName, String tableId, String progressId) {
+    String systemId,
+    long timeline,
+    String tableName,
+    String tableId,
+    String progressId,
+    String timelineId) {
   /** The identity of a store that cannot tell its copies apart. It never rewinds by itself. */
   public static final StoreIdentity UNKNOWN = new StoreIdentity("", 0, "", "", "");
 
   /** Refuses null strings. */
   public StoreIdentity {
-    Stream.of(systemId, tableName, tableId, progressId).forEach(Objects::requireNonNull);
+    Stream.of(systemId, tableName, tableId, progressId, timelineId)
+        .forEach(Objects::requireNonNull);
+  }
+
+  /** Creates an identity without a timeline id. */
+  public StoreIdentity(
+      String systemId, long timeline, String tableName, String tableId, String progressId) {
+    this(systemId, timeline, tableName, tableId, progressId, "");
   }
 }

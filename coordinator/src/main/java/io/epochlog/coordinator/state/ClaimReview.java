@@ -19,6 +19,9 @@ import java.util.stream.IntStream;
  * provably went back together, which a higher timeline of the same system shows.
  */
 public final class ClaimReview {
+  /** The recorded timeline id once two servers have shown the same timeline. No server has it. */
+  private static final String AMBIGUOUS_TIMELINE_ID = "ambiguous";
+
   private final LogState log;
   private final SinkState sink;
   private final SinkClaims claims;
@@ -65,7 +68,8 @@ public final class ClaimReview {
     if (verdict.hasAccepted()) {
       return !claims.isAccepted(vnodes) || (isIdentified() && !found.equals(recorded));
     }
-    return isFailover() || (verdict.hasStopReason() && !claims.isContradicted(vnodes));
+    return isFailover()
+        || (verdict.hasStopReason() && (!claims.isContradicted(vnodes) || revealsSibling()));
   }
 
   void applyClaim() {
@@ -73,9 +77,12 @@ public final class ClaimReview {
       // A standby with the sink's progress has the primary's table ids. Other ids show a restore,
       // which the failover does not explain, so the recorded ones stay for the next claim.
       boolean mayPrecedeTables = claim.getProgressMissing() || sink.getCommittedRowCount() == 0;
-      claims.recordFailover(
-          vnodes,
-          mayPrecedeTables ? found : recorded.toBuilder().setTimeline(found.getTimeline()).build());
+      if (claim.getRowsWithoutProgress()) {
+        // The vnodes stay claimed, so their progress stays missing until --trust-target.
+        claims.setStore(vnodes, copyFoundTimeline());
+      } else {
+        claims.recordFailover(vnodes, mayPrecedeTables ? found : copyFoundTimeline());
+      }
       // This fences the lanes that still write to the previous primary, and their reports.
       sink.getReaders().endGeneration();
     } else if (verdict.hasStopReason()) {
@@ -83,9 +90,21 @@ public final class ClaimReview {
       if (findReplacement().isPresent()) {
         claims.cancelFailover(vnodes);
       }
+      if (revealsSibling()) {
+        // Neither server shows which was promoted last, so the recorded one is refused too.
+        claims.setStore(vnodes, recorded.toBuilder().setTimelineId(AMBIGUOUS_TIMELINE_ID).build());
+        sink.getReaders().endGeneration();
+      }
     } else if (verdict.hasAccepted()) {
       acceptClaim();
     }
+  }
+
+  private StoreIdentityMessage copyFoundTimeline() {
+    return recorded.toBuilder()
+        .setTimeline(found.getTimeline())
+        .setTimelineId(found.getTimelineId())
+        .build();
   }
 
   private ClaimVerdict computeVerdict() {
@@ -105,7 +124,8 @@ public final class ClaimReview {
                   .formatted(found.getTimeline(), recorded.getTimeline(), formatCommand()))
           .build();
     }
-    Optional<String> contradiction = findReplacement().or(this::findLostCommits);
+    Optional<String> contradiction =
+        findReplacement().or(this::findAmbiguousTimeline).or(this::findLostCommits);
     if (contradiction.isPresent()) {
       return result.setStopReason(contradiction.get()).build();
     }
@@ -155,6 +175,16 @@ public final class ClaimReview {
             .formatted(problem, formatCommand()));
   }
 
+  private Optional<String> findAmbiguousTimeline() {
+    if (!isUnconfirmedSibling()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ("two servers were each promoted to timeline %d, and neither shows which is the primary; stop the"
+                + " former primary or remove it from the sink's url, and then run: %s")
+            .formatted(found.getTimeline(), formatCommand()));
+  }
+
   private Optional<String> findLostCommits() {
     OptionalInt unexplained =
         streamVnodesBehind(sink.getCommitted())
@@ -191,8 +221,7 @@ public final class ClaimReview {
     claims.recordVerification(vnodes);
     if (isIdentified()) {
       claims.setStore(vnodes, found);
-      if (!recorded.getSystemId().isEmpty()
-          && !(isSameSystem() && found.getTimeline() == recorded.getTimeline())) {
+      if (!recorded.getSystemId().isEmpty() && (!isSameTimeline() || isSibling())) {
         // Other lanes may still be connected to the previous store.
         sink.getReaders().endGeneration();
       }
@@ -235,6 +264,27 @@ public final class ClaimReview {
 
   private boolean isSameSystem() {
     return isIdentified() && found.getSystemId().equals(recorded.getSystemId());
+  }
+
+  private boolean isSameTimeline() {
+    return isSameSystem() && found.getTimeline() == recorded.getTimeline();
+  }
+
+  /** Returns whether the found and the recorded store were promoted separately to one timeline. */
+  private boolean isSibling() {
+    return isSameTimeline()
+        && !found.getTimelineId().isEmpty()
+        && !recorded.getTimelineId().isEmpty()
+        && !found.getTimelineId().equals(recorded.getTimelineId());
+  }
+
+  private boolean isUnconfirmedSibling() {
+    return isSibling()
+        && IntStream.range(vnodes.start(), vnodes.end()).noneMatch(claims::isRewindRequested);
+  }
+
+  private boolean revealsSibling() {
+    return isUnconfirmedSibling() && !recorded.getTimelineId().equals(AMBIGUOUS_TIMELINE_ID);
   }
 
   private boolean isReplaced(Function<StoreIdentityMessage, String> idGetter) {

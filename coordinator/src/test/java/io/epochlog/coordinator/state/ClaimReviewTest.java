@@ -122,6 +122,36 @@ class ClaimReviewTest extends StateMachineFixture {
         .isLessThanOrEqualTo(300);
   }
 
+  @Test
+  void refusesBothServersOfOneTimelineUntilARewindIsRequested() {
+    StoreIdentityMessage first = STANDBY.toBuilder().setTimelineId("a").build();
+    StoreIdentityMessage second = STANDBY.toBuilder().setTimelineId("b").build();
+    claimVnodes(first, 400);
+    assertThat(claimVnodes(first, 400).hasAccepted()).isTrue();
+    assertThat(claimVnodes(second, 400).getStopReason()).contains("each promoted to timeline 2");
+    assertThat(claimVnodes(first, 400).getStopReason()).contains("each promoted to timeline 2");
+
+    requestRewind(RewindSinkRequest.newBuilder().setRewindNumber(1));
+    assertThat(claimVnodes(second, 350).hasAccepted()).isTrue();
+    assertThat(claimVnodes(first, 400).getStopReason()).contains("each promoted to timeline 2");
+  }
+
+  @Test
+  void doesNotLetAFailoverExplainRowsWithoutProgress() {
+    ClaimReport claim =
+        ClaimReport.newBuilder()
+            .setStore(STANDBY.toBuilder().clearProgressId())
+            .setProgressMissing(true)
+            .setRowsWithoutProgress(true)
+            .build();
+    assertThat(recordClaim(claim).getStopReason()).contains("progress is missing");
+    assertThat(getSink().getClaims().isClaimed(getLog().getAllVnodes())).isTrue();
+
+    requestRewind(RewindSinkRequest.newBuilder().setRewindNumber(1).setTrustTarget(true));
+    assertThat(claimVnodes(STANDBY.toBuilder().setProgressId("3").build(), 350).hasAccepted())
+        .isTrue();
+  }
+
   private ClaimVerdict claimVnodes(StoreIdentityMessage store, long nextSequence) {
     return recordClaim(
         ClaimReport.newBuilder().setStore(store).addNextSequences(nextSequence).build());

@@ -122,6 +122,9 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
   private long retentionTimeMillis;
   private long confirmedTimeMillis;
 
+  /** Later than {@link #confirmedTimeMillis} while the sink suspects a failover. */
+  private long checkedTimeMillis;
+
   LaneController(Lane lane, LaneSink sink, LaneReporter reporter, CombinerPool combiners) {
     this.combiners = combiners;
     this.lane = lane;
@@ -367,7 +370,7 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
     }
     state = new Delivering(accepted.caller(), accepted.store().identity());
     if (!(committer instanceof CoordinatedCommitter)) {
-      confirmedTimeMillis = accepted.retentionTimeMillis();
+      recordCheck(accepted.store(), accepted.retentionTimeMillis());
     }
     if (shownFailure != null && shownFailure.source() != Source.ROWS) {
       handleSuccess();
@@ -391,7 +394,7 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
   private void confirmProgress(Delivering delivering) {
     long startTimeMillis = retentionTimeMillis;
     boolean isDue =
-        startTimeMillis > confirmedTimeMillis
+        startTimeMillis > checkedTimeMillis
             || loop.getNanoTime() - checkStartNanos > MAX_CHECK_INTERVAL_NANOS;
     long[] committedSequences = isDue ? committer.findCommittedSequences() : null;
     if (committedSequences == null) {
@@ -404,11 +407,18 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
         store -> {
           if (store.identity().equals(delivering.store())
               && Arrays.equals(store.getNextSequences(), committedSequences)) {
-            confirmedTimeMillis = startTimeMillis;
+            recordCheck(store, startTimeMillis);
           } else {
             disconnectSink();
           }
         });
+  }
+
+  private void recordCheck(StoreState store, long startTimeMillis) {
+    checkedTimeMillis = startTimeMillis;
+    if (!store.isFailoverSuspected()) {
+      confirmedTimeMillis = startTimeMillis;
+    }
   }
 
   /** Handles a call without rows, whose failure the next accepted claim therefore ends. */

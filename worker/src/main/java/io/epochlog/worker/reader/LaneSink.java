@@ -128,7 +128,8 @@ final class LaneSink {
             store.getTimeline(),
             store.getTableName(),
             store.getTableId(),
-            store.getProgressId()));
+            store.getProgressId(),
+            store.getTimelineId()));
     List<VnodeProgress> initial = listInitialProgress();
     List<VnodeProgress> progress = List.copyOf(connection.claimVnodes(initial));
     if (!Lists.transform(progress, VnodeProgress::vnode)
@@ -141,7 +142,11 @@ final class LaneSink {
       combiningRule = Optional.empty();
     }
     return new StoreState(
-        Objects.requireNonNull(connection.identifyStore()), progress, connection.readSequenceSum());
+        Objects.requireNonNull(connection.identifyStore()),
+        progress,
+        connection.readSequenceSum(),
+        progress.stream().anyMatch(VnodeProgress::isMissing) && connection.hasRowsWithoutProgress(),
+        connection.isFailoverSuspected());
   }
 
   /**

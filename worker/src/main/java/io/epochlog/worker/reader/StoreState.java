@@ -15,8 +15,15 @@ import java.util.OptionalLong;
  * What a lane has found in its sink's store, with one progress for each of its vnodes.
  *
  * @param sequenceSum see {@link SinkConnection#readSequenceSum}; only a claim reads it
+ * @param hasRowsWithoutProgress see {@link SinkConnection#hasRowsWithoutProgress}
+ * @param isFailoverSuspected see {@link SinkConnection#isFailoverSuspected}
  */
-record StoreState(StoreIdentity identity, List<VnodeProgress> progress, OptionalLong sequenceSum) {
+record StoreState(
+    StoreIdentity identity,
+    List<VnodeProgress> progress,
+    OptionalLong sequenceSum,
+    boolean hasRowsWithoutProgress,
+    boolean isFailoverSuspected) {
   /** Reads the state through a claimed connection, if that can. Runs on the executor. */
   static Optional<StoreState> readState(SinkConnection connection) throws SinkException {
     List<VnodeProgress> progress = List.copyOf(connection.readClaimedProgress());
@@ -26,7 +33,9 @@ record StoreState(StoreIdentity identity, List<VnodeProgress> progress, Optional
             new StoreState(
                 Objects.requireNonNull(connection.identifyStore()),
                 progress,
-                OptionalLong.empty()));
+                OptionalLong.empty(),
+                /* hasRowsWithoutProgress= */ false,
+                connection.isFailoverSuspected()));
   }
 
   long[] getNextSequences() {
@@ -36,11 +45,13 @@ record StoreState(StoreIdentity identity, List<VnodeProgress> progress, Optional
   ClaimReport toReport(boolean coordinated) {
     ClaimReport.Builder report =
         ClaimReport.newBuilder()
+            .setRowsWithoutProgress(hasRowsWithoutProgress)
             .setProgressMissing(progress.stream().anyMatch(VnodeProgress::isMissing));
     report
         .getStoreBuilder()
         .setSystemId(identity.systemId())
         .setTimeline(identity.timeline())
+        .setTimelineId(identity.timelineId())
         .setTableName(identity.tableName())
         .setTableId(identity.tableId())
         .setProgressId(identity.progressId());

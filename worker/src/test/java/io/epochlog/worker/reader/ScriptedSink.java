@@ -56,6 +56,7 @@ final class ScriptedSink implements Sink {
   Duration changeDuration = Duration.ZERO;
   long writtenChangeCount;
   boolean canReadProgress = true;
+  boolean isFailoverSuspected;
   int claimCount;
   int commitCount;
   int openConnectionCount;
@@ -120,6 +121,11 @@ final class ScriptedSink implements Sink {
 
     Connection(VnodeRange vnodes) {
       this.vnodes = vnodes;
+    }
+
+    @Override
+    public boolean isFailoverSuspected() {
+      return isFailoverSuspected;
     }
 
     @Override

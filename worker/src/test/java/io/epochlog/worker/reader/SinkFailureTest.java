@@ -121,6 +121,23 @@ class SinkFailureTest extends LaneFixture {
   }
 
   @Test
+  void deliversButConfirmsNothingWhileAFailoverIsSuspected() {
+    sink.isFailoverSuspected = true;
+    server.laneResponse.setRetentionTimeMs(5_000);
+    log.commitEpochs(3, 5);
+    startLane();
+    assertDeliveredWithin(1);
+    server.laneResponse.setRetentionTimeMs(10_000);
+    runForSeconds(2);
+    assertThat(server.lastReport.getConfirmedTimeMs()).isZero();
+
+    sink.isFailoverSuspected = false;
+    server.laneResponse.setRetentionTimeMs(15_000);
+    runForSeconds(2);
+    assertThat(server.lastReport.getConfirmedTimeMs()).isEqualTo(15_000);
+  }
+
+  @Test
   void writesNothingUntilTheClaimIsRecorded() {
     server.recordingClaims = false;
     log.commitEpochs(3, 5);

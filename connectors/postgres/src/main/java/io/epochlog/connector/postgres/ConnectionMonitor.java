@@ -4,21 +4,20 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.epochlog.client.connector.SecretVariable;
-import io.epochlog.connector.sql.Statements;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.PGProperty;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells a worker's broken connections to one shard from slow ones, which no timeout can. While any
+ * Tells a worker's broken connections to one host from slow ones, which no timeout can. While any
  * of them is blocked, it asks the server over one more connection. A connection is broken if its
  * backend is gone or waits for the client, while the client waits for the backend. Thread-safe.
  */
@@ -35,29 +34,35 @@ final class ConnectionMonitor {
       """;
 
   /** A worker creates a sink for each lane, and all of them share one probe connection. */
-  private static final LoadingCache<Login, ConnectionMonitor> MONITORS =
+  private static final LoadingCache<PostgresOptions.Login, ConnectionMonitor> MONITORS =
       CacheBuilder.newBuilder()
           .weakValues()
           .build(CacheLoader.from(login -> new ConnectionMonitor(login.url())));
 
-  private record Login(
-      String url, @Nullable String user, @Nullable SecretVariable passwordVariable) {}
+  /**
+   * What the monitor needs of a lane's connection.
+   *
+   * @param doublingCount the lane's closures since its last commit. A very slow network looks
+   *     broken, so each doubles the threshold.
+   * @param isReplaced whether another host has taken over from the connection's; it may block
+   *     briefly
+   */
+  record Client(
+      String applicationName,
+      SocketGuard guard,
+      AtomicInteger doublingCount,
+      BooleanSupplier isReplaced) {}
 
   private static final class Entry {
     private final TrackedSocket socket;
-    private final String applicationName;
-    private final SocketGuard guard;
+    private final Client client;
 
     /** The start of the operation during which the previous probe found no busy backend. */
     private @Nullable Long suspectStartNanos;
 
-    /** Inherited at creation, so that the closure of one connection delays none of its peers. */
-    private int doublingCount;
-
-    Entry(TrackedSocket socket, String applicationName, SocketGuard guard) {
+    Entry(TrackedSocket socket, Client client) {
       this.socket = socket;
-      this.applicationName = applicationName;
-      this.guard = guard;
+      this.client = client;
     }
   }
 
@@ -67,16 +72,13 @@ final class ConnectionMonitor {
   private final List<Entry> entries = new ArrayList<>();
   private boolean running;
 
-  /** A very slow network looks broken, so each closure without a commit doubles the threshold. */
-  private int doublingCount;
-
   private ConnectionMonitor(String url) {
     this.url = url;
   }
 
-  /** Returns this process's monitor of the shard at {@code url}. */
+  /** Returns this process's monitor of the host at {@code url}. */
   static ConnectionMonitor getMonitor(String url, PostgresOptions options) {
-    return MONITORS.getUnchecked(new Login(url, options.user(), options.passwordVariable()));
+    return MONITORS.getUnchecked(options.getLogin(url));
   }
 
   /**
@@ -84,34 +86,24 @@ final class ConnectionMonitor {
    *
    * @param credentials the properties with which the probe logs in
    */
-  synchronized void addSocket(
-      TrackedSocket socket, String applicationName, SocketGuard guard, Properties credentials) {
-    Entry entry = new Entry(socket, applicationName, guard);
-    entry.doublingCount = doublingCount;
-    entries.add(entry);
+  synchronized void addSocket(TrackedSocket socket, Client client, Properties credentials) {
+    entries.add(new Entry(socket, client));
     if (!running) {
       Thread.ofPlatform().daemon().name("postgres-monitor").start(() -> runChecks(credentials));
       running = true;
     }
   }
 
-  synchronized void recordRowCommit() {
-    doublingCount = 0;
-    entries.forEach(entry -> entry.doublingCount = 0);
-  }
-
   private void runChecks(Properties credentials) {
-    Properties properties = new Properties();
-    properties.putAll(credentials);
-    PGProperty.APPLICATION_NAME.set(properties, "epochlog-probe");
-    PGProperty.CONNECT_TIMEOUT.set(properties, PROBE_TIMEOUT_SECONDS);
-    PGProperty.SOCKET_TIMEOUT.set(properties, PROBE_TIMEOUT_SECONDS);
+    Properties properties =
+        PostgresConnections.buildProbeProperties(credentials, PROBE_TIMEOUT_SECONDS);
     while (continueRunning()) {
       if (!listBlockedOperations().isEmpty()) {
         try (Connection probe = PostgresConnections.openConnection(url, properties)) {
           probeWhileBlocked(probe);
         } catch (SQLException | RuntimeException e) {
           LOG.debug("the probe failed, so the blocked connections keep their timeouts", e);
+          closeReplacedSockets();
         }
       }
       Uninterruptibles.sleepUninterruptibly(CHECK_INTERVAL);
@@ -123,8 +115,19 @@ final class ConnectionMonitor {
         !blocked.isEmpty();
         blocked = listBlockedOperations()) {
       closeBrokenSockets(
-          blocked, Statements.queryRows(probe, BUSY_BACKENDS_SQL, row -> row.getString(1)));
+          blocked,
+          PostgresConnections.queryAsLogin(probe, BUSY_BACKENDS_SQL, row -> row.getString(1)));
       Uninterruptibles.sleepUninterruptibly(CHECK_INTERVAL);
+    }
+  }
+
+  private void closeReplacedSockets() {
+    for (BlockedOperation operation : listBlockedOperations()) {
+      Client client = operation.entry().client;
+      if (client.isReplaced.getAsBoolean()) {
+        client.guard.closeSocket(
+            "the connection is broken: its server does not answer, and another host is a primary");
+      }
     }
   }
 
@@ -134,14 +137,14 @@ final class ConnectionMonitor {
     for (BlockedOperation operation : blocked) {
       Entry entry = operation.entry();
       Long startNanos = operation.startNanos();
-      if (busyNames.contains(entry.applicationName)) {
+      if (busyNames.contains(entry.client.applicationName)) {
         entry.suspectStartNanos = null;
       } else if (!startNanos.equals(entry.suspectStartNanos)) {
         entry.suspectStartNanos = startNanos;
       } else if (startNanos.equals(entry.socket.getOperationStartNanos())) {
-        entry.guard.closeSocket(
+        entry.client.guard.closeSocket(
             "the connection is broken: the server is up, and has no request of it in progress");
-        doublingCount = Math.clamp(entry.doublingCount + 1, doublingCount, MAX_DOUBLING_COUNT);
+        entry.client.doublingCount.updateAndGet(count -> Math.min(count + 1, MAX_DOUBLING_COUNT));
       }
     }
   }
@@ -153,7 +156,8 @@ final class ConnectionMonitor {
       Long startNanos = entry.socket.getOperationStartNanos();
       if (startNanos != null
           && (startNanos.equals(entry.suspectStartNanos)
-              || System.nanoTime() - startNanos >= (MIN_BLOCKED_NANOS << entry.doublingCount))) {
+              || System.nanoTime() - startNanos
+                  >= (MIN_BLOCKED_NANOS << entry.client.doublingCount.get()))) {
         blocked.add(new BlockedOperation(entry, startNanos));
       }
     }

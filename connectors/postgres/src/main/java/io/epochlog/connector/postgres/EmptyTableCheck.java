@@ -32,7 +32,7 @@ final class EmptyTableCheck {
   }
 
   /** A trigger or rule may have written the rows elsewhere, and row security may hide them. */
-  private static boolean isTableEmpty(Connection connection, TableName table) throws SQLException {
+  static boolean isTableEmpty(Connection connection, TableName table) throws SQLException {
     List<Relation> relations = Relation.readRelations(connection, List.of(table));
     if (relations.stream()
         .anyMatch(part -> part.hasTriggers() || part.hasRules() || part.hasRowSecurity())) {

@@ -1,16 +1,21 @@
 package io.epochlog.connector.postgres;
 
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * What the successive connections of a lane have observed, and avoid from then on at a cost in
  * speed.
  *
  * @param hasReceivedMessages whether the server has sent messages during a COPY
+ * @param doublingCount see {@link ConnectionMonitor.Client}
  */
 record ObservedHazards(
-    TransactionLock transactionLock, ColumnAdder columnAdder, AtomicBoolean hasReceivedMessages) {
+    TransactionLock transactionLock,
+    ColumnAdder columnAdder,
+    AtomicBoolean hasReceivedMessages,
+    AtomicInteger doublingCount) {
   ObservedHazards() {
-    this(new TransactionLock(), new ColumnAdder(), new AtomicBoolean());
+    this(new TransactionLock(), new ColumnAdder(), new AtomicBoolean(), new AtomicInteger());
   }
 }

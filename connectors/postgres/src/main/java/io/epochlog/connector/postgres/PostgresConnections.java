@@ -3,32 +3,83 @@ package io.epochlog.connector.postgres;
 import static java.util.Objects.requireNonNull;
 
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.StoreIdentity;
+import io.epochlog.connector.sql.Statements;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Properties;
+import java.util.concurrent.TimeUnit;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
 
 /** Opens connections to PostgreSQL. */
 public final class PostgresConnections {
-  /** An expression that makes the session's commits durable, and keeps any stricter setting. */
+  /**
+   * An expression that makes the session's commits durable, and keeps any stricter setting. It
+   * always sets the value, because a session without its own follows a reload of the server's
+   * configuration.
+   */
   public static final String SYNCHRONOUS_COMMIT_SQL =
-      """
-      CASE WHEN current_setting('synchronous_commit') = 'off'
-        THEN set_config('synchronous_commit', 'on', false) END
-      """;
+      buildSynchronousCommitSql(/* isLocal= */ false);
 
   private static final int CHECK_TIMEOUT_SECONDS = 3;
 
   private PostgresConnections() {}
 
-  /** Connects with short timeouts, for a check that the command line may skip. */
+  static String buildSynchronousCommitSql(boolean isLocal) {
+    return "set_config('synchronous_commit', coalesce(nullif(current_setting('synchronous_commit'), 'off'), 'on'), %b)"
+        .formatted(isLocal);
+  }
+
+  /** Returns the properties of a brief connection that leaves nothing in its session. */
+  static Properties buildProbeProperties(Properties credentials, int timeoutSeconds) {
+    Properties properties = new Properties();
+    properties.putAll(credentials);
+    PGProperty.APPLICATION_NAME.set(properties, "epochlog-probe");
+    PGProperty.CONNECT_TIMEOUT.set(properties, timeoutSeconds);
+    PGProperty.SOCKET_TIMEOUT.set(properties, timeoutSeconds);
+    PGProperty.PREPARE_THRESHOLD.set(properties, 0);
+    return properties;
+  }
+
+  /**
+   * Returns the rows of a query that runs as the login role. A default role of that login neither
+   * sees the details of its sessions, nor may it end them.
+   */
+  static <T> List<T> queryAsLogin(
+      Connection connection, String sql, Statements.RowMapper<T> mapper, Object... parameters)
+      throws SQLException {
+    // The two statements are one implicit transaction.
+    try (PreparedStatement statement =
+        connection.prepareStatement("SELECT set_config('role', 'none', true); " + sql)) {
+      Statements.bindParameters(statement, parameters);
+      statement.execute();
+      statement.getMoreResults();
+      return Statements.mapRows(statement.getResultSet(), mapper);
+    }
+  }
+
+  /**
+   * Connects to the newest primary of {@code url} with short timeouts, for a check that writes
+   * nothing.
+   */
   static Connection openCheckConnection(String url, PostgresOptions options)
       throws SQLException, SinkException {
     Properties properties = options.loadCredentials();
+    long startNanos = System.nanoTime();
+    String hostUrl =
+        ShardHosts.getHosts(url, options)
+            .selectPrimary(
+                StoreIdentity.UNKNOWN,
+                options.loadCredentials(),
+                () ->
+                    System.nanoTime() - startNanos
+                        > TimeUnit.SECONDS.toNanos(2 * CHECK_TIMEOUT_SECONDS));
     PGProperty.CONNECT_TIMEOUT.set(properties, CHECK_TIMEOUT_SECONDS);
     PGProperty.SOCKET_TIMEOUT.set(properties, CHECK_TIMEOUT_SECONDS);
-    return openConnection(url, properties);
+    return PrimaryServer.connectToHost(hostUrl, properties).connection();
   }
 
   /** Connects with {@link TlsDefault}. */

@@ -51,6 +51,9 @@ record PostgresOptions(
       "job options are replicated and shown; put the user in \"user\", and the name of an"
           + " environment variable that holds the password in \"password_env\"";
 
+  /** What the sinks of one process have in common if they may share probes. */
+  record Login(String url, @Nullable String user, @Nullable SecretVariable passwordVariable) {}
+
   static PostgresOptions parse(ConnectorOptions options, Schema schema) {
     if (options.toSpec().getOptionsList().stream().anyMatch(o -> o.getKey().equals("password"))) {
       throw new InvalidOptionException("password", "password is refused: " + PASSWORD_ADVICE);
@@ -74,6 +77,10 @@ record PostgresOptions(
       throw options.createMissingKeyError("url");
     }
     return urls;
+  }
+
+  Login getLogin(String url) {
+    return new Login(url, user, passwordVariable);
   }
 
   /** Returns the user, and the password from this process's environment. */

@@ -28,6 +28,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -44,6 +45,9 @@ final class PostgresSession implements SqlSession {
   private static final String DEADLOCK_STATE = "40P01";
   static final String LOCK_TIMEOUT_STATE = "55P03";
   private static final String CANCELED_STATE = "57014";
+
+  /** A prepared statement is missing or exists already, as in another client's session. */
+  private static final Set<String> STATEMENT_NAME_STATES = Set.of("26000", "42P05");
 
   /**
    * Keys that collide, bad data, constraint and check-option violations, oversized values, trigger
@@ -70,10 +74,17 @@ final class PostgresSession implements SqlSession {
   private final SinkClaim claim;
   private final ObservedHazards hazards;
   private final SocketGuard socketGuard;
-  private final ConnectionMonitor monitor;
+  private final ShardHosts hosts;
   private final String url;
   private StoreIdentity recordedStore = StoreIdentity.UNKNOWN;
-  private @Nullable PrimaryServer server;
+  private Properties credentials = new Properties();
+
+  /** The monitor's thread reads it too. */
+  private volatile @Nullable PrimaryServer server;
+
+  private @Nullable StoreIdentifier identifier;
+  private int backendPid;
+  private boolean isPooled;
   private @Nullable Connection connection;
   private @Nullable TransactionPrologue prologue;
   private @Nullable TableGuard guard;
@@ -88,11 +99,8 @@ final class PostgresSession implements SqlSession {
   private boolean mayQuoteRows;
 
   PostgresSession(
-      PostgresOptions options,
-      SinkClaim claim,
-      ObservedHazards hazards,
-      ConnectionMonitor monitor) {
-    this.monitor = monitor;
+      PostgresOptions options, SinkClaim claim, ObservedHazards hazards, ShardHosts hosts) {
+    this.hosts = hosts;
     this.options = options;
     this.claim = claim;
     this.hazards = hazards;
@@ -107,24 +115,32 @@ final class PostgresSession implements SqlSession {
 
   @Override
   public Connection openConnection() throws SQLException, SinkException {
-    Properties credentials = options.loadCredentials();
-    Properties properties = buildProperties(credentials);
+    credentials = options.loadCredentials();
+    String hostUrl =
+        hosts.selectPrimary(
+            recordedStore, credentials, () -> socketGuard.getCloseReason().isPresent());
+    ConnectionMonitor.Client client =
+        new ConnectionMonitor.Client(
+            new SessionName(claim).toString(),
+            socketGuard,
+            hazards.doublingCount(),
+            this::hasOtherPrimary);
     Consumer<TrackedSocket> listener =
         socket -> {
           socketGuard.setSocket(socket);
-          monitor.addSocket(socket, new SessionName(claim).toString(), socketGuard, credentials);
+          ConnectionMonitor.getMonitor(hostUrl, options).addSocket(socket, client, credentials);
         };
-    server =
+    PrimaryServer connected =
         ScopedValue.where(AbortableSocketFactory.SOCKET_LISTENER, listener)
-            .call(
-                () ->
-                    PrimaryServer.connectToPrimary(
-                        url,
-                        recordedStore,
-                        hostUrl -> PostgresConnections.openConnection(hostUrl, properties)));
-    Connection opened = server.connection();
+            .call(() -> PrimaryServer.connectToHost(hostUrl, buildProperties()));
+    server = connected;
+    identifier = new StoreIdentifier(connected, claim.sinkId());
+    Connection opened = connected.connection();
     try {
       opened.setNetworkTimeout(Runnable::run, (int) options.timeout().toMillis());
+      PoolerCheck.Backend backend = PoolerCheck.verifySession(connected, credentials);
+      backendPid = backend.pid();
+      isPooled = backend.isPooled();
       configureSession(opened);
     } catch (SQLException e) {
       opened.close();
@@ -172,7 +188,8 @@ final class PostgresSession implements SqlSession {
     TableName table = tables.target();
     guard = new TableGuard(opened, tables, sqlOptions.mode());
     guard.verifyClaim();
-    prologue = new TransactionPrologue(opened, guard, table, columns, sqlOptions.mode());
+    prologue =
+        new TransactionPrologue(opened, guard, table, columns, sqlOptions.mode(), backendPid);
     CopyChannel channel = new CopyChannel(opened, hazards.hasReceivedMessages());
     if (sqlOptions.mode() == WriteMode.APPEND) {
       Map<ColumnMapping, PostgresType> types = PostgresType.readTargetTypes(opened, table, columns);
@@ -205,7 +222,23 @@ final class PostgresSession implements SqlSession {
 
   @Override
   public StoreIdentity identifyStore(TableName table, TableName progressTable) throws SQLException {
-    return requireNonNull(server).identifyStore(table, progressTable);
+    return requireNonNull(identifier).identifyStore(table, progressTable);
+  }
+
+  @Override
+  public boolean hasOtherPrimary() {
+    PrimaryServer connected = server;
+    return connected != null && hosts.hasOtherPrimary(connected, credentials);
+  }
+
+  @Override
+  public boolean isFailoverSuspected() {
+    return hosts.isReturnIncomplete(requireNonNull(server).url());
+  }
+
+  @Override
+  public boolean mayHaveRows(TableName table) throws SQLException {
+    return !EmptyTableCheck.isTableEmpty(requireNonNull(connection), table);
   }
 
   @Override
@@ -244,7 +277,7 @@ final class PostgresSession implements SqlSession {
   @Override
   public void verifyCommit() {
     if (hasWrittenRows) {
-      monitor.recordRowCommit();
+      hazards.doublingCount().set(0);
     }
   }
 
@@ -284,7 +317,7 @@ final class PostgresSession implements SqlSession {
     socketGuard.closeSocket("the connection was aborted");
   }
 
-  private Properties buildProperties(Properties credentials) {
+  private Properties buildProperties() {
     Properties properties = new Properties();
     properties.putAll(credentials);
     PGProperty.SOCKET_FACTORY.set(properties, AbortableSocketFactory.class.getName());
@@ -309,7 +342,7 @@ final class PostgresSession implements SqlSession {
                 name.toString(),
                 Long.toString(lockTimeoutMillis))
             .getFirst();
-    List<String> evictedNames = name.evictPredecessors(opened);
+    List<String> evictedNames = name.evictPredecessors(opened, isPooled);
     if (!evictedNames.isEmpty()) {
       LOG.info("terminated superseded connections to {}: {}", getLocation(), evictedNames);
     }
@@ -318,6 +351,9 @@ final class PostgresSession implements SqlSession {
   private String describeError(SQLException error) {
     if (error instanceof RejectedRowException) {
       return String.valueOf(error.getMessage());
+    }
+    if (isPooled && STATEMENT_NAME_STATES.contains(String.valueOf(error.getSQLState()))) {
+      return PoolerCheck.REFUSAL;
     }
     if (LOCK_TIMEOUT_STATE.equals(error.getSQLState())) {
       return "another session held a lock on the sink's tables for longer than lock_timeout ("

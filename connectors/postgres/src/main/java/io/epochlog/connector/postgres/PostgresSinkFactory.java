@@ -29,7 +29,7 @@ public final class PostgresSinkFactory implements SinkFactory {
     return new PostgresSink(
         parsed,
         new ObservedHazards(),
-        parsed.urls().stream().map(url -> ConnectionMonitor.getMonitor(url, parsed)).toList());
+        parsed.urls().stream().map(url -> ShardHosts.getHosts(url, parsed)).toList());
   }
 
   @Override
@@ -40,11 +40,10 @@ public final class PostgresSinkFactory implements SinkFactory {
   /**
    * A sink with one shard per URL.
    *
-   * @param monitors one per shard
+   * @param hosts one per shard
    */
   private record PostgresSink(
-      PostgresOptions options, ObservedHazards hazards, List<ConnectionMonitor> monitors)
-      implements SqlSink {
+      PostgresOptions options, ObservedHazards hazards, List<ShardHosts> hosts) implements SqlSink {
     @Override
     public SqlSinkOptions getSqlOptions() {
       return options.sql();
@@ -84,7 +83,7 @@ public final class PostgresSinkFactory implements SinkFactory {
     @Override
     public SinkConnection createConnection(SinkClaim claim) {
       return new SqlSinkConnection(
-          new PostgresSession(options, claim, hazards, monitors.get(claim.shardIndex())),
+          new PostgresSession(options, claim, hazards, hosts.get(claim.shardIndex())),
           options.sql(),
           claim);
     }

@@ -28,10 +28,16 @@ final class TransactionPrologue {
   private static final String SAVEPOINT_SQL =
       "; SET CONSTRAINTS ALL IMMEDIATE; SAVEPOINT " + SqlSession.ROWS_SAVEPOINT;
 
+  /** The session's own value would hide a reload that makes the server's default stricter. */
+  private static final String SESSION_SQL =
+      "SET LOCAL synchronous_commit TO DEFAULT; SELECT pg_backend_pid(), "
+          + PostgresConnections.buildSynchronousCommitSql(/* isLocal= */ true);
+
   private final Connection connection;
   private final TableGuard guard;
   private final TableName table;
   private final boolean isKeyed;
+  private final int backendPid;
 
   /**
    * Selects the target's unique indexes, whether a column outside the log has a default, and {@link
@@ -53,8 +59,10 @@ final class TransactionPrologue {
       TableGuard guard,
       TableName table,
       List<ColumnMapping> columns,
-      WriteMode mode)
+      WriteMode mode,
+      int backendPid)
       throws SQLException {
+    this.backendPid = backendPid;
     isKeyed = mode != WriteMode.APPEND;
     this.connection = connection;
     this.guard = guard;
@@ -111,6 +119,13 @@ final class TransactionPrologue {
     statement.execute();
     // The driver sees the open transaction, and sends no other BEGIN.
     connection.setAutoCommit(false);
+    // Skips the result of SET LOCAL.
+    statement.getMoreResults();
+    statement.getMoreResults();
+    if (Statements.mapRows(statement.getResultSet(), row -> row.getInt(1)).getFirst()
+        != backendPid) {
+      throw PoolerCheck.createRefusal();
+    }
     statement.getMoreResults();
     int progressRowCount = statement.getUpdateCount();
     // Skips the result of LOCK TABLE.
@@ -160,8 +175,9 @@ final class TransactionPrologue {
       // The locks fix what the queries return. Binary COPY does not check the column types.
       statement =
           connection.prepareStatement(
-              "BEGIN; %s; LOCK TABLE %s IN ROW EXCLUSIVE MODE; %s; %s%s%s"
+              "BEGIN; %s; %s; LOCK TABLE %s IN ROW EXCLUSIVE MODE; %s; %s%s%s"
                   .formatted(
+                      SESSION_SQL,
                       progressSql,
                       guard.getWrittenTables().stream()
                           .map(TableName::toString)

@@ -1,13 +1,18 @@
 package io.epochlog.connector.sql;
 
+import com.google.common.collect.Maps;
+import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
-import io.epochlog.core.id.SinkId;
 import io.epochlog.core.row.RowBatch;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -15,14 +20,26 @@ import tools.jackson.databind.json.JsonMapper;
 final class DeadLetterTable {
   private static final JsonMapper JSON_MAPPER = new JsonMapper();
 
+  private static final String INSUFFICIENT_PRIVILEGE_STATE = "42501";
+
   private final Connection connection;
   private final TableName table;
-  private final SinkId sinkId;
+  private final SinkClaim claim;
+  private final ProgressStore progress;
+  private boolean isReadable;
 
-  DeadLetterTable(Connection connection, TableName table, SinkId sinkId) {
+  /**
+   * By vnode, the ascending sequences of letters beyond the claim's progress, which a restore
+   * without this table leaves. They are read at the first rejected row, because the table has no
+   * index.
+   */
+  private @Nullable Map<Integer, long[]> storedSequences;
+
+  DeadLetterTable(Connection connection, TableName table, SinkClaim claim, ProgressStore progress) {
     this.connection = connection;
     this.table = table;
-    this.sinkId = sinkId;
+    this.claim = claim;
+    this.progress = progress;
   }
 
   String getCreateTableSql() {
@@ -39,8 +56,25 @@ final class DeadLetterTable {
         .formatted(table);
   }
 
+  /** Runs in auto-commit mode. A role that may only insert letters cannot skip stored ones. */
+  void checkReadAccess() throws SQLException {
+    try {
+      Statements.executeSql(
+          connection, "SELECT sink_id, _vnode, _seq FROM " + table + " WHERE 1 = 0");
+      isReadable = true;
+    } catch (SQLException e) {
+      if (!INSUFFICIENT_PRIVILEGE_STATE.equals(e.getSQLState())) {
+        throw e;
+      }
+    }
+  }
+
+  /** Inserts the letter of {@code row}, unless the table has it. */
   void insertRow(RowBuffer buffer, int row, String reason) throws SQLException, SinkException {
     RowBatch rows = buffer.getRows();
+    if (isReadable && hasLetter(rows.getVnode(row), rows.getSequence(row))) {
+      return;
+    }
     Map<String, @Nullable Object> values = new LinkedHashMap<>();
     for (int index = 0; index < rows.getSchema().getColumnCount(); index++) {
       values.put(rows.getSchema().getColumn(index).name(), rows.getColumn(index).getObject(row));
@@ -54,7 +88,7 @@ final class DeadLetterTable {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       Statements.bindParameters(
           statement,
-          sinkId.toString(),
+          claim.sinkId().toString(),
           buffer.getEpoch(row),
           rows.getVnode(row),
           rows.getSequence(row),
@@ -69,5 +103,36 @@ final class DeadLetterTable {
             null);
       }
     }
+  }
+
+  private boolean hasLetter(int vnode, long sequence) throws SQLException {
+    if (storedSequences == null) {
+      storedSequences = readStoredSequences();
+    }
+    long[] sequences = storedSequences.get(vnode);
+    return sequences != null && Arrays.binarySearch(sequences, sequence) >= 0;
+  }
+
+  private Map<Integer, long[]> readStoredSequences() throws SQLException {
+    Map<Integer, LongStream.Builder> builders = new HashMap<>();
+    Statements.visitRows(
+        connection,
+        "SELECT _vnode, _seq FROM %s WHERE sink_id = ? AND _vnode >= ? AND _vnode < ? AND _seq >= ?"
+            .formatted(table),
+        letter -> {
+          int vnode = letter.getInt(1);
+          if (letter.getLong(2) >= progress.getClaimedSequence(vnode)) {
+            builders.computeIfAbsent(vnode, _ -> LongStream.builder()).add(letter.getLong(2));
+          }
+        },
+        claim.sinkId().toString(),
+        claim.vnodes().start(),
+        claim.vnodes().end(),
+        IntStream.range(claim.vnodes().start(), claim.vnodes().end())
+            .mapToLong(progress::getClaimedSequence)
+            .min()
+            .orElse(0));
+    return Map.copyOf(
+        Maps.transformValues(builders, builder -> builder.build().sorted().toArray()));
   }
 }

@@ -38,6 +38,7 @@ public class ProgressStore {
   private final String updateSql;
   private @Nullable RangeProgress progress;
   private long commitCount;
+  private long[] claimedSequences = new long[0];
 
   /**
    * What all vnodes of a sink have in common.
@@ -102,6 +103,8 @@ public class ProgressStore {
     ProgressRow row = exactRow.isPresent() ? exactRow.get() : rebuildRows(initial, columnCount);
     progress = row.progress();
     commitCount = row.commitCount();
+    claimedSequences =
+        progress.listProgress().stream().mapToLong(VnodeProgress::nextSequence).toArray();
     return progress.listProgress();
   }
 
@@ -166,6 +169,11 @@ public class ProgressStore {
         .stream()
         .flatMap(row -> row.progress().listProgress().stream())
         .toList();
+  }
+
+  /** Returns the next sequence that the claim has found for {@code vnode}. */
+  long getClaimedSequence(int vnode) {
+    return claimedSequences[vnode - claim.vnodes().start()];
   }
 
   /** Implements {@link SinkConnection#readSequenceSum}. */

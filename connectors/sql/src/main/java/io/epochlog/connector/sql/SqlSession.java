@@ -65,6 +65,27 @@ public interface SqlSession {
     return StoreIdentity.UNKNOWN;
   }
 
+  /**
+   * Returns whether a new connection would or might reach another server, which has replaced this
+   * one.
+   */
+  default boolean hasOtherPrimary() {
+    return false;
+  }
+
+  /** Implements {@link SinkConnection#isFailoverSuspected}. */
+  default boolean isFailoverSuspected() {
+    return false;
+  }
+
+  /**
+   * Returns whether rows may have been written to {@code table}. Only a database with standbys
+   * needs it.
+   */
+  default boolean mayHaveRows(TableName table) throws SQLException {
+    return false;
+  }
+
   /** Creates the store of the claim's progress. */
   ProgressStore createProgressStore(TableName table, SinkClaim claim);
 

@@ -103,9 +103,24 @@ public final class SqlSinkConnection implements SinkConnection {
   }
 
   @Override
+  public boolean hasRowsWithoutProgress() throws SinkException {
+    try {
+      return (progress == null || progress.readHistory().isEmpty())
+          && session.mayHaveRows(requireNonNull(names).target());
+    } catch (SQLException e) {
+      throw closeAfterError(e);
+    }
+  }
+
+  @Override
+  public boolean isFailoverSuspected() {
+    return session.isFailoverSuspected();
+  }
+
+  @Override
   public List<VnodeProgress> readClaimedProgress() throws SinkException {
     try {
-      return requireNonNull(progress).readClaimedProgress();
+      return session.hasOtherPrimary() ? List.of() : requireNonNull(progress).readClaimedProgress();
     } catch (SQLException e) {
       throw closeAfterError(e);
     }
@@ -219,8 +234,9 @@ public final class SqlSinkConnection implements SinkConnection {
     DeadLetterTable deadLetters = null;
     if (options.deadLetterTable() != null) {
       deadLetterTable = catalog.resolveName(options.deadLetterTable());
-      deadLetters = new DeadLetterTable(opened, deadLetterTable, claim.sinkId());
+      deadLetters = new DeadLetterTable(opened, deadLetterTable, claim, store);
       catalog.createTableIfMissing(deadLetterTable, deadLetters.getCreateTableSql());
+      deadLetters.checkReadAccess();
     }
     boolean hasCommittedRows = history.isPresent() && history.get().hasCommittedRows();
     SinkTables tables =

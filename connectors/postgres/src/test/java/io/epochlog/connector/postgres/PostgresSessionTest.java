@@ -1,0 +1,111 @@
+package io.epochlog.connector.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.connector.sql.Statements;
+import io.epochlog.testing.PostgresServer;
+import io.epochlog.testing.SinkDriver;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tests the sink's session under reloads, roles and poolers. */
+final class PostgresSessionTest extends PostgresFixture {
+  private PostgresServer server;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = closeAfterTest(PostgresServer.startNew("fsync = off"));
+  }
+
+  @Test
+  void commitsSynchronouslyAfterEachReload() throws Exception {
+    server.executeSql(
+        "CREATE TABLE events (id bigint, setting text DEFAULT current_setting('synchronous_commit'))");
+    SinkDriver driver = openDriver(createOptions(server.getPort()), 1);
+    for (String setting : List.of("off", "remote_apply")) {
+      server.executeSql("ALTER SYSTEM SET synchronous_commit = " + setting);
+      server.executeSql("SELECT pg_reload_conf()");
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> queryColumn(server, "SHOW synchronous_commit").contains(setting));
+      driver.addRow(0, 1).commitRows();
+    }
+    assertThat(queryColumn(server, "SELECT setting FROM events"))
+        .containsExactly("on", "remote_apply");
+  }
+
+  @Test
+  void endsFrozenSessionOfALoginWithADefaultRole() throws Exception {
+    ConnectorOptions options = createLoader(server, server.getPort());
+    server.executeSql(
+        "CREATE ROLE table_owner ROLE loader; ALTER ROLE loader SET role = 'table_owner'");
+    openDriver(options, 1).addRow(0, 1).writeRows();
+
+    openDriver(options, 2).addRow(0, 2).commitRows();
+
+    assertThat(queryColumn(server, "SELECT id FROM events")).containsExactly("2");
+  }
+
+  @Test
+  void endsFrozenSessionOfAnotherUserIfItMay() throws Exception {
+    openDriver(createLoader(server, server.getPort()), 1).addRow(0, 1).writeRows();
+
+    openDriver(createOptions(server.getPort()), 2).addRow(0, 2).commitRows();
+
+    assertThat(queryColumn(server, "SELECT id FROM events")).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void endsFrozenSessionThroughAnOlderSessionOfAPool(int generation, @TempDir Path directory)
+      throws Exception {
+    PgBouncer pooler =
+        closeAfterTest(
+            new PgBouncer(directory, server, "pool_mode = session", "default_pool_size = 2"));
+    ConnectorOptions options = createOptions(pooler.getPort());
+    try (Connection other = pooler.openConnection()) {
+      Statements.executeSql(other, "SELECT 1");
+      openDriver(options, 1).addRow(0, 1).writeRows();
+    }
+
+    openDriver(options, generation).addRow(0, 2).commitRows();
+
+    assertThat(queryColumn(server, "SELECT id FROM events")).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"transaction,0", "transaction,1", "statement,0"})
+  void refusesSharedSessionBeforeItChangesASetting(
+      String mode, int roundRobin, @TempDir Path directory) throws Exception {
+    PgBouncer pooler =
+        closeAfterTest(
+            new PgBouncer(
+                directory, server, "pool_mode = " + mode, "server_round_robin = " + roundRobin));
+
+    assertThatThrownBy(() -> openDriver(createOptions(pooler.getPort()), 1))
+        .hasMessageContainingAll("transaction pooling", "pool_mode = session");
+
+    assertThat(readPooledSession(pooler)).isEqualTo("0 0");
+  }
+
+  private static String readPooledSession(PgBouncer pooler) throws SQLException {
+    try (Connection connection = pooler.openConnection()) {
+      String sql =
+          "SELECT current_setting('lock_timeout') || ' ' || count(*) FROM pg_prepared_statements";
+      return Statements.queryRows(connection, sql, row -> row.getString(1)).getFirst();
+    }
+  }
+}
