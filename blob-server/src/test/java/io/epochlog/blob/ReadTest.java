@@ -17,6 +17,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +39,15 @@ class ReadTest {
         cluster.readFrames(1, ranges, ReadPriority.TAIL, cluster.startServer(disk, blob)).join();
 
     assertThat(bytes).startsWith(blob.copyFrames(7, 8)).endsWith(blob.copyFrames(1, 3));
+  }
+
+  @Test
+  void dividesRangesThatExceedTheLimitOfOneRead() {
+    TestBlob large = TestBlob.create(1, (BlobClient.MAX_READ_BYTES >> 20) + 1, 1 << 20);
+
+    byte[] bytes = cluster.readBlob(large, cluster.startServer(disk, large)).join();
+
+    assertThat(Arrays.mismatch(bytes, large.content())).isEqualTo(-1);
   }
 
   @Test

@@ -77,13 +77,16 @@ public final class BlobClient {
    * Reads ranges from any replica, and verifies every frame. Adjacent ranges cost one disk read.
    * Each replica is tried once; the caller decides whether and when to retry.
    *
-   * @param ranges at most {@link #MAX_READ_BYTES} in total
+   * @param ranges each at most {@link #MAX_READ_BYTES}; a larger total takes several requests
    * @return the ranges in order, in a buffer that the caller releases. A failure names each
    *     replica's cause. Its code is {@code OVERLOADED}, {@code UNAVAILABLE} or {@code TIMEOUT} if
    *     any replica's was, and {@code NOT_FOUND} only if no replica has the blob.
    */
   public CompletableFuture<ByteBuf> readFrames(
       BlobId blobId, List<Replica> replicas, List<FrameRange> ranges, ReadPriority priority) {
+    if (ranges.size() > 1 && ranges.stream().mapToLong(FrameRange::length).sum() > MAX_READ_BYTES) {
+      return readHalves(blobId, replicas, ranges, priority);
+    }
     ReplicaRead read = new ReplicaRead(this, blobId, replicas, List.copyOf(ranges), priority);
     return read.start(Long.hashCode(blobId.value() + readCount++))
         .exceptionallyCompose(
@@ -162,7 +165,10 @@ public final class BlobClient {
     return Request.newBuilder().setReadBlob(read).build();
   }
 
-  /** Replicas that are damaged in different ranges still hold every range between them. */
+  /**
+   * Divides a read that is too large, or whose replicas are damaged in different ranges and so
+   * still hold every range between them.
+   */
   private CompletableFuture<ByteBuf> readHalves(
       BlobId blobId, List<Replica> replicas, List<FrameRange> ranges, ReadPriority priority) {
     int middle = ranges.size() / 2;
