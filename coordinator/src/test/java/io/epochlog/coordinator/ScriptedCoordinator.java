@@ -3,14 +3,17 @@ package io.epochlog.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.coordinator.state.ClusterState;
+import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.CoordinatorOptions;
 import io.epochlog.coordinator.term.PollTimeouts;
 import io.epochlog.core.id.NodeId;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.fake.FakeCluster;
 import io.epochlog.rpc.LaneMessages;
 import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.AllocateBlobsRequest;
 import io.epochlog.rpc.proto.BlobConstraint;
 import io.epochlog.rpc.proto.BlobExtent;
@@ -25,6 +28,7 @@ import io.epochlog.rpc.proto.IndexLocation;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.LaneId;
+import io.epochlog.rpc.proto.LaneState;
 import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
@@ -49,6 +53,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
@@ -73,6 +78,7 @@ final class ScriptedCoordinator {
   private final Map<String, PollAssignmentsResponse> assignments = new TreeMap<>();
   private long pollNumber = 1;
   private int entriesToRefuseCount;
+  private boolean delivering;
 
   /** Submits a job with 8 vnodes and 4 actors, and starts its writers. */
   ScriptedCoordinator(UnaryOperator<JobSpec.Builder> customizeJob) {
@@ -184,6 +190,11 @@ final class ScriptedCoordinator {
   /** Fails the next log entry without appending it, as Ratis does during a handover. */
   void refuseNextEntry() {
     entriesToRefuseCount++;
+  }
+
+  /** From now on, the lanes commit each saved epoch and confirm that the sink holds it. */
+  void startDelivery() {
+    delivering = true;
   }
 
   Coordinator getCoordinator() {
@@ -338,9 +349,7 @@ final class ScriptedCoordinator {
           .getReadersList()
           .forEach(
               lane ->
-                  sendRequest(
-                      LaneMessages.createReportRequest(
-                          ReportLaneRequest.newBuilder().setLane(getLaneId(nodeId, lane)))));
+                  sendRequest(LaneMessages.createReportRequest(createLaneReport(nodeId, lane))));
     }
     liveBlobNodes.forEach(
         (nodeId, heartbeat) ->
@@ -349,6 +358,28 @@ final class ScriptedCoordinator {
                         .setBlobHeartbeat(
                             heartbeat.setHeartbeatNumber(heartbeat.getHeartbeatNumber() + 1)))
                 .thenAccept(response -> blobReplies.put(nodeId, response.getBlobHeartbeat())));
+  }
+
+  private ReportLaneRequest.Builder createLaneReport(String nodeId, ReaderAssignment lane) {
+    ReportLaneRequest.Builder report =
+        ReportLaneRequest.newBuilder().setLane(getLaneId(nodeId, lane));
+    if (!delivering) {
+      return report;
+    }
+    LogState log = getState().findLog(LOG_ID);
+    VnodeRange vnodes =
+        new VnodeRange(
+            lane.getActors(0).getVnodes().getStart(),
+            lane.getActorsList().getLast().getVnodes().getEnd());
+    report
+        .getTruncationBuilder()
+        .setVnodes(VnodeRanges.toMessage(vnodes))
+        .addAllEpochs(Collections.nCopies(vnodes.getSize(), log.getCommittedEpoch().value()))
+        .addAllNextSequences(log.getSaved().getSequences(vnodes))
+        .addAllStoredBytes(log.getSaved().getStoredByteCounts(vnodes));
+    return report
+        .setState(LaneState.LANE_RUNNING)
+        .setConfirmedTimeMs(log.findSink(SINK_ID).getRetention().getTimeMillis());
   }
 
   static LaneId getLaneId(String nodeId, ReaderAssignment lane) {

@@ -1,6 +1,5 @@
 package io.epochlog.simulation;
 
-import io.epochlog.coordinator.proto.AdvanceRetention;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.RecordClaim;
 import io.epochlog.coordinator.state.SinkState;
@@ -42,10 +41,6 @@ final class RewindOperator implements Observer {
 
   @Override
   public void observeAppliedCommand(Command command) {
-    AdvanceRetention step = command.getAdvanceRetention();
-    if (step.getHealthyVnodesCount() > 0) {
-      world.getJob(step.getLogId()).getSink(step.getSinkId()).getReplicas().allowGap();
-    }
     RecordClaim claim = command.getRecordClaim();
     SinkState state = findSink(claim);
     if (state == null) {

@@ -21,6 +21,7 @@ import io.epochlog.simulation.invariant.NoInternalErrors;
 import io.epochlog.simulation.invariant.PhasesNeedPlannedActors;
 import io.epochlog.simulation.invariant.ReadersResumeAtTruncation;
 import io.epochlog.simulation.invariant.ReclamationFollowsCommit;
+import io.epochlog.simulation.invariant.ReleaseFollowsRetention;
 import io.epochlog.simulation.invariant.RepairsKeepTheReserve;
 import io.epochlog.simulation.invariant.ReplicasDoNotOscillate;
 import io.epochlog.simulation.invariant.RowsCommitOnceInOrder;
@@ -91,6 +92,7 @@ final class Simulation {
             output,
             new BarriersFollowTheirRows(world, output),
             new ReclamationFollowsCommit(world, output),
+            new ReleaseFollowsRetention(world),
             new ReadersResumeAtTruncation(world),
             new MovesLeaveOtherLanesAlone(world),
             new BacklogStaysWithinCap(world),

@@ -38,6 +38,9 @@ class SmallDisksIT {
   private static final long NODE_BYTES = 96L << 20;
   private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
 
+  /** A job writes at most its disk limit within its retention, which short disks do not release. */
+  private static final String SHORT_RETENTION = "1s";
+
   @RegisterExtension
   final TestCluster cluster =
       new TestCluster(
@@ -74,7 +77,7 @@ class SmallDisksIT {
 
   @Test
   void jobsWithHealthySinksWriteSeveralTimesTheDiskSpace() throws Exception {
-    assertThat(submitJob("internal", "32MiB")).isEmpty();
+    assertThat(submitJob("internal", "32MiB", SHORT_RETENTION)).isEmpty();
     JobStatus internal = waitForJob("internal", job -> job.getSavedBytes() > 4 * NODE_BYTES);
     assertThat(internal.getGeneration()).as("no recovery was needed").isOne();
     assertExactOutput("internal");
@@ -85,21 +88,24 @@ class SmallDisksIT {
         name: external
         parallelism: 1
         backlog_cap: 1GiB
+        retention: %s
         schema: {columns: [{name: payload, type: bytes}]}
         source: {type: external}
         sinks: [{name: sink, type: sqlite, path: external.db, table: events}]
-        """);
+        """
+            .formatted(SHORT_RETENTION));
     long rowCount = writeExternalCheckpoints();
     waitForJob("external", job -> job.getSinks(0).getCommittedRows() == rowCount);
   }
 
   @Test
   void oneBacklogLeavesOtherJobsRunningWhileNodesAreLostAndAdded() throws Exception {
-    assertThat(submitJob("stalled", "1GiB")).contains("the backlog caps exceed the disk space");
+    assertThat(submitJob("stalled", "1GiB", "60s"))
+        .contains("the backlog caps exceed the disk space");
     cluster.runCommand("sink", "pause", "stalled", "stalled");
     waitForJob("stalled", job -> job.getBackpressured() && job.getSavedBytes() > 0.98 * NODE_BYTES);
 
-    submitJob("healthy", "16MiB");
+    submitJob("healthy", "16MiB", SHORT_RETENTION);
     waitForIngest("healthy", 16L << 20);
     assertThat(cluster.runCommand("status"))
         .contains("limited by disk space")
@@ -159,7 +165,7 @@ class SmallDisksIT {
   }
 
   /** Submits an unthrottled job whose sink has the job's name, and returns the warnings. */
-  private String submitJob(String name, String backlogCap) throws IOException {
+  private String submitJob(String name, String backlogCap, String retention) throws IOException {
     Path jobFile = cluster.getDirectory().resolve(name + ".yaml");
     jobs.put(
         name,
@@ -171,6 +177,7 @@ class SmallDisksIT {
                 Map.entry("vnodes", 16),
                 Map.entry("checkpoint_interval", "100ms"),
                 Map.entry("backlog_cap", backlogCap),
+                Map.entry("retention", retention),
                 Map.entry("source", Map.of("type", "generator")),
                 Map.entry(
                     "sinks", List.of(TestSink.createOnSqlite(name, cluster).createJobFields())))));

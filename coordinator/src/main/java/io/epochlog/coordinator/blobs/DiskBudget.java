@@ -10,18 +10,18 @@ import java.util.stream.IntStream;
  * the jobs' usage, so every leader computes the same budget. See journal/disk-budget.md.
  *
  * <ol>
- *   <li>A job's <em>share</em> is its cap and a quarter. If those exceed the capacity, the largest
- *       are cut to a common level.
+ *   <li>A job's <em>share</em> is its cap and a quarter, and its default retention. If those exceed
+ *       the capacity, the largest are cut to a common level.
  *   <li>Saved rows cannot be given back, so up to a ninth of the capacity is guaranteed to the next
  *       job to be submitted.
  *   <li>A job's <em>limit</em> is its share, plus a part of the space that is guaranteed to nobody.
  *       It is below the share only while others hold more than theirs, or free space is on too few
  *       nodes. It is never below a minimum, for which the nodes keep separate space.
- *   <li>Retention is shortened before a job reaches its limit.
+ *   <li>Retention beyond the default is shortened before a job reaches its limit.
  * </ol>
  */
 final class DiskBudget {
-  /** Indexes, retained rows and delivered rows in undeleted blobs need space beyond the cap. */
+  /** Indexes and delivered rows in undeleted blobs need space beyond the cap. */
   private static final int CAP_PER_OVERHEAD = 4;
 
   /** However small its cap, a job is guaranteed this fraction of an equal share. */
@@ -40,6 +40,7 @@ final class DiskBudget {
    * @param usedBytes all bytes of the job's blobs
    * @param undeliveredBytes the part of {@code usedBytes} that counts toward the cap
    * @param retainedBytes the part that only retention keeps
+   * @param guaranteedBytes the part of {@code retainedBytes} within the default retention
    * @param reclaimableBytes the part that is about to be deleted
    * @param expectedBytes what the job will write before a release of retained rows frees space
    * @param external whether an outside engine takes the checkpoints
@@ -49,9 +50,14 @@ final class DiskBudget {
       long usedBytes,
       long undeliveredBytes,
       long retainedBytes,
+      long guaranteedBytes,
       long reclaimableBytes,
       long expectedBytes,
-      boolean external) {}
+      boolean external) {
+    long getReleasableBytes() {
+      return retainedBytes - guaranteedBytes;
+    }
+  }
 
   /**
    * What a job may hold.
@@ -72,9 +78,6 @@ final class DiskBudget {
       long overdraftBytes) {
     static final Allocation NONE = new Allocation(0, 0, 0, 0, 0);
   }
-
-  /** Retained bytes that a job should release, and whether the default retention is among them. */
-  record Release(long byteCount, boolean includesDefault) {}
 
   private final DiskSpace space;
   private final List<Usage> jobs;
@@ -143,32 +146,22 @@ final class DiskBudget {
   }
 
   /**
-   * Returns what each job should release. Longer retention yields to repairs and to any job that is
-   * near its limit. The default retention yields only to its own job, and after the others' longer
-   * retention has had time to make room.
+   * Returns the bytes that each job should release. Longer retention yields to repairs and to any
+   * job that is near its limit. The default retention never yields: its job is throttled instead.
    */
-  List<Release> listReleases() {
-    long[] shortfalls = mapJobs(job -> computeShortfall(job, computeHeadroom(job)));
+  List<Long> listReleases() {
+    long[] shortfalls = mapJobs(this::computeShortfall);
     long repairShortfall =
         sumJobs(job -> jobs.get(job).usedBytes() - jobs.get(job).reclaimableBytes())
             - space.capacityBytes();
     long totalShortfall = sumJobs(job -> shortfalls[job]) + Math.max(0, repairShortfall);
-    long[] borrowed = mapJobs(this::computeBorrowedRetention);
-    long totalBorrowed = sumJobs(job -> borrowed[job]);
     return IntStream.range(0, jobs.size())
         .mapToObj(
-            job -> {
-              long urgentBytes =
-                  totalBorrowed > borrowed[job]
-                      ? computeShortfall(job, computeHeadroom(job) / 2)
-                      : shortfalls[job];
-              long byteCount =
-                  urgentBytes > 0
-                      ? shortfalls[job]
-                      : Math.max(shortfalls[job], Math.min(totalShortfall, borrowed[job]));
-              return new Release(
-                  Math.min(byteCount, jobs.get(job).retainedBytes()), urgentBytes > 0);
-            })
+            job ->
+                Math.min(
+                    jobs.get(job).retainedBytes(),
+                    Math.max(
+                        shortfalls[job], Math.min(totalShortfall, computeBorrowedRetention(job)))))
         .toList();
   }
 
@@ -179,7 +172,7 @@ final class DiskBudget {
   private long computeDemand(int job, long writingCount) {
     long capBytes = Math.min(jobs.get(job).capBytes(), capacityBytes);
     return Math.max(
-        capBytes + capBytes / CAP_PER_OVERHEAD,
+        capBytes + capBytes / CAP_PER_OVERHEAD + jobs.get(job).guaranteedBytes(),
         capacityBytes / writingCount / EQUAL_SHARE_PER_MIN_SHARE);
   }
 
@@ -198,12 +191,13 @@ final class DiskBudget {
         Math.min(usage.expectedBytes(), (long) (limits[job] * MAX_HEADROOM_FRACTION)));
   }
 
-  private long computeShortfall(int job, long headroomBytes) {
+  private long computeShortfall(int job) {
     if (!isWriting(job)) {
       return 0;
     }
     long pendingBytes = jobs.get(job).reclaimableBytes() + space.pendingDeletionBytes();
-    return Math.max(0, headroomBytes + computeCommitReserve(job) - available[job] - pendingBytes);
+    return Math.max(
+        0, computeHeadroom(job) + computeCommitReserve(job) - available[job] - pendingBytes);
   }
 
   /** Returns the retained bytes whose release would raise the limits of other jobs. */

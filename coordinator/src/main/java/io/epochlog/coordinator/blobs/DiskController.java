@@ -3,10 +3,8 @@ package io.epochlog.coordinator.blobs;
 import static io.epochlog.core.text.Quantities.formatByteSize;
 
 import io.epochlog.coordinator.blobs.DiskBudget.Allocation;
-import io.epochlog.coordinator.blobs.DiskBudget.Release;
 import io.epochlog.coordinator.blobs.DiskBudget.Usage;
 import io.epochlog.coordinator.state.LogState;
-import io.epochlog.coordinator.state.Retention;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobStatus;
@@ -25,8 +23,8 @@ public final class DiskController {
     /** Returns the recent ingest, in stored bytes. */
     double getSavedBytesPerSecond();
 
-    /** Releases about {@code byteCount} of the oldest retained bytes. */
-    void shortenRetention(long byteCount, boolean includeDefault);
+    /** Releases about {@code byteCount} of the oldest bytes beyond the default retention. */
+    void shortenRetention(long byteCount);
   }
 
   /** Exceeds the time from a release of retained rows until heartbeats report the free space. */
@@ -43,8 +41,7 @@ public final class DiskController {
 
   private static final int MAX_LISTED_JOBS = 5;
 
-  private record Entry(
-      LogState log, long storedBytes, Usage usage, Allocation allocation, long releasableBytes) {
+  private record Entry(LogState log, long storedBytes, Usage usage, Allocation allocation) {
     String getName() {
       return log.getSpec().getName();
     }
@@ -58,6 +55,7 @@ public final class DiskController {
   private final BlobNodeRegistry nodes;
   private final DegradedBlobs degraded;
   private final BlobReclaimer reclaimer;
+  private final AbsentNodes absentNodes;
   private final Map<LogState, Entry> entries = new LinkedHashMap<>();
   private long capacityBytes;
   private long smallestNodeBytes;
@@ -71,6 +69,7 @@ public final class DiskController {
     this.nodes = nodes;
     this.degraded = degraded;
     this.reclaimer = reclaimer;
+    absentNodes = new AbsentNodes(term, nodes);
   }
 
   /** Divides the disks again, and shortens retention where space is short. */
@@ -82,26 +81,22 @@ public final class DiskController {
     capacityBytes = budget.getCapacityBytes();
     smallestNodeBytes =
         nodes.getTargets().nodes().stream().mapToLong(StorageNode::totalBytes).min().orElse(0);
-    List<Release> releases = budget.listReleases();
+    List<Long> releases = budget.listReleases();
     spaceShort =
-        releases.stream().anyMatch(release -> release.byteCount() > 0)
+        releases.stream().anyMatch(byteCount -> byteCount > 0)
             || usages.stream().anyMatch(usage -> usage.reclaimableBytes() > 0);
+    absentNodes.updateNodes();
+    boolean mayRelease =
+        measuredDeletions
+            && nodes.isSpaceKnown()
+            && !absentNodes.isReturnExpected(usages.stream().mapToLong(Usage::usedBytes).sum());
     entries.clear();
     for (int index = 0; index < logs.size(); index++) {
       LogState log = logs.get(index);
-      Release release = releases.get(index);
-      long releasableBytes =
-          release.includesDefault() ? 0 : estimateLongerRetention(log, jobs.apply(log));
       entries.put(
-          log,
-          new Entry(
-              log,
-              getStoredBytes(log),
-              usages.get(index),
-              budget.getAllocation(index),
-              releasableBytes));
-      if (release.byteCount() > 0 && measuredDeletions && nodes.isSpaceKnown()) {
-        jobs.apply(log).shortenRetention(release.byteCount(), release.includesDefault());
+          log, new Entry(log, getStoredBytes(log), usages.get(index), budget.getAllocation(index)));
+      if (releases.get(index) > 0 && mayRelease) {
+        jobs.apply(log).shortenRetention(releases.get(index));
       }
     }
   }
@@ -153,7 +148,8 @@ public final class DiskController {
     long unusedBytes =
         allocation.limitBytes() - allocation.commitReserveBytes() - entry.usage().usedBytes();
     long effectiveBytes =
-        entry.usage().undeliveredBytes() + Math.max(0, unusedBytes + entry.releasableBytes());
+        entry.usage().undeliveredBytes()
+            + Math.max(0, unusedBytes + entry.usage().getReleasableBytes());
     if (effectiveBytes >= capBytes) {
       return;
     }
@@ -218,15 +214,6 @@ public final class DiskController {
     return term.getState().getBlobs().getLogBlobs(log).getStoredBytes();
   }
 
-  /** Returns about how many retained bytes a growing backlog would displace. */
-  private static long estimateLongerRetention(LogState log, Job job) {
-    if (Retention.getDuration(log.getSpec()).compareTo(Retention.DEFAULT_DURATION) <= 0) {
-      return 0;
-    }
-    double defaultBytes = job.getSavedBytesPerSecond() * Retention.DEFAULT_DURATION.toSeconds();
-    return Math.max(0, log.getRetainedBytes() - (long) defaultBytes);
-  }
-
   private Usage measureUsage(LogState log, Job job) {
     double seconds = RECLAMATION_SECONDS + log.getSpec().getCheckpointIntervalMs() / 1e3;
     return new Usage(
@@ -234,6 +221,7 @@ public final class DiskController {
         getStoredBytes(log) + degraded.getAbortedBytes(log),
         log.getBacklogBytes() + log.getAttempts().getStagedBytes(),
         log.getRetainedBytes(),
+        log.getGuaranteedBytes(),
         spaceShort ? reclaimer.getPendingBytes(log) : 0,
         (long) (job.getSavedBytesPerSecond() * seconds),
         !log.getSpec().hasSource());

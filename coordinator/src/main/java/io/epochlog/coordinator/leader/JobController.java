@@ -129,18 +129,14 @@ final class JobController implements DiskController.Job {
   }
 
   /**
-   * Releases about {@code bytes} of the oldest retained rows, because disks are short. It may be
-   * called on each tick.
-   *
-   * @param includeDefault whether healthy sinks also give up rows within the default retention
+   * Releases about {@code bytes} of the oldest rows beyond the default retention. It may be called
+   * on each tick.
    */
   @Override
-  public void shortenRetention(long bytes, boolean includeDefault) {
+  public void shortenRetention(long bytes) {
     long targetReleasedBytes = log.getReleasedBytes() + Math.min(bytes, log.getRetainedBytes());
     for (SinkState sink : log.getSinks()) {
-      getSinkEntry(sink)
-          .readers()
-          .shortenRetention(targetReleasedBytes, includeDefault, this::recordShortening);
+      getSinkEntry(sink).readers().shortenRetention(targetReleasedBytes, this::recordShortening);
     }
   }
 
@@ -150,7 +146,7 @@ final class JobController implements DiskController.Job {
             || term.hasElapsed(lastShorteningActiveNanos.getAsLong(), Retention.DEFAULT_DURATION)
         ? Optional.empty()
         : Optional.of(
-            "disks are short, so committed rows are kept for less than the retention of %d s, and a sink that loses its last commits may be unable to rewind; add blob nodes"
+            "disks are short, so committed rows are kept for less than the retention of %d s, but for at least 60 s, and an older backup may be unable to rewind; add blob nodes"
                 .formatted(Retention.getDuration(log.getSpec()).toSeconds()));
   }
 

@@ -20,7 +20,6 @@ import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.StartGeneration;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.PlanState;
-import io.epochlog.coordinator.state.Retention;
 import io.epochlog.coordinator.state.SinkState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
@@ -139,26 +138,11 @@ public final class ReaderController {
   /**
    * Releases retained rows early, until this sink has released {@code targetReleasedBytes} in all.
    *
-   * @param includeDefault whether running lanes also give up rows within the default retention
    * @param onRelease runs if rows were released
    */
-  public void shortenRetention(
-      long targetReleasedBytes, boolean includeDefault, Runnable onRelease) {
+  public void shortenRetention(long targetReleasedBytes, Runnable onRelease) {
     followGeneration();
-    if (includeDefault
-        || !Retention.getDuration(log.getSpec())
-            .equals(Retention.getGuaranteedDuration(log.getSpec()))) {
-      // A table's progress is one epoch, so its vnodes are released together.
-      boolean releasesDefault =
-          includeDefault && (commits == null || lanes.stream().allMatch(this::isHealthy));
-      retention.releaseEarly(
-          targetReleasedBytes,
-          lanes.stream()
-              .filter(lane -> releasesDefault && isHealthy(lane))
-              .map(LaneSession::getRange)
-              .toList(),
-          onRelease);
-    }
+    retention.releaseEarly(targetReleasedBytes, onRelease);
   }
 
   /** Starts a coordinated sink's next range if it is due. Also called after each checkpoint. */
@@ -328,11 +312,6 @@ public final class ReaderController {
         .setPaused(sink.isPaused() || isBetweenConfirmations(lane))
         .setMaxHistoricalReadBytes(ReadBudgetScheduler.getMaxReadBytes(log))
         .setRowsPerSecond(computeRateLimit(lane.getRange()));
-  }
-
-  private boolean isHealthy(LaneSession lane) {
-    return !sink.isPaused()
-        && (lane.getState() == LaneState.LANE_RUNNING || isBetweenConfirmations(lane));
   }
 
   /** The lane of a sink that has all rows holds a connection only while a confirmation is due. */

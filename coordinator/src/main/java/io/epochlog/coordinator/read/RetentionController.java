@@ -2,7 +2,6 @@ package io.epochlog.coordinator.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Lists;
 import io.epochlog.coordinator.proto.AdvanceRetention;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.state.LogState;
@@ -14,7 +13,6 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -75,17 +73,15 @@ final class RetentionController {
   }
 
   /**
-   * Takes a step that releases rows early, up to {@code targetReleasedBytes} from the log's start.
+   * Takes a step that releases rows beyond the guaranteed retention, up to {@code
+   * targetReleasedBytes} from the log's start.
    *
    * @param onRelease runs if the step has released rows
    */
-  void releaseEarly(long targetReleasedBytes, List<VnodeRange> healthyVnodes, Runnable onRelease) {
+  void releaseEarly(long targetReleasedBytes, Runnable onRelease) {
     long releasedBytes = sink.getRetention().getReleasedBytes();
-    if (releasedBytes < targetReleasedBytes) {
-      submitStep(
-              AdvanceRetention.newBuilder()
-                  .setTargetReleasedBytes(targetReleasedBytes)
-                  .addAllHealthyVnodes(Lists.transform(healthyVnodes, VnodeRanges::toMessage)))
+    if (releasedBytes < targetReleasedBytes && Retention.exceedsDefault(log.getSpec())) {
+      submitStep(AdvanceRetention.newBuilder().setTargetReleasedBytes(targetReleasedBytes))
           .thenRun(
               () -> {
                 if (sink.getRetention().getReleasedBytes() > releasedBytes) {
@@ -101,6 +97,7 @@ final class RetentionController {
     }
     step.setLogId(log.getId().toString())
         .setSinkId(sink.getId().toString())
+        .setReleaseEmptyEpochs(true)
         .setGeneration(sink.getReaders().getGeneration().value())
         .setElapsedMs(Duration.ofNanos(term.getActiveNanos() - lastStepActiveNanos).toMillis());
     confirmedTimesMillis.forEach(

@@ -188,6 +188,19 @@ public final class LogState {
     return saved.getTotalBytes() - getBacklogBytes() - getReleasedBytes();
   }
 
+  /** Returns about the part of {@link #getRetainedBytes} that short disks never release. */
+  public long getGuaranteedBytes() {
+    if (!Retention.exceedsDefault(spec)) {
+      return getRetainedBytes();
+    }
+    long releasableEndBytes =
+        getSinks().stream()
+            .mapToLong(sink -> sink.getRetention().getReleasableEndBytes())
+            .min()
+            .orElse(0);
+    return Math.max(0, saved.getTotalBytes() - getBacklogBytes() - releasableEndBytes);
+  }
+
   /** Returns whether the input has ended and {@code sink} is known to hold its last epoch. */
   public boolean isDelivered(SinkState sink) {
     return inputEnded

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -41,6 +42,9 @@ public final class Retention {
   private final long[] confirmedTimesMillis;
   private long timeMillis;
 
+  /** Derived from the marks when the leader asks for it. */
+  private OptionalLong releasableEndBytes = OptionalLong.empty();
+
   Retention(RetentionRecord stored, VnodePositions committed) {
     this.committed = committed;
     VnodeRange vnodes = committed.getAllVnodes();
@@ -58,9 +62,14 @@ public final class Retention {
     return job.hasRetentionMs() ? Duration.ofMillis(job.getRetentionMs()) : DEFAULT_DURATION;
   }
 
-  /** Returns the part of the retention of {@code job} that a sink in an outage never loses. */
+  /** Returns the part of the retention of {@code job} that short disks never release. */
   public static Duration getGuaranteedDuration(JobSpec job) {
     return Comparators.min(getDuration(job), DEFAULT_DURATION);
+  }
+
+  /** Returns whether the retention of {@code job} has a part that yields to a shortage. */
+  public static boolean exceedsDefault(JobSpec job) {
+    return getDuration(job).compareTo(DEFAULT_DURATION) > 0;
   }
 
   RetentionRecord toRecord() {
@@ -87,6 +96,24 @@ public final class Retention {
     return released.getCounters().getTotalBytes();
   }
 
+  /**
+   * Returns the stored bytes from the start of the log to the newest mark that every vnode has held
+   * for the default retention.
+   */
+  long getReleasableEndBytes() {
+    if (releasableEndBytes.isEmpty()) {
+      long dueMillis = Longs.min(confirmedTimesMillis) - DEFAULT_DURATION.toMillis();
+      releasableEndBytes =
+          OptionalLong.of(
+              marks.reversed().stream()
+                  .filter(mark -> mark.getTimeMs() <= dueMillis)
+                  .findFirst()
+                  .map(mark -> decodeMark(mark).getCounters().getTotalBytes())
+                  .orElse(0L));
+    }
+    return Math.max(getReleasedBytes(), releasableEndBytes.getAsLong());
+  }
+
   VnodePositions getReleased() {
     return released;
   }
@@ -108,6 +135,7 @@ public final class Retention {
       }
     }
     timeMillis += command.getElapsedMs();
+    releasableEndBytes = OptionalLong.empty();
     if (marks.isEmpty()
         || decodeMark(marks.getLast()).getCounters().getTotalRows()
             < committed.getCounters().getTotalRows()) {
@@ -123,11 +151,12 @@ public final class Retention {
       long dueMillis = mark.getTimeMs() + (needsSpace ? guaranteedMillis : retentionMillis);
       releaseMark(
           mark,
+          command,
           verified.and(
               vnode ->
                   confirmedTimesMillis[vnode] >= dueMillis || (needsSpace && healthy.get(vnode))));
     }
-    while (!marks.isEmpty() && isReleased(decodeMark(marks.getFirst()))) {
+    while (!marks.isEmpty() && isReleased(decodeMark(marks.getFirst()), command)) {
       marks.removeFirst();
     }
     thinMarks(
@@ -163,23 +192,34 @@ public final class Retention {
     }
   }
 
-  private void releaseMark(RetentionMark mark, IntPredicate isDue) {
+  private void releaseMark(RetentionMark mark, AdvanceRetention command, IntPredicate isDue) {
     int[] vnodes = streamVnodes().filter(isDue).toArray();
     if (vnodes.length == 0) {
       return;
     }
     VnodePositions marked = decodeMark(mark);
     for (int vnode : vnodes) {
-      if (marked.getSequence(vnode) > released.getSequence(vnode)) {
+      if (isAfterRelease(marked, vnode, command)) {
         released.copyPosition(vnode, marked);
         recordCommit(vnode, /* retainRows= */ true);
       }
     }
   }
 
-  private boolean isReleased(VnodePositions marked) {
-    return streamVnodes()
-        .allMatch(vnode -> marked.getSequence(vnode) <= released.getSequence(vnode));
+  private boolean isReleased(VnodePositions marked, AdvanceRetention command) {
+    return streamVnodes().noneMatch(vnode -> isAfterRelease(marked, vnode, command));
+  }
+
+  /**
+   * A blob is kept for the lowest released epoch of its vnodes, so epochs without a row count too.
+   * After a rewind, a mark's epoch can exceed the committed one.
+   */
+  private boolean isAfterRelease(VnodePositions marked, int vnode, AdvanceRetention command) {
+    return marked.getSequence(vnode) == released.getSequence(vnode)
+        ? command.getReleaseEmptyEpochs()
+            && marked.getEpoch(vnode) > released.getEpoch(vnode)
+            && marked.getEpoch(vnode) <= committed.getEpoch(vnode)
+        : marked.getSequence(vnode) > released.getSequence(vnode);
   }
 
   /** Lets the time between marks grow with their age, so that days need a few dozen. */

@@ -2,7 +2,6 @@ package io.epochlog.coordinator.blobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.coordinator.blobs.DiskBudget.Release;
 import io.epochlog.coordinator.blobs.DiskBudget.Usage;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -66,14 +65,24 @@ class DiskBudgetTest {
   }
 
   @Test
-  void shortensBorrowedRetentionBeforeTheDefaultOfTheJobThatNeedsSpace() {
+  void shortensBorrowedRetentionForTheJobThatNeedsSpace() {
     Usage borrower = createUsage(800, 800, 4700);
     assertThat(divideDisks(borrower, createUsage(2000, 1000, 1000)).listReleases())
-        .containsOnly(new Release(0, false));
+        .containsOnly(0L);
     assertThat(divideDisks(borrower, createUsage(2000, 1400, 1000)).listReleases())
-        .containsExactly(new Release(56, false), new Release(56, false));
+        .containsExactly(56L, 56L);
     assertThat(divideDisks(borrower, createUsage(2000, 1450, 1000)).listReleases())
-        .containsExactly(new Release(106, false), new Release(106, true));
+        .containsExactly(106L, 106L);
+  }
+
+  @Test
+  void addsTheDefaultRetentionToAShareBesideAJobThatCouldTakeAllOtherSpace() {
+    Usage fast = new Usage(400, 2000, 0, 2000, /* guaranteedBytes= */ 2000, 0, 0, false);
+
+    DiskBudget budget = divideDisks(createUsage(Long.MAX_VALUE, 0, 0), fast);
+
+    assertThat(budget.getAllocation(1).shareBytes()).isEqualTo(2500);
+    assertThat(budget.getAllocation(1).availableBytes()).isEqualTo(500);
   }
 
   @Test
@@ -83,7 +92,7 @@ class DiskBudgetTest {
             new DiskSpace(CAPACITY_BYTES, 6750, MINIMUM_LIMIT_BYTES, 1500, 2000, 0),
             List.of(createUsage(800, 0, 7000)));
 
-    assertThat(budget.listReleases()).containsOnly(new Release(0, false));
+    assertThat(budget.listReleases()).containsOnly(0L);
     assertThat(budget.getAllocation(0).availableBytes()).isPositive();
   }
 
@@ -104,13 +113,13 @@ class DiskBudgetTest {
 
   @Test
   void keepsTheRetentionOfAJobWhoseInputHasJustEnded() {
-    Usage ended = new Usage(0, 100, 0, 100, 0, /* expectedBytes= */ 100, false);
-    assertThat(divideDisks(ended).listReleases()).containsExactly(new Release(0, false));
+    Usage ended = new Usage(0, 100, 0, 100, 0, 0, /* expectedBytes= */ 100, false);
+    assertThat(divideDisks(ended).listReleases()).containsExactly(0L);
   }
 
   private static Usage createUsage(long capBytes, long backlogBytes, long retainedBytes) {
     return new Usage(
-        capBytes, backlogBytes + retainedBytes, backlogBytes, retainedBytes, 0, 0, false);
+        capBytes, backlogBytes + retainedBytes, backlogBytes, retainedBytes, 0, 0, 0, false);
   }
 
   private static DiskBudget divideDisks(Usage... jobs) {

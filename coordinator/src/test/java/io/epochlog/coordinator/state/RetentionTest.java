@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.coordinator.proto.AdvanceRetention;
 import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.RetentionRecord;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.UpdateJobRequest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RetentionTest extends StateMachineFixture {
@@ -25,6 +29,16 @@ class RetentionTest extends StateMachineFixture {
 
     applyStep(createStep(0, true));
     assertThat(tryDeleteBlob(closedBlobId)).isTrue();
+  }
+
+  @Test
+  void releasesTheEmptyEpochsOfAQuietVnode() {
+    assertThat(releaseQuietVnode(/* releaseEmptyEpochs= */ true)).isZero();
+  }
+
+  @Test
+  void replaysStepsOfAnEarlierReleaseWithoutReleasingEmptyEpochs() {
+    assertThat(releaseQuietVnode(/* releaseEmptyEpochs= */ false)).isGreaterThan(30);
   }
 
   @Test
@@ -48,7 +62,7 @@ class RetentionTest extends StateMachineFixture {
   }
 
   @Test
-  void givesUpTheDefaultRetentionOfAHealthySink() {
+  void replaysAnEntryOfAnEarlierReleaseThatGaveUpTheDefaultRetention() {
     deliverEpochs(5);
     applyStep(
         createStep(0, true)
@@ -74,6 +88,39 @@ class RetentionTest extends StateMachineFixture {
     setRetention(Duration.ZERO);
     deliverEpoch();
     assertThat(getLog().getRetainedBytes()).isZero();
+  }
+
+  /**
+   * Vnode 0 has a row in each of 110 epochs of 1 s, and vnode 1 only in epochs 1 and 55. Returns by
+   * how many epochs the release of vnode 1 lags.
+   */
+  private long releaseQuietVnode(boolean releaseEmptyEpochs) {
+    VnodeRange vnodes = new VnodeRange(0, 2);
+    List<Long> zeros = List.of(0L, 0L);
+    VnodePositions committed =
+        new VnodePositions(
+            TruncationPoints.newBuilder()
+                .addAllEpochs(zeros)
+                .addAllNextSequences(zeros)
+                .addAllStoredBytes(zeros)
+                .build());
+    Retention retention = new Retention(RetentionRecord.getDefaultInstance(), committed);
+    for (long epoch = 1; epoch <= 110; epoch++) {
+      committed.setPosition(0, epoch, epoch, epoch);
+      committed.setPosition(1, epoch, epoch < 55 ? 1 : 2, epoch < 55 ? 1 : 2);
+      retention.recordCommit(0, /* retainRows= */ true);
+      retention.recordCommit(1, /* retainRows= */ true);
+      AdvanceRetention.Builder step =
+          AdvanceRetention.newBuilder()
+              .setElapsedMs(1000)
+              .setReleaseEmptyEpochs(releaseEmptyEpochs);
+      step.addConfirmationsBuilder()
+          .setVnodes(VnodeRanges.toMessage(vnodes))
+          .setTimeMs(retention.getTimeMillis());
+      retention.advanceTime(step.build(), getLog().getSpec(), _ -> true);
+    }
+    assertThat(retention.getReleased().getEpoch(0)).isBetween(35L, 50L);
+    return retention.getReleased().getEpoch(0) - retention.getReleased().getEpoch(1);
   }
 
   private long getRetainedSeconds() {

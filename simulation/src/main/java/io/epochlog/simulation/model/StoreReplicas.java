@@ -54,11 +54,6 @@ public final class StoreReplicas {
     return partialRestore == null;
   }
 
-  /** Records that the log has shortened the retention. */
-  public void allowGap() {
-    mayHaveGap = true;
-  }
-
   /** Promotes a standby that lacks the last commits. The former primary goes on answering. */
   public void promoteStandby() {
     Optional<Backup> standby = drawBackup(this::isWithinRetention);

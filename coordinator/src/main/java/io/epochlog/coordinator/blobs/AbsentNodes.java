@@ -1,0 +1,52 @@
+package io.epochlog.coordinator.blobs;
+
+import io.epochlog.coordinator.term.Term;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Tracks the blob nodes that are down or excluded. A release of retained rows cannot be undone and
+ * throttling can, so a shortage of space that their return would end waits for it.
+ */
+final class AbsentNodes {
+  /** Covers the reboot of a machine. */
+  private static final Duration RETURN_TIMEOUT = Duration.ofMinutes(10);
+
+  private final Term term;
+  private final BlobNodeRegistry nodes;
+  private final Map<String, Long> absenceStartsActiveNanos = new HashMap<>();
+
+  AbsentNodes(Term term, BlobNodeRegistry nodes) {
+    this.term = term;
+    this.nodes = nodes;
+  }
+
+  /** Called on each tick. */
+  void updateNodes() {
+    absenceStartsActiveNanos.keySet().retainAll(term.getState().getBlobNodes().keySet());
+    for (String nodeId : term.getState().getBlobNodes().keySet()) {
+      if (nodes.isUp(nodeId) && !term.getHealth().isExcluded(nodeId)) {
+        absenceStartsActiveNanos.remove(nodeId);
+      } else {
+        absenceStartsActiveNanos.putIfAbsent(nodeId, term.getActiveNanos());
+      }
+    }
+  }
+
+  /**
+   * Returns whether retention must wait for a node. It waits as long as repair does, and until
+   * {@link #RETURN_TIMEOUT} if the other nodes could hold less than half of {@code usedBytes}.
+   */
+  boolean isReturnExpected(long usedBytes) {
+    if (absenceStartsActiveNanos.isEmpty()) {
+      return false;
+    }
+    long remainingBytes =
+        DiskSpace.computeCapacityBytes(nodes.getTargets().nodes(), nodes.getMinDomainCount());
+    Duration timeout =
+        remainingBytes < usedBytes / 2 ? RETURN_TIMEOUT : term.getOptions().repairDelay();
+    return absenceStartsActiveNanos.values().stream()
+        .anyMatch(startActiveNanos -> !term.hasElapsed(startActiveNanos, timeout));
+  }
+}

@@ -1,0 +1,57 @@
+package io.epochlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.rpc.proto.BlobHeartbeatRequest;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Checks which retained rows a shortage of space releases. */
+class ShortDisksTest {
+  private static final int BLOB_BYTES = 1 << 20;
+  private static final int BLOB_COUNT = 100;
+  private static final List<String> LARGE_NODE_IDS = List.of("blob-0", "blob-1", "blob-2");
+
+  private final ScriptedCoordinator coordinator =
+      new ScriptedCoordinator(job -> job.setRetentionMs(Duration.ofHours(36).toMillis()));
+
+  @Test
+  void keepsTheDefaultRetentionOfAHealthySinkOnFullDisks() {
+    deliverBlobs(20);
+
+    LARGE_NODE_IDS.forEach(nodeId -> setSpace(nodeId, 20, 0));
+    setSpace("blob-3", 0, 1);
+    coordinator.runFor(Duration.ofSeconds(20));
+
+    assertThat(coordinator.getJob().getRetainedBytes()).isEqualTo(20L * BLOB_BYTES);
+    assertThat(coordinator.getJob().getEffectiveCapBytes()).isLessThan(BLOB_BYTES);
+  }
+
+  @Test
+  void keepsALongRetentionWhileTheNodeThatHoldsMostOfTheCapacityReboots() {
+    deliverBlobs(BLOB_COUNT);
+    LARGE_NODE_IDS.forEach(nodeId -> setSpace(nodeId, BLOB_COUNT, 700));
+    setSpace("blob-3", 0, 10);
+
+    coordinator.stopNode("blob-0");
+    coordinator.runFor(Duration.ofMinutes(9));
+    assertThat(coordinator.getJob().getRetainedBytes()).isEqualTo((long) BLOB_COUNT * BLOB_BYTES);
+
+    coordinator.runFor(Duration.ofMinutes(2));
+    assertThat(coordinator.getJob().getRetainedBytes()).isLessThan(10L * BLOB_BYTES);
+  }
+
+  private void deliverBlobs(int blobCount) {
+    coordinator.startDelivery();
+    for (int index = 0; index < blobCount; index++) {
+      coordinator.commitBlob(BLOB_BYTES);
+    }
+    coordinator.runFor(Duration.ofSeconds(1));
+  }
+
+  private void setSpace(String nodeId, long usedMib, long freeMib) {
+    BlobHeartbeatRequest.Builder heartbeat = coordinator.getHeartbeat(nodeId);
+    heartbeat.setUsedBytes(usedMib << 20).setFreeBytes(freeMib << 20);
+  }
+}
