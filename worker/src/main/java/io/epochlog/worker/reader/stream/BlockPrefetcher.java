@@ -107,7 +107,7 @@ final class BlockPrefetcher {
             limitBytes, chunkBytes + releasedBytes + (epochBytes < limitBytes ? epochBytes : 0));
     while (!unrequestedBlocks.isEmpty()) {
       PlannedBlock first = unrequestedBlocks.element();
-      long maxBytes = Math.min(chunkBytes, log.getMaxReadBytes(first.cut.epoch));
+      long maxBytes = Math.min(chunkBytes, log.getMaxReadBytes(first.plan.epoch));
       long expectedBytes = Math.max(first.range.length(), Math.min(maxBytes, unrequestedBytes));
       if (!chunks.isEmpty()
           && (heldBytes + expectedBytes > windowBytes || !memory.canPrefetch(expectedBytes))) {
@@ -197,7 +197,10 @@ final class BlockPrefetcher {
     List<FrameRange> ranges = blocks.stream().map(block -> block.range).toList();
     fetcher
         .readFrames(
-            blocks.getLast().blob, ranges, blocks.getFirst().cut.epoch, blocks.getLast().cut.epoch)
+            blocks.getLast().blob,
+            ranges,
+            blocks.getFirst().plan.epoch,
+            blocks.getLast().plan.epoch)
         .thenAccept(frames -> loop.runGuarded(() -> acceptFrames(chunk, blocks, frames)));
   }
 

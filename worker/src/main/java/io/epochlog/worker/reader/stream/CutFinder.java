@@ -34,6 +34,9 @@ final class CutFinder {
   private static final int BLOBS_OPENED_AT_ONCE = 16;
   private static final int MAX_CUTS_PER_WINDOW = 1024;
 
+  /** The indexes of one epoch are read together up to this size, however small the target is. */
+  private static final long MIN_EPOCH_PART_BYTES = 1 << 20;
+
   /** A committed cut and the location of its index. */
   static final class Cut {
     private static final Comparator<Cut> LOG_ORDER =
@@ -58,7 +61,7 @@ final class CutFinder {
     }
   }
 
-  /** Every remaining cut up to {@code throughEpoch}, in log order. */
+  /** Every remaining cut up to {@code throughEpoch}, and some of the next epoch, in log order. */
   record Window(List<Cut> cuts, long throughEpoch) {}
 
   /** A blob with indexes above {@code afterEpoch}, none of them below {@code firstEpoch}. */
@@ -102,9 +105,13 @@ final class CutFinder {
     return blobsById.computeIfAbsent(blobId, id -> new StoredBlob(id, List.of()));
   }
 
-  /** Reads at least one epoch, and more while the indexes are below {@code targetIndexBytes}. */
+  /**
+   * Reads one epoch, or a part of one with many cuts, and more while the indexes are below {@code
+   * targetIndexBytes}.
+   */
   CompletableFuture<Window> readNextWindow(long targetIndexBytes) {
-    return openBlobs(targetIndexBytes).thenCompose(opened -> readWindow(targetIndexBytes));
+    return openBlobs(targetIndexBytes, /* keepsIndexes= */ true)
+        .thenCompose(opened -> readWindow(targetIndexBytes));
   }
 
   /** Returns the last epoch whose cuts have all been listed. */
@@ -112,30 +119,40 @@ final class CutFinder {
     return unopenedBlobs.isEmpty() ? throughEpoch : unopenedBlobs.element().firstEpoch() - 1;
   }
 
-  private CompletableFuture<Void> openBlobs(long targetIndexBytes) {
+  private boolean needsBlobs() {
+    return !unopenedBlobs.isEmpty() && (cuts.isEmpty() || cuts.element().epoch > getListedEpoch());
+  }
+
+  /** An epoch with many blobs takes several rounds, and only the first keeps its indexes. */
+  private CompletableFuture<Void> openBlobs(long targetIndexBytes, boolean keepsIndexes) {
     List<CompletableFuture<?>> reads = new ArrayList<>();
     long listedEpoch = getListedEpoch();
-    boolean needsBlobs = cuts.isEmpty() || cuts.element().epoch > listedEpoch;
+    boolean needsBlobs = needsBlobs();
     long indexBytes = 0;
     while (needsBlobs
         && !unopenedBlobs.isEmpty()
+        && indexBytes < Math.max(targetIndexBytes, MIN_EPOCH_PART_BYTES)
         && (getListedEpoch() == listedEpoch
             || (reads.size() < BLOBS_OPENED_AT_ONCE && indexBytes < targetIndexBytes))) {
       UnopenedBlob blob = unopenedBlobs.remove();
       indexBytes += blob.lastCut().location.getLength();
       reads.add(
           readIndexes(List.of(blob.lastCut()), blob.firstEpoch())
-              .thenRun(() -> listCuts(blob, targetIndexBytes)));
+              .thenRun(() -> listCuts(blob, targetIndexBytes, keepsIndexes)));
     }
-    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
+    CompletableFuture<Void> opened =
+        CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
+    return needsBlobs && getListedEpoch() == listedEpoch && !unopenedBlobs.isEmpty()
+        ? opened.thenCompose(_ -> openBlobs(targetIndexBytes, /* keepsIndexes= */ false))
+        : opened;
   }
 
   /** Copies of earlier indexes are kept up to {@code maxCopiedBytes} for all blobs of the poll. */
-  private void listCuts(UnopenedBlob blob, long maxCopiedBytes) {
+  private void listCuts(UnopenedBlob blob, long maxCopiedBytes, boolean keepsIndex) {
     Cut lastCut = blob.lastCut();
     List<Cut> candidates = new ArrayList<>(List.of(lastCut));
     CutIndex lastIndex = lastCut.getIndex();
-    lastCut.index = lastIndex.toBuilder().clearEarlierCuts().build();
+    lastCut.index = keepsIndex ? lastIndex.toBuilder().clearEarlierCuts().build() : null;
     boolean keepsCopies =
         lastIndex.getEarlierCutsCount() == lastIndex.getEarlierIndexesCount()
             && copiedBytes + lastCut.location.getLength() <= maxCopiedBytes;
@@ -164,7 +181,11 @@ final class CutFinder {
       indexBytes += cut.location.getLength();
       if (!cuts.isEmpty()
           && (indexBytes >= targetIndexBytes || window.size() >= MAX_CUTS_PER_WINDOW)) {
-        lastEpoch = cut.epoch;
+        boolean endsWithinEpoch =
+            cuts.element().epoch == cut.epoch
+                && (indexBytes >= Math.max(targetIndexBytes, MIN_EPOCH_PART_BYTES)
+                    || window.size() >= MAX_CUTS_PER_WINDOW);
+        lastEpoch = endsWithinEpoch ? cut.epoch - 1 : cut.epoch;
       }
     }
     Window result = new Window(window, lastEpoch);

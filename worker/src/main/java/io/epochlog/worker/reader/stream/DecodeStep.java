@@ -130,7 +130,7 @@ public final class DecodeStep {
       }
       items.add(new Item(slice, block));
       blockBytes += block.range.length();
-      lastEpoch = block.cut.epoch;
+      lastEpoch = block.plan.epoch;
     }
     items.add(new Item(slice, null));
     return true;

@@ -4,14 +4,17 @@ import io.epochlog.core.id.VnodeRange;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The cuts of one epoch and the blocks that a stream must fetch. {@link EpochPlanner} fills it. */
+/**
+ * The row counts of one epoch and the blocks that a stream must fetch. {@link EpochPlanner} fills
+ * it.
+ */
 final class EpochPlan {
   private static final int BYTES_PER_OBJECT = 128;
 
   final long epoch;
   final VnodeRange vnodes;
-  final List<CutPlan> cuts = new ArrayList<>();
   final List<PlannedBlock> blocks = new ArrayList<>();
+  EpochCounts counts;
   long blockBytes;
 
   /** The rows that the consumer does not hold. */
@@ -20,6 +23,7 @@ final class EpochPlan {
   EpochPlan(long epoch, VnodeRange vnodes) {
     this.epoch = epoch;
     this.vnodes = vnodes;
+    counts = new EpochCounts(epoch, 0);
   }
 
   /**
@@ -48,17 +52,12 @@ final class EpochPlan {
   }
 
   long estimateMemoryBytes() {
-    long entryCount = cuts.stream().mapToLong(cut -> cut.entryCount).sum();
-    return entryCount * CutPlan.BYTES_PER_ENTRY
-        + (1L + cuts.size() + blocks.size()) * BYTES_PER_OBJECT;
+    return (long) counts.entryCount * EpochCounts.BYTES_PER_ENTRY
+        + (2L + blocks.size()) * BYTES_PER_OBJECT;
   }
 
   private long countRows(int vnode) {
-    long count = 0;
-    for (CutPlan cut : cuts) {
-      int entry = cut.findEntry(vnode);
-      count += entry >= 0 && cut.pending[entry] ? cut.rowCounts[entry] : 0;
-    }
-    return count;
+    int entry = counts.findEntry(vnode);
+    return entry >= 0 && counts.pending[entry] ? counts.rowCounts[entry] : 0;
   }
 }

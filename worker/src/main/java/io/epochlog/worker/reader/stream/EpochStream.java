@@ -313,7 +313,7 @@ public final class EpochStream {
         "vnodes %s of epoch %s end out of order",
         finished.vnodes(),
         plan.epoch);
-    plan.cuts.forEach(cut -> position.addCut(cut, finished.vnodes()));
+    position.addCounts(plan.counts, finished.vnodes());
     position.finishEpoch(plan.epoch, finished.vnodes());
     slice = null;
     blockIndex = 0;

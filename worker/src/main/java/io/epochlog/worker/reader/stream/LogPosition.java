@@ -53,13 +53,13 @@ final class LogPosition {
     return nextSequences[vnode - vnodes.start()];
   }
 
-  /** Counts the rows of {@code cut} in {@code range} that are not counted yet. */
-  void addCut(CutPlan cut, VnodeRange range) {
-    for (int entry = 0; entry < cut.entryCount; entry++) {
-      if (range.contains(cut.vnodes[entry]) && cut.epoch > getEpoch(cut.vnodes[entry])) {
-        int index = cut.vnodes[entry] - vnodes.start();
-        nextSequences[index] += cut.rowCounts[entry];
-        storedBytes[index] += cut.storedBytes[entry];
+  /** Counts the rows of an epoch in {@code range} that are not counted yet. */
+  void addCounts(EpochCounts counts, VnodeRange range) {
+    for (int entry = 0; entry < counts.entryCount; entry++) {
+      if (range.contains(counts.vnodes[entry]) && counts.epoch > getEpoch(counts.vnodes[entry])) {
+        int index = counts.vnodes[entry] - vnodes.start();
+        nextSequences[index] += counts.rowCounts[entry];
+        storedBytes[index] += counts.storedBytes[entry];
       }
     }
   }

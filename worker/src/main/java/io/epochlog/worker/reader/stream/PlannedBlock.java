@@ -1,6 +1,7 @@
 package io.epochlog.worker.reader.stream;
 
 import io.epochlog.client.blob.FrameRange;
+import io.epochlog.core.block.BlockTag;
 import io.epochlog.core.id.VnodeRange;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,8 @@ final class PlannedBlock {
   /** The position among the blocks of its stream, in delivery order. */
   final long index;
 
-  final CutPlan cut;
+  final EpochPlan plan;
+  final BlockTag tag;
   final VnodeRange vnodes;
   final StoredBlob blob;
   final FrameRange range;
@@ -21,23 +23,31 @@ final class PlannedBlock {
   /** A view of the fetched frame; null before it arrives and after it is released. */
   @Nullable ByteBuffer frame;
 
-  PlannedBlock(long index, CutPlan cut, VnodeRange vnodes, StoredBlob blob, FrameRange range) {
+  PlannedBlock(
+      long index,
+      EpochPlan plan,
+      BlockTag tag,
+      VnodeRange vnodes,
+      StoredBlob blob,
+      FrameRange range) {
     this.index = index;
-    this.cut = cut;
+    this.plan = plan;
+    this.tag = tag;
     this.vnodes = vnodes;
     this.blob = blob;
     this.range = range;
   }
 
+  /** May be true although only other cuts of the epoch have such rows. */
   boolean hasPendingRows(VnodeRange slice) {
     return vnodes.overlaps(slice)
-        && cut.hasPendingRows(
+        && plan.counts.hasPendingRows(
             new VnodeRange(
                 Math.max(vnodes.start(), slice.start()), Math.min(vnodes.end(), slice.end())));
   }
 
   @Override
   public String toString() {
-    return "blob " + blob.getId() + ", offset " + range.offset() + ", epoch " + cut.epoch;
+    return "blob " + blob.getId() + ", offset " + range.offset() + ", epoch " + plan.epoch;
   }
 }

@@ -6,6 +6,7 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.block.BlockDecoder;
 import io.epochlog.core.block.BlockHeader;
+import io.epochlog.core.block.BlockTag;
 import io.epochlog.core.frame.CorruptDataException;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
@@ -13,6 +14,7 @@ import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Schema;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes blocks and checks them against their cut's index. Used by one {@link DecodeStep} at a
@@ -26,6 +28,13 @@ final class RowDecoder {
   private final long batchBytes;
   private final int firstVnode;
   private final long[] nextSequences;
+
+  /**
+   * For each vnode, the cut of its last decoded rows, and the sequence at which that cut starts.
+   */
+  private final @Nullable BlockTag[] cutTags;
+
+  private final long[] cutFirstSequences;
   private BlockDecoder decoder = new BlockDecoder();
   private RowBatch rows;
   private long rowsEpoch;
@@ -39,6 +48,8 @@ final class RowDecoder {
     this.batchBytes = batchBytes;
     this.firstVnode = held.getFirst().vnode();
     this.nextSequences = held.stream().mapToLong(VnodeProgress::nextSequence).toArray();
+    this.cutTags = new BlockTag[held.size()];
+    this.cutFirstSequences = new long[held.size()];
     this.rows = new RowBatch(schema);
   }
 
@@ -88,17 +99,16 @@ final class RowDecoder {
    * indexes count.
    */
   void finishSlice(EpochSlice slice, DecodeStep.RowConsumer consumer) throws SinkException {
-    for (CutPlan cut : slice.plan().cuts) {
-      for (int entry = 0; entry < cut.entryCount; entry++) {
-        int vnode = cut.vnodes[entry];
-        long nextSequence = nextSequences[vnode - firstVnode];
-        if (cut.pending[entry]
-            && slice.vnodes().contains(vnode)
-            && nextSequence < cut.getEndSequence(entry)) {
-          throw LaneFailure.createStopped(
-              "the blocks of epoch %d end vnode %d at sequence %d; its index expects %d"
-                  .formatted(cut.epoch, vnode, nextSequence, cut.getEndSequence(entry)));
-        }
+    EpochCounts counts = slice.plan().counts;
+    for (int entry = 0; entry < counts.entryCount; entry++) {
+      int vnode = counts.vnodes[entry];
+      long nextSequence = nextSequences[vnode - firstVnode];
+      if (counts.pending[entry]
+          && slice.vnodes().contains(vnode)
+          && nextSequence < counts.getEndSequence(entry)) {
+        throw LaneFailure.createStopped(
+            "the blocks of epoch %d end vnode %d at sequence %d; its index expects %d"
+                .formatted(counts.epoch, vnode, nextSequence, counts.getEndSequence(entry)));
       }
     }
     flushRows(consumer);
@@ -125,7 +135,7 @@ final class RowDecoder {
 
   private void appendPendingRows(PlannedBlock block, VnodeRange vnodes) {
     int firstRow = rows.getRowCount();
-    rowsEpoch = block.cut.epoch;
+    rowsEpoch = block.plan.epoch;
     decoder.setMemoryLimit(blockLimitBytes);
     BlockHeader header;
     try {
@@ -133,8 +143,8 @@ final class RowDecoder {
     } catch (CorruptDataException failure) {
       throw createBlockFailure(block, String.valueOf(failure.getMessage()));
     }
-    if (!header.tag().equals(block.cut.tag)) {
-      throw createBlockFailure(block, "its tag is " + header.tag() + "; expected " + block.cut.tag);
+    if (!header.tag().equals(block.tag)) {
+      throw createBlockFailure(block, "its tag is " + header.tag() + "; expected " + block.tag);
     }
     int row = firstRow;
     boolean hasDeliveredRows = false;
@@ -145,35 +155,40 @@ final class RowDecoder {
       }
     }
     if (hasDeliveredRows) {
-      CutPlan cut = block.cut;
+      EpochCounts counts = block.plan.counts;
       rows.removeRowsIf(
-          index -> index >= firstRow && !cut.pending[cut.findEntry(rows.getVnode(index))]);
+          index -> index >= firstRow && !counts.pending[counts.findEntry(rows.getVnode(index))]);
     }
   }
 
   /** Makes one vnode's sequences absolute. Returns false if the sink already holds its rows. */
   private boolean assignSequences(PlannedBlock block, BlockHeader header, int group, int firstRow) {
-    CutPlan cut = block.cut;
+    EpochCounts counts = block.plan.counts;
     int vnode = header.vnodes()[group];
-    int entry = cut.findEntry(vnode);
+    int entry = counts.findEntry(vnode);
     if (entry < 0) {
       throw createBlockFailure(block, "it has rows of vnode " + vnode + ", and the index has none");
     }
-    if (!cut.pending[entry]) {
+    if (!counts.pending[entry]) {
       return false;
     }
     int rowCount = header.vnodeRowCounts()[group];
-    long firstSequence = cut.firstSequences[entry] + header.firstSequences()[group];
     long expectedSequence = nextSequences[vnode - firstVnode];
+    if (!block.tag.equals(cutTags[vnode - firstVnode])) {
+      cutTags[vnode - firstVnode] = block.tag;
+      cutFirstSequences[vnode - firstVnode] =
+          Math.max(expectedSequence, counts.firstSequences[entry]);
+    }
+    long firstSequence = cutFirstSequences[vnode - firstVnode] + header.firstSequences()[group];
     // A repeated block was checked and counted the first time.
     if (!isInsideBlock()
         && (firstSequence != expectedSequence
-            || firstSequence + rowCount > cut.getEndSequence(entry))) {
+            || firstSequence + rowCount > counts.getEndSequence(entry))) {
       throw createBlockFailure(
           block,
           "vnode %d has %d rows from sequence %d; expected sequences within [%d, %d)"
               .formatted(
-                  vnode, rowCount, firstSequence, expectedSequence, cut.getEndSequence(entry)));
+                  vnode, rowCount, firstSequence, expectedSequence, counts.getEndSequence(entry)));
     }
     long[] sequences = rows.getSequences();
     for (int offset = 0; offset < rowCount; offset++) {

@@ -1,18 +1,17 @@
 package io.epochlog.worker.reader.stream;
 
-import io.epochlog.core.block.BlockTag;
 import io.epochlog.core.id.VnodeRange;
 import java.util.Arrays;
 
 /**
- * What one cut holds for a lane, as parallel arrays with an entry for each vnode that has rows, in
- * ascending vnode order. {@link EpochPlanner} fills it, and nothing changes it afterwards.
+ * What the cuts of one epoch hold for a lane together, as parallel arrays with an entry for each
+ * vnode that has rows, in ascending vnode order. {@link EpochPlanner} fills it, and nothing changes
+ * it afterwards.
  */
-final class CutPlan {
+final class EpochCounts {
   static final int BYTES_PER_ENTRY = Integer.BYTES + 3 * Long.BYTES + 1;
 
   final long epoch;
-  final BlockTag tag;
   final int entryCount;
   final int[] vnodes;
   final long[] firstSequences;
@@ -22,9 +21,8 @@ final class CutPlan {
   /** False for an entry whose rows the sink already holds. */
   final boolean[] pending;
 
-  CutPlan(long epoch, BlockTag tag, int entryCount) {
+  EpochCounts(long epoch, int entryCount) {
     this.epoch = epoch;
-    this.tag = tag;
     this.entryCount = entryCount;
     vnodes = new int[entryCount];
     firstSequences = new long[entryCount];
