@@ -21,7 +21,7 @@ public final class Checkpoint {
 
   private final ExternalCheckpoint message;
 
-  private Checkpoint(ExternalCheckpoint message) {
+  Checkpoint(ExternalCheckpoint message) {
     this.message = message;
   }
 
@@ -61,8 +61,14 @@ public final class Checkpoint {
     return message.getId().getEpoch();
   }
 
+  /** Returns the same position, as the start of a run that may give keys other vnodes. */
+  public Checkpoint withMovedKeys() {
+    return new Checkpoint(message.toBuilder().clearCuts().setMayMoveKeys(true).build());
+  }
+
   /**
-   * Creates the checkpoint that follows this one.
+   * Creates the checkpoint that follows this one. Applications use {@link
+   * LogClient#createCheckpoint}, which also keeps others from discarding it.
    *
    * @param cuts the latest cut of each writer, in any order
    * @param vnodeCount the vnode count of the log
@@ -73,7 +79,11 @@ public final class Checkpoint {
     List<StagedCut> sorted =
         cuts.stream().sorted(Comparator.comparingInt(cut -> cut.getVnodes().start())).toList();
     ExternalCheckpoint.Builder next =
-        message.toBuilder().clearCuts().setPreviousDigest(message.getId().getDigest());
+        message.toBuilder()
+            .clearCuts()
+            .clearEndsRun()
+            .setPreviousDigest(message.getId().getDigest())
+            .setMayMoveKeys(message.getMayMoveKeys() && message.getCutsCount() == 0);
     Hasher digest = Hashing.sha256().newHasher().putLong(next.getPreviousDigest());
     int nextVnode = 0;
     for (StagedCut cut : sorted) {

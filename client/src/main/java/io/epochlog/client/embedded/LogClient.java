@@ -14,8 +14,6 @@ import io.epochlog.rpc.netty.NettyRuntime;
 import io.epochlog.rpc.proto.CheckpointId;
 import io.epochlog.rpc.proto.DescribeLogRequest;
 import io.epochlog.rpc.proto.DescribeLogResponse;
-import io.epochlog.rpc.proto.ErrorCode;
-import io.epochlog.rpc.proto.ExternalCheckpoint;
 import io.epochlog.rpc.proto.OpenWriterRequest;
 import io.epochlog.rpc.proto.OpenWriterResponse;
 import io.epochlog.rpc.proto.Request;
@@ -56,6 +54,11 @@ public final class LogClient implements AutoCloseable {
   private final DescribeLogResponse log;
   private final Schema schema;
   private final SinkRequirements sinkRequirements;
+  private final CheckpointSession checkpoints;
+
+  /** The chain that starts at {@link #fetchLastCheckpoint}. */
+  private final long newChainId;
+
   private final KeyVnodeTable writtenKeys = new KeyVnodeTable(CutCheck.MAX_KEY_COUNT);
   private volatile List<VnodeRange> restoredRanges = List.of();
 
@@ -70,6 +73,8 @@ public final class LogClient implements AutoCloseable {
     log = describeLog(jobName);
     schema = Schemas.fromMessage(log.getJob().getSchema());
     sinkRequirements = new SinkRequirements(log, () -> startDescribeLog(jobName));
+    checkpoints = createSession(WriterOptions.DEFAULT.owner(), 0);
+    newChainId = runtime.createRandom().nextLong();
   }
 
   /** Connects with the cluster's {@code writer.yaml} and {@link #DEFAULT_TIMEOUT}. */
@@ -110,11 +115,31 @@ public final class LogClient implements AutoCloseable {
 
   /**
    * Returns the last committed checkpoint, for an application that has given up its state. Rows
-   * that it writes a second time reach the sinks twice.
+   * that it writes a second time reach the sinks twice. An order barrier follows it, so keys may
+   * get other vnodes.
    */
   public Checkpoint fetchLastCheckpoint() {
-    DescribeLogResponse current = describeLog(log.getJob().getName());
-    return new Checkpoint(current.getLogId(), current.getHead());
+    return checkpoints.fetchHead(newChainId).checkpoint();
+  }
+
+  /**
+   * Gives up a checkpoint that another application, or a run whose state is lost, has created and
+   * not committed. Its rows never reach the sinks.
+   *
+   * @param start the checkpoint from which this application continues
+   */
+  public void discardPendingCheckpoint(Checkpoint start) {
+    checkpoints.discardPendingCheckpoint(start);
+  }
+
+  /**
+   * Returns the checkpoint calls for a stream processor's connector.
+   *
+   * @param owner as in the {@link WriterOptions} of the run
+   * @param runId names one submission of the processor's job
+   */
+  public CheckpointSession createSession(String owner, long runId) {
+    return new CheckpointSession(this::sendRequest, log, owner, runId);
   }
 
   /** Opens the only writer of the log. */
@@ -142,6 +167,7 @@ public final class LogClient implements AutoCloseable {
             .setLogId(log.getLogId())
             .setWorker(identity)
             .setOwner(options.owner())
+            .setPreparesCheckpoints(true)
             .setVnodes(VnodeRanges.toMessage(vnodes));
     // The writer's thread starts and connects while its attempt is replicated.
     Future<Response> opening = startRequest(Request.newBuilder().setOpenWriter(request));
@@ -172,14 +198,17 @@ public final class LogClient implements AutoCloseable {
   }
 
   /**
-   * Creates the checkpoint that follows {@code previous}, without a call to the cluster.
+   * Creates the checkpoint that follows {@code previous}, and keeps other applications from
+   * discarding it.
    *
    * @param cuts the latest cut of each writer, in any order
    * @throws IllegalArgumentException unless each vnode belongs to exactly one cut
    * @throws IllegalStateException if the cuts end within an update and the job has an upsert sink
    */
   public Checkpoint createCheckpoint(Checkpoint previous, Collection<StagedCut> cuts) {
-    return previous.createNext(cuts, getVnodes().getSize());
+    Checkpoint next = checkpoints.createNext(previous, cuts, /* endsRun= */ false);
+    checkpoints.prepareCheckpoint(next);
+    return next;
   }
 
   /**
@@ -187,12 +216,15 @@ public final class LogClient implements AutoCloseable {
    * checkpoint, and in the order of the epochs. It does nothing for one that is already committed.
    */
   public void commitCheckpoint(Checkpoint checkpoint) {
-    sendRequest(Request.newBuilder().setCommitCuts(checkLog(checkpoint)));
+    checkpoints.commitCheckpoint(checkpoint, /* isStored= */ false);
   }
 
-  /** Throws if the log has passed {@code checkpoint}, or has committed another in its stead. */
+  /**
+   * Throws if the log has passed {@code checkpoint}, has committed another in its stead, or awaits
+   * the commit of another application.
+   */
   public void verifyCheckpoint(Checkpoint checkpoint) {
-    sendRequest(Request.newBuilder().setVerifyRestore(checkLog(checkpoint)));
+    checkpoints.verifyCheckpoint(checkpoint);
     restoredRanges =
         checkpoint.toMessage().getCutsList().stream()
             .map(cut -> VnodeRanges.fromMessage(cut.getVnodes()))
@@ -213,17 +245,6 @@ public final class LogClient implements AutoCloseable {
     runtime.close();
   }
 
-  private ExternalCheckpoint checkLog(Checkpoint checkpoint) {
-    ExternalCheckpoint message = checkpoint.toMessage();
-    if (!message.getLogId().equals(log.getLogId())) {
-      throw new RpcException(
-          ErrorCode.FAILED_PRECONDITION,
-          "the checkpoint belongs to log %s, but job %s has log %s; the job was submitted again or the state is another job's"
-              .formatted(message.getLogId(), log.getJob().getName(), log.getLogId()));
-    }
-    return message;
-  }
-
   private DescribeLogResponse describeLog(String jobName) {
     return BlockingCalls.waitForResponse(startDescribeLog(jobName), timeout).getDescribeLog();
   }
@@ -233,8 +254,8 @@ public final class LogClient implements AutoCloseable {
         Request.newBuilder().setDescribeLog(DescribeLogRequest.newBuilder().setJobName(jobName)));
   }
 
-  private void sendRequest(Request.Builder request) {
-    BlockingCalls.waitForResponse(startRequest(request), timeout);
+  private Response sendRequest(Request.Builder request) {
+    return BlockingCalls.waitForResponse(startRequest(request), timeout);
   }
 
   private Future<Response> startRequest(Request.Builder request) {

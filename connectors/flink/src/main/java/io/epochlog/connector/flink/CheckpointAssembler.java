@@ -2,11 +2,13 @@ package io.epochlog.connector.flink;
 
 import com.google.common.collect.Iterables;
 import io.epochlog.client.embedded.Checkpoint;
+import io.epochlog.client.embedded.CheckpointSession;
 import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.StagedCut;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
+import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.state.ListState;
 import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.state.OperatorStateStore;
@@ -48,7 +50,11 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
   private static final long serialVersionUID = 1L;
 
   private final LogAddress address;
+  private final long graphToken;
   private final Set<SinkFlag> flags;
+  private transient SinkRun run;
+  private transient LogLease lease;
+  private transient CheckpointSession session;
   private transient ListState<Checkpoint> checkpointState;
   private transient ListState<Integer> keyGroupCountState;
   private transient ListState<byte[]> keyOrderState;
@@ -58,11 +64,12 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
   private transient KeyOrderCheck keyOrderCheck;
   private transient List<String> keyColumnNames;
   private transient Checkpoint lastCheckpoint;
-  private transient int vnodeCount;
+  private transient long preparedEpoch;
   private transient int keyGroupCount;
   private transient long lastBarrierId;
 
-  CheckpointAssembler(LogAddress address, Set<SinkFlag> flags) {
+  CheckpointAssembler(LogAddress address, long graphToken, Set<SinkFlag> flags) {
+    this.graphToken = graphToken;
     this.address = address;
     this.flags = flags;
   }
@@ -90,15 +97,27 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
     keyChangeCheck = new KeyChangeCheck();
     keyChangeState.get().forEach(keyChangeCheck::restoreState);
     lastBarrierId = context.getRestoredCheckpointId().orElse(0);
-    try (LogLease lease = new LogLease(getRuntimeContext().getJobInfo().getJobId(), address)) {
-      LogClient log = lease.getClient();
-      keyColumnNames = log.getSchema().key();
-      keyOrderCheck = new KeyOrderCheck(log.getSchema());
-      if (!flags.contains(SinkFlag.UNCHECKED_KEY_SELECTOR)) {
-        keyOrderState.get().forEach(keyOrderCheck::addReport);
-      }
-      vnodeCount = log.getVnodes().getSize();
-      lastCheckpoint = verifyStart(log, Iterables.getFirst(checkpointState.get(), null));
+    JobID flinkJob = getRuntimeContext().getJobInfo().getJobId();
+    run =
+        SinkRun.create(
+            flinkJob, graphToken, address, getRuntimeContext().getTaskInfo().getAttemptNumber());
+    lease = new LogLease(flinkJob, address);
+    LogClient log = lease.getClient();
+    session = log.createSession(run.owner(), run.id());
+    keyColumnNames = log.getSchema().key();
+    keyOrderCheck = new KeyOrderCheck(log.getSchema());
+    if (!flags.contains(SinkFlag.UNCHECKED_KEY_SELECTOR)) {
+      keyOrderState.get().forEach(keyOrderCheck::addReport);
+    }
+    Checkpoint restored = Iterables.getFirst(checkpointState.get(), null);
+    lastCheckpoint = run.callAsOwner(() -> verifyStart(restored));
+    preparedEpoch = lastCheckpoint.getEpoch();
+  }
+
+  @Override
+  public void close() throws Exception {
+    try (LogLease unused = lease) {
+      super.close();
     }
   }
 
@@ -125,14 +144,17 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
   public void prepareSnapshotPreBarrier(long checkpointId) {
     lastBarrierId = checkpointId;
     verifyUpdates(checkpointId);
-    emitCheckpoint(checkpointId, cutCollector.takeCuts(checkpointId));
+    emitCheckpoint(checkpointId, cutCollector.takeCuts(checkpointId), /* endsRun= */ false);
   }
 
   /** The final checkpoint's id is unknown here, but it is above that of the last barrier. */
   @Override
   public void finish() {
     verifyUpdates(Long.MAX_VALUE);
-    emitCheckpoint(lastBarrierId + 1, cutCollector.takeCuts(Long.MAX_VALUE));
+    emitCheckpoint(
+        lastBarrierId + 1,
+        cutCollector.takeCuts(Long.MAX_VALUE),
+        /* endsRun= */ !isCheckpointingEnabled());
   }
 
   @Override
@@ -154,10 +176,18 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
     // No record follows the barrier of a savepoint that stops the job, so it needs no alignment.
     boolean stopsJob =
         options.getCheckpointType() instanceof SavepointType savepoint && savepoint.isSynchronous();
-    if (!stopsJob && !JobValidation.isCheckpointingEnabled(getContainingTask().getEnvironment())) {
+    if (!stopsJob && !isCheckpointingEnabled()) {
       snapshot.setOperatorStateRawFuture(new FutureTask<>(CheckpointAssembler::declineSavepoint));
+    } else if (lastCheckpoint.getEpoch() > preparedEpoch) {
+      // A refusal fails the task before Flink stores the checkpoint, and the restart decides.
+      session.prepareCheckpoint(lastCheckpoint);
+      preparedEpoch = lastCheckpoint.getEpoch();
     }
     return snapshot;
+  }
+
+  private boolean isCheckpointingEnabled() {
+    return JobValidation.isCheckpointingEnabled(getContainingTask().getEnvironment());
   }
 
   /** Without checkpointing Flink aligns no barrier, as in the mode {@code AT_LEAST_ONCE}. */
@@ -193,26 +223,51 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
     }
   }
 
-  /** A restart would meet the same refusal, so it ends the job before any row is committed. */
-  private Checkpoint verifyStart(LogClient log, @Nullable Checkpoint restored) {
-    if (restored == null) {
-      Checkpoint head = log.fetchLastCheckpoint();
-      if (head.getEpoch() > 0 && !flags.contains(SinkFlag.START_WITHOUT_STATE)) {
-        throw new SuppressRestartsException(
-            new IllegalStateException(
-                "the sink has no state, but job %s has already committed epoch %d; restore the newest checkpoint or savepoint, or use withStartWithoutState() if the input is new"
-                    .formatted(address.jobName(), head.getEpoch())));
-      }
-      return head;
+  /** Returns the checkpoint to continue from, or refuses the job before any row is committed. */
+  private Checkpoint verifyStart(@Nullable Checkpoint restored) {
+    CheckpointSession.Head head =
+        session.fetchHead(restored == null ? run.id() : restored.toMessage().getChainId());
+    if (head.runEnded()) {
+      // A failover after the commit repeats the writers, and the log ignores their output.
+      return head.checkpoint();
     }
-    CheckpointCommitter.suppressRestartsIfRefused(() -> log.verifyCheckpoint(restored));
-    return restored;
+    Checkpoint start =
+        restored == null ? selectFirstStart(head) : selectRestoredStart(head, restored);
+    if (flags.contains(SinkFlag.DISCARD_PENDING_CHECKPOINT)) {
+      session.discardPendingCheckpoint(start);
+    }
+    session.verifyCheckpoint(start);
+    boolean mayHaveNewSelector =
+        flags.contains(SinkFlag.UNCHECKED_KEY_SELECTOR) && start.toMessage().getRunId() != run.id();
+    return mayHaveNewSelector ? start.withMovedKeys() : start;
+  }
+
+  private Checkpoint selectFirstStart(CheckpointSession.Head head) {
+    long epoch = head.checkpoint().getEpoch();
+    if (epoch > 0 && !flags.contains(SinkFlag.START_WITHOUT_STATE)) {
+      throw new SuppressRestartsException(
+          new IllegalStateException(
+              "the sink has no state, but job %s has already committed epoch %d; restore the newest checkpoint or savepoint, or use withStartWithoutState() if the input is new"
+                  .formatted(address.jobName(), epoch)));
+    }
+    return head.checkpoint();
+  }
+
+  /** Passes the epochs that are empty, or that another job has added during a restart. */
+  private Checkpoint selectRestoredStart(CheckpointSession.Head head, Checkpoint restored) {
+    if (restored.getEpoch() < head.minContinuableEpoch()
+        || restored.getEpoch() >= head.checkpoint().getEpoch()) {
+      return restored;
+    }
+    // This adds no epoch, and throws unless the log's history has that very checkpoint.
+    session.commitCheckpoint(restored, /* isStored= */ true);
+    return head.checkpoint();
   }
 
   @SuppressWarnings("deprecation") // Flink 1.20 has no other constructor of CommittableSummary.
-  private void emitCheckpoint(long checkpointId, List<StagedCut> cuts) {
+  private void emitCheckpoint(long checkpointId, List<StagedCut> cuts, boolean endsRun) {
     if (!cuts.isEmpty()) {
-      lastCheckpoint = lastCheckpoint.createNext(cuts, vnodeCount);
+      lastCheckpoint = session.createNext(lastCheckpoint, cuts, endsRun);
       output.collect(new StreamRecord<>(new CommittableSummary<>(0, 1, checkpointId, 1, 0, 0)));
       output.collect(
           new StreamRecord<>(new CommittableWithLineage<>(lastCheckpoint, checkpointId, 0)));

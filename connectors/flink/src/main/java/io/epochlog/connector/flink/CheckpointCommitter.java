@@ -1,11 +1,9 @@
 package io.epochlog.connector.flink;
 
 import io.epochlog.client.embedded.Checkpoint;
-import io.epochlog.client.embedded.LogClient;
-import io.epochlog.rpc.RpcException;
+import io.epochlog.client.embedded.CheckpointSession;
 import java.util.Collection;
 import org.apache.flink.api.connector.sink2.Committer;
-import org.apache.flink.runtime.execution.SuppressRestartsException;
 
 /**
  * Commits checkpoints once Flink has completed them. Any failure fails the task, and Flink repeats
@@ -13,36 +11,22 @@ import org.apache.flink.runtime.execution.SuppressRestartsException;
  */
 final class CheckpointCommitter implements Committer<Checkpoint> {
   private final LogLease log;
+  private final SinkRun run;
 
   /** Takes ownership of {@code log}. */
-  CheckpointCommitter(LogLease log) {
+  CheckpointCommitter(LogLease log, SinkRun run) {
     this.log = log;
+    this.run = run;
   }
 
   /** Flink passes one of its checkpoints at a time, oldest first, and each has one request. */
   @Override
-  public void commit(Collection<CommitRequest<Checkpoint>> requests) {
+  public void commit(Collection<CommitRequest<Checkpoint>> requests) throws InterruptedException {
+    CheckpointSession session = log.getClient().createSession(run.owner(), run.id());
     for (CommitRequest<Checkpoint> request : requests) {
-      LogClient client = log.getClient();
-      suppressRestartsIfRefused(() -> client.commitCheckpoint(request.getCommittable()));
+      run.runAsOwner(
+          () -> session.commitCheckpoint(request.getCommittable(), /* isStored= */ true));
     }
-  }
-
-  /** Ends the job if the log refuses {@code call}, since a restart would meet the same refusal. */
-  static void suppressRestartsIfRefused(Runnable call) {
-    try {
-      call.run();
-    } catch (RpcException failure) {
-      throw convertRefusal(failure);
-    }
-  }
-
-  /** Returns an exception that ends the job if {@code failure} is a refusal, and else itself. */
-  static RuntimeException convertRefusal(RpcException failure) {
-    return switch (failure.getCode()) {
-      case FAILED_PRECONDITION, ALREADY_EXISTS -> new SuppressRestartsException(failure);
-      default -> failure;
-    };
   }
 
   @Override

@@ -4,10 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochlog.client.embedded.Checkpoint;
 import io.epochlog.client.embedded.StagingLimitPolicy;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
+import org.apache.flink.api.common.JobInfo;
+import org.apache.flink.api.common.TaskInfo;
 import org.apache.flink.api.common.typeinfo.PrimitiveArrayTypeInfo;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.sink2.Committer;
@@ -59,6 +62,9 @@ public final class EpochlogSink<T>
   /** Set while Flink builds the job's graph, because a writer cannot read the job's settings. */
   private StagingLimitPolicy stagingLimitPolicy = StagingLimitPolicy.EXCEED;
 
+  /** Drawn while Flink builds the job's graph. See {@link SinkRun}. */
+  private long graphToken;
+
   /**
    * Creates a sink that partitions its input by key.
    *
@@ -106,6 +112,14 @@ public final class EpochlogSink<T>
   }
 
   /**
+   * Returns a sink that starts although another job may have completed a checkpoint that it has not
+   * committed. The rows of that checkpoint never reach the sinks. By default that is refused.
+   */
+  public EpochlogSink<T> withDiscardPendingCheckpoint() {
+    return withFlag(SinkFlag.DISCARD_PENDING_CHECKPOINT);
+  }
+
+  /**
    * Returns a sink that holds an {@code UPDATE_BEFORE} for {@code timeout}, and not for 10 s, while
    * no other record of its key follows. After that the old key of a key change is deleted, and any
    * other such record fails the job. A timeout of zero implies {@link #withDeleteOnUpdateTimeout}.
@@ -139,6 +153,7 @@ public final class EpochlogSink<T>
   public DataStream<T> addPreWriteTopology(DataStream<T> input) {
     JobValidation.verifyLogHasOneSink(input.getExecutionEnvironment(), address);
     stagingLimitPolicy = JobValidation.selectStagingLimitPolicy(input);
+    graphToken = new SecureRandom().nextLong();
     DataStream<T> partitioned =
         flags.contains(SinkFlag.PARTITIONED_INPUT) ? input : partitionByKey(input);
     if (!mapsOperations()) {
@@ -161,6 +176,7 @@ public final class EpochlogSink<T>
       SubtaskWriter<T> writer =
           new SubtaskWriter<>(
               log,
+              createRun(context.getJobInfo(), context.getTaskInfo()),
               context,
               keySelector,
               mapper,
@@ -199,7 +215,7 @@ public final class EpochlogSink<T>
             .transform(
                 "Checkpoint assembler",
                 CommittableMessageTypeInfo.of(() -> Serializers.CHECKPOINT),
-                new CheckpointAssembler(address, flags))
+                new CheckpointAssembler(address, graphToken, flags))
             .forceNonParallel();
     // Flink prefixes the uids of new operators with the sink's, and refuses them if it has none.
     if (uid != null) {
@@ -210,7 +226,9 @@ public final class EpochlogSink<T>
 
   @Override
   public Committer<Checkpoint> createCommitter(CommitterInitContext context) {
-    return new CheckpointCommitter(new LogLease(context.getJobInfo().getJobId(), address));
+    return new CheckpointCommitter(
+        new LogLease(context.getJobInfo().getJobId(), address),
+        createRun(context.getJobInfo(), context.getTaskInfo()));
   }
 
   @Override
@@ -225,6 +243,10 @@ public final class EpochlogSink<T>
 
   LogAddress getAddress() {
     return address;
+  }
+
+  private SinkRun createRun(JobInfo job, TaskInfo task) {
+    return SinkRun.create(job.getJobId(), graphToken, address, task.getAttemptNumber());
   }
 
   private EpochlogSink<T> withFlag(SinkFlag flag) {

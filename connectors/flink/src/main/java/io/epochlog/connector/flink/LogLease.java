@@ -34,11 +34,6 @@ final class LogLease implements AutoCloseable {
     return shared.connection.get();
   }
 
-  /** Returns a name that all writers of one sink share, also after a restart. */
-  String getOwner() {
-    return "Flink job %s through %s".formatted(key.flinkJob(), key.address().configFile());
-  }
-
   @Override
   public void close() {
     synchronized (CLIENTS) {

@@ -2,6 +2,7 @@ package io.epochlog.connector.flink;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochlog.client.embedded.LogClient;
@@ -12,9 +13,7 @@ import io.epochlog.client.embedded.WriterOptions;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.row.RowBuilder;
 import io.epochlog.rpc.RpcException;
-import io.epochlog.rpc.proto.ErrorCode;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -27,6 +26,7 @@ import org.apache.flink.api.connector.sink2.CommittingSinkWriter;
 import org.apache.flink.api.connector.sink2.WriterInitContext;
 import org.apache.flink.api.java.functions.KeySelector;
 import org.apache.flink.metrics.Counter;
+import org.apache.flink.runtime.execution.SuppressRestartsException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,14 +39,8 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
 
   private static final int MAX_EARLY_BYTES = 1 << 20;
 
-  /**
-   * Covers the time in which the writers of a cancelled or killed Flink job still count as open.
-   */
-  private static final Duration OWNER_TIMEOUT = Duration.ofSeconds(3);
-
-  private static final Duration OWNER_RETRY_DELAY = Duration.ofMillis(100);
-
   private final LogLease log;
+  private final SinkRun run;
   private final KeyOrderCheck keyOrderCheck;
   private final boolean checksKeySelector;
   private final StagingLimitPolicy stagingLimitPolicy;
@@ -72,6 +66,7 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
   /** Takes ownership of {@code log}. */
   SubtaskWriter(
       LogLease log,
+      SinkRun run,
       WriterInitContext context,
       KeySelector<T, ?> keySelector,
       RowMapper<T> mapper,
@@ -80,6 +75,7 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
     this.checksKeySelector = checksKeySelector;
     this.stagingLimitPolicy = stagingLimitPolicy;
     this.log = log;
+    this.run = run;
     this.keySelector = keySelector;
     this.mapper = mapper;
     columns = mapper::setColumns;
@@ -114,9 +110,7 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
         waitForWriter().writeRow(mapper.getOperation(record), vnode, record, columns);
       } catch (RpcException failure) {
         // Without checkpoints, a restart would stage the same rows up to the same limit.
-        throw stagingLimitPolicy == StagingLimitPolicy.FAIL
-            ? CheckpointCommitter.convertRefusal(failure)
-            : failure;
+        throw stagingLimitPolicy == StagingLimitPolicy.FAIL ? run.convertRefusal(failure) : failure;
       }
     }
     sentRecords.inc();
@@ -168,19 +162,8 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
   private LogWriter openWriter() throws InterruptedException {
     WriterOptions options =
         new WriterOptions(
-            log.getOwner(), stagingLimitPolicy, /* callerChecksRows= */ true, this::checkKeys);
-    long startNanos = System.nanoTime();
-    while (true) {
-      try {
-        return log.getClient().openWriter(partitioning.getVnodes(), options);
-      } catch (RpcException failure) {
-        if (failure.getCode() != ErrorCode.ALREADY_EXISTS
-            || System.nanoTime() - startNanos > OWNER_TIMEOUT.toNanos()) {
-          throw failure;
-        }
-        Thread.sleep(OWNER_RETRY_DELAY.toMillis());
-      }
-    }
+            run.owner(), stagingLimitPolicy, /* callerChecksRows= */ true, this::checkKeys);
+    return run.callAsOwner(() -> log.getClient().openWriter(partitioning.getVnodes(), options));
   }
 
   /** Runs on the encoder's thread, except for the last batch of a cut. */
@@ -197,7 +180,9 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
       try {
         opening.get();
       } catch (ExecutionException failure) {
-        throw CheckpointCommitter.convertRefusal(RpcException.convertFailure(failure));
+        Throwables.throwIfInstanceOf(
+            requireNonNull(failure.getCause()), SuppressRestartsException.class);
+        throw RpcException.convertFailure(failure);
       }
       requireNonNull(writer).writeRows(rows);
       earlyRows = null;

@@ -1,0 +1,115 @@
+package io.epochlog.client.embedded;
+
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.CheckpointSender;
+import io.epochlog.rpc.proto.DescribeLogRequest;
+import io.epochlog.rpc.proto.DescribeLogResponse;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.ExternalCheckpoint;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import java.util.Collection;
+
+/**
+ * The checkpoint calls of one run of a stream processor's job, which keeps its id through
+ * failovers. Applications use the methods of {@link LogClient}. Thread-safe.
+ */
+public final class CheckpointSession {
+  /**
+   * The end of the log, as one run sees it.
+   *
+   * @param checkpoint the last committed checkpoint, as the start of the requested chain
+   * @param runEnded whether the run has committed its whole output
+   * @param minContinuableEpoch the run may go on from {@code checkpoint} if it has restored a
+   *     committed checkpoint of at least this epoch, because no later row is of its own input
+   */
+  public record Head(Checkpoint checkpoint, boolean runEnded, long minContinuableEpoch) {}
+
+  /** Sends a request to the leader and waits for its response. */
+  interface CoordinatorCalls {
+    Response call(Request.Builder request);
+  }
+
+  private final CoordinatorCalls coordinator;
+  private final DescribeLogResponse log;
+  private final CheckpointSender sender;
+
+  CheckpointSession(
+      CoordinatorCalls coordinator, DescribeLogResponse log, String owner, long runId) {
+    this.coordinator = coordinator;
+    this.log = log;
+    sender = CheckpointSender.newBuilder().setOwner(owner).setRunId(runId).build();
+  }
+
+  /** Returns the end of the log. An order barrier follows it in the chain {@code chainId}. */
+  public Head fetchHead(long chainId) {
+    DescribeLogRequest.Builder request =
+        DescribeLogRequest.newBuilder()
+            .setJobName(log.getJob().getName())
+            .setRunId(sender.getRunId());
+    DescribeLogResponse current =
+        coordinator.call(Request.newBuilder().setDescribeLog(request)).getDescribeLog();
+    ExternalCheckpoint head = new Checkpoint(current.getLogId(), current.getHead()).toMessage();
+    return new Head(
+        new Checkpoint(head.toBuilder().setChainId(chainId).build()).withMovedKeys(),
+        current.getRunEnded(),
+        current.getMinContinuableEpoch());
+  }
+
+  /**
+   * Like {@link Checkpoint#createNext}, for this run.
+   *
+   * @param endsRun whether the cuts are the whole output of a run without stored checkpoints. Only
+   *     the first such checkpoint of a run is committed, and the commits of others do nothing.
+   */
+  public Checkpoint createNext(Checkpoint previous, Collection<StagedCut> cuts, boolean endsRun) {
+    ExternalCheckpoint next = previous.createNext(cuts, log.getJob().getVnodeCount()).toMessage();
+    return new Checkpoint(next.toBuilder().setRunId(sender.getRunId()).setEndsRun(endsRun).build());
+  }
+
+  /** Keeps other applications from discarding {@code checkpoint}. Precedes its storing. */
+  public void prepareCheckpoint(Checkpoint checkpoint) {
+    coordinator.call(
+        Request.newBuilder().setPrepareCheckpoint(createMessage(checkpoint, sender.toBuilder())));
+  }
+
+  /**
+   * Throws unless this run can continue from {@code checkpoint}, which it has stored or fetched.
+   */
+  public void verifyCheckpoint(Checkpoint checkpoint) {
+    ExternalCheckpoint message = createMessage(checkpoint, sender.toBuilder().setIsStored(true));
+    coordinator.call(Request.newBuilder().setVerifyRestore(message));
+    if (message.getCutsCount() > 0) {
+      coordinator.call(Request.newBuilder().setPrepareCheckpoint(message));
+    }
+  }
+
+  /** Gives up the uncommitted checkpoints of another chain than that of {@code start}. */
+  public void discardPendingCheckpoint(Checkpoint start) {
+    CheckpointSender.Builder discarding =
+        sender.toBuilder().setIsStored(true).setDiscardsPending(true);
+    coordinator.call(Request.newBuilder().setPrepareCheckpoint(createMessage(start, discarding)));
+  }
+
+  /**
+   * Commits {@code checkpoint}, unless it is committed already.
+   *
+   * @param isStored whether it is certain that no other instance has replaced it in the store
+   */
+  public void commitCheckpoint(Checkpoint checkpoint, boolean isStored) {
+    coordinator.call(
+        Request.newBuilder()
+            .setCommitCuts(createMessage(checkpoint, sender.toBuilder().setIsStored(isStored))));
+  }
+
+  private ExternalCheckpoint createMessage(Checkpoint checkpoint, CheckpointSender.Builder from) {
+    ExternalCheckpoint message = checkpoint.toMessage();
+    if (!message.getLogId().equals(log.getLogId())) {
+      throw new RpcException(
+          ErrorCode.FAILED_PRECONDITION,
+          "the checkpoint belongs to log %s, but job %s has log %s; the job was submitted again or the state is another job's"
+              .formatted(message.getLogId(), log.getJob().getName(), log.getLogId()));
+    }
+    return message.toBuilder().setSender(from).build();
+  }
+}

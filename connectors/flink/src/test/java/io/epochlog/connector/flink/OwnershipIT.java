@@ -1,0 +1,138 @@
+package io.epochlog.connector.flink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.epochlog.client.embedded.LogClient;
+import io.epochlog.client.embedded.LogWriter;
+import io.epochlog.core.row.Operation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.flink.api.common.JobID;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
+import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
+import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Several submissions that write one log, with Flink in this JVM. */
+@Timeout(300)
+class OwnershipIT {
+  private static final AtomicBoolean HAS_FAILED = new AtomicBoolean();
+  private static LogFixture fixture;
+
+  private final Configuration configuration = LogFixture.createFlinkConfiguration();
+  private String jobName;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    fixture = new LogFixture();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    fixture.close();
+  }
+
+  @BeforeEach
+  void submitJob() throws IOException {
+    jobName = fixture.submitJob();
+  }
+
+  @Test
+  void failoverAfterTheOnlyCommitRepeatsNoRow() throws Exception {
+    configuration.removeKey("execution.checkpointing.interval");
+    StreamExecutionEnvironment environment =
+        StreamExecutionEnvironment.createLocalEnvironment(configuration);
+    DataStream<long[]> events = CountingJob.countEvents(environment, 1000, 100_000);
+    events.sinkTo(createSink().withStartWithoutState());
+    events.global().transform("fault", events.getType(), new FailAfterCommit(jobName));
+
+    environment.execute();
+
+    assertThat(HAS_FAILED).isTrue();
+    fixture.assertExactOutput(jobName, 1000);
+  }
+
+  @Test
+  void startWithoutStateIsRefusedUntilThePendingCheckpointIsGivenUp() throws Exception {
+    try (LogClient log = LogClient.connect(Path.of(fixture.getConfigFile()), jobName);
+        LogWriter writer = log.openWriter()) {
+      writer.writeRow(Operation.INSERT, row -> row.setLong(0, 1).setLong(1, -1));
+      log.createCheckpoint(log.getInitialCheckpoint(), List.of(writer.stageCut()));
+    }
+
+    assertThatThrownBy(() -> startJob(100, 100_000, createSink()).getJobExecutionResult().get())
+        .rootCause()
+        .hasMessageContaining("may be stored and is not committed");
+    startJob(100, 100_000, createSink().withDiscardPendingCheckpoint())
+        .getJobExecutionResult()
+        .get();
+
+    fixture.assertExactOutput(jobName, 100);
+  }
+
+  @Test
+  void secondDeploymentWithTheSameFixedJobIdIsRefused() throws Exception {
+    configuration.setString("$internal.pipeline.job-id", new JobID().toHexString());
+    JobClient first = startJob(1_000_000, 200, createSink());
+    try {
+      fixture.waitForJob(jobName, job -> job.getSavedRows() > 0);
+
+      JobClient second = startJob(100, 100_000, createSink().withStartWithoutState());
+
+      assertThat(second.getJobID()).isEqualTo(first.getJobID());
+      assertThatThrownBy(() -> second.getJobExecutionResult().get())
+          .rootCause()
+          .hasMessageContaining("already being written");
+    } finally {
+      first.cancel().get();
+    }
+  }
+
+  private EpochlogSink<long[]> createSink() {
+    return CountingJob.createSink(fixture.getConfigFile(), jobName);
+  }
+
+  private JobClient startJob(long rowCount, long rowsPerSecond, EpochlogSink<long[]> sink)
+      throws Exception {
+    StreamExecutionEnvironment environment =
+        StreamExecutionEnvironment.createLocalEnvironment(configuration);
+    CountingJob.countEvents(environment, rowCount, rowsPerSecond).sinkTo(sink);
+    return environment.executeAsync();
+  }
+
+  /** Fails the sink's failover region once, after the sink has committed. */
+  private static final class FailAfterCommit extends AbstractStreamOperator<long[]>
+      implements OneInputStreamOperator<long[], long[]> {
+    private static final long serialVersionUID = 1L;
+
+    private final String jobName;
+
+    FailAfterCommit(String jobName) {
+      this.jobName = jobName;
+    }
+
+    @Override
+    public void processElement(StreamRecord<long[]> element) {}
+
+    @Override
+    public void finish() {
+      await().atMost(Duration.ofMinutes(2)).until(() -> fixture.getJob(jobName).getSavedRows() > 0);
+      if (HAS_FAILED.compareAndSet(false, true)) {
+        throw new IllegalStateException("injected fault");
+      }
+    }
+  }
+}
