@@ -75,6 +75,7 @@ class CommandLineIT {
                 .mapToInt(line -> JsonMapper.shared().readTree(line).get("row_count").asInt())
                 .sum())
         .isEqualTo(ROW_COUNT);
+    runSuccessfully("job", "set", "events", "--retention", "1s");
     runSuccessfully("job", "drop", "events");
   }
 

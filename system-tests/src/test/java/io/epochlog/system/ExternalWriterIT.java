@@ -67,7 +67,7 @@ class ExternalWriterIT {
       assertThatThrownBy(() -> log.restoreCheckpoint(pending))
           .hasMessageContaining("has already committed epoch 2");
     }
-    cluster.runCommand("job", "drop", "events");
+    cluster.dropDeliveredJob("events");
   }
 
   private Checkpoint stageThroughFailures(LogClient log) throws Exception {

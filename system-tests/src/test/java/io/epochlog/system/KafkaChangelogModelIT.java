@@ -94,7 +94,7 @@ class KafkaChangelogModelIT {
 
       assertThat(cluster.getJob().getSavedRows()).isEqualTo(changes.size());
       tables.assertMatchModel(changes);
-      cluster.runCommand("job", "drop", TestCluster.JOB_NAME);
+      cluster.dropDeliveredJob(TestCluster.JOB_NAME);
     }
   }
 

@@ -81,7 +81,7 @@ class SmallDisksIT {
     JobStatus internal = waitForJob("internal", job -> job.getSavedBytes() > 4 * NODE_BYTES);
     assertThat(internal.getGeneration()).as("no recovery was needed").isOne();
     assertExactOutput("internal");
-    cluster.runCommand("job", "drop", "internal");
+    cluster.dropDeliveredJob("internal");
 
     cluster.submitJob(
         """

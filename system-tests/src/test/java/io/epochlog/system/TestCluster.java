@@ -226,4 +226,10 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
               }
             });
   }
+
+  /** Drops a job whose rows are all delivered, without the wait for its retention. */
+  public void dropDeliveredJob(String jobName) {
+    runCommand("job", "set", jobName, "--retention", "0s");
+    runCommand("job", "drop", jobName);
+  }
 }

@@ -60,7 +60,7 @@ final class MeasuredCluster implements AutoCloseable {
     runCommand("job", "submit", file.toString());
     runCommand("job", "wait", name);
     Duration cpuTime = measureCpuTime().minus(before);
-    runCommand("job", "drop", name);
+    runCommand("job", "drop", name, "--discard-undelivered");
     try (Connection connection = DriverManager.getConnection(url)) {
       return new Result(cpuTime, DigestTable.readDigests(connection, DigestTable.DEFAULT_NAME));
     }

@@ -4,18 +4,48 @@ import io.epochlog.cli.admin.StatusWaiter.Progress;
 import io.epochlog.cli.common.ClientCommand;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.client.admin.AdminClient;
+import io.epochlog.rpc.CommandSender.RetentionWait;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** What the job, sink and node commands share. */
 abstract class AdminCommand extends ClientCommand {
   static final String DISCARD_OPTION = "--discard-undelivered";
-  static final String DISCARD_DESCRIPTION = "Go ahead even if saved rows are lost to a sink.";
+  static final String DISCARD_DESCRIPTION =
+      "Go ahead at once, even if saved rows are lost to a sink.";
   static final String DEFAULT_TIMEOUT = "10m";
   static final String TIMEOUT_DESCRIPTION = "Default: " + DEFAULT_TIMEOUT + ".";
+
+  static final String RETENTION_TIMEOUT = "3m";
+  static final String RETENTION_TIMEOUT_DESCRIPTION =
+      "For the target to hold its rows for the retention, or 60 s if that is less. Default: "
+          + RETENTION_TIMEOUT
+          + ".";
+
+  /** Returns a wait that prints each new reason, so that a pause of a minute is explained. */
+  final RetentionWait createRetentionWait(Duration timeout) {
+    Set<String> printedReasons = new HashSet<>();
+    return new RetentionWait(
+        timeout,
+        reason -> {
+          if (printedReasons.add(reason)) {
+            printNotice("Waiting: " + reason + ".");
+          }
+        });
+  }
+
+  /** Explains a wait for the retention that has timed out. */
+  static CommandException createRetentionError(RpcException refusal, String alternative) {
+    return new CommandException(
+        "timed out (see --timeout): %s. Check the sink's error in the status, and pause a job that still saves rows; or %s"
+            .formatted(refusal.getError().getMessage(), alternative),
+        refusal);
+  }
 
   /** Waits for a goal and prints the result. In a terminal it also prints the progress. */
   final void waitForGoal(Function<AdminClient, Progress> poller, Duration timeout) {
@@ -37,6 +67,9 @@ abstract class AdminCommand extends ClientCommand {
     try {
       changeCluster(removal, confirmation);
     } catch (RpcException e) {
+      if (e.getCode() == ErrorCode.RETENTION_PENDING) {
+        throw createRetentionError(e, "pass " + DISCARD_OPTION);
+      }
       if (e.getCode() != ErrorCode.FAILED_PRECONDITION) {
         throw e;
       }

@@ -4,6 +4,7 @@ import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.jobfile.StoredJob;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.rpc.CommandSender.RetentionWait;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -46,6 +47,13 @@ final class CatalogTransaction {
   }
 
   void commitChange(ChangeJobRequest.Builder change) {
-    admin.changeJob(change.setExpectedVersion(catalog.getVersion()).build());
+    commitChange(change, RetentionWait.NONE);
+  }
+
+  void commitChange(ChangeJobRequest.Builder change, RetentionWait wait) {
+    change
+        .setExpectedVersion(catalog.getVersion())
+        .setCheckedCommandCount(catalog.getCommandCount());
+    admin.changeJob(change.build(), wait);
   }
 }

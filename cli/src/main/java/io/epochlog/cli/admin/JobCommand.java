@@ -298,8 +298,16 @@ public final class JobCommand extends AdminCommand {
   @Command(name = "drop", description = "Delete a job and its log. Sinks keep their rows.")
   void dropJob(
       @Parameters(paramLabel = "NAME") String jobName,
-      @Option(names = DISCARD_OPTION, description = DISCARD_DESCRIPTION) boolean discard) {
-    removeFromCluster(admin -> admin.dropJob(jobName, discard), "Dropped job " + jobName + ".");
+      @Option(names = DISCARD_OPTION, description = DISCARD_DESCRIPTION) boolean discard,
+      @Option(
+              names = "--timeout",
+              paramLabel = "DURATION",
+              defaultValue = RETENTION_TIMEOUT,
+              description = RETENTION_TIMEOUT_DESCRIPTION)
+          Duration timeout) {
+    removeFromCluster(
+        admin -> admin.dropJob(jobName, discard, createRetentionWait(timeout)),
+        "Dropped job " + jobName + ".");
   }
 
   /** Prints the confirmation that {@code body} returns. */

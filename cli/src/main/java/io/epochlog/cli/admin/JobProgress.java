@@ -68,6 +68,27 @@ final class JobProgress {
         : new Progress(false, describeSink(sink), findStoppingError(sink));
   }
 
+  /** The goal: no reader of a paused sink has its target open. */
+  static Progress measurePause(JobStatus job, String sinkName) {
+    SinkStatus sink = selectSink(job, sinkName);
+    if (sink.getPausePending()) {
+      return new Progress(
+          false,
+          "sink %s is paused, but its target may still be open; waiting for %s%s"
+              .formatted(
+                  sinkName,
+                  sink.getWaitingForCount() == 0
+                      ? "a worker"
+                      : String.join(", ", sink.getWaitingForList()),
+                  formatLastError(sink.getLastError())),
+          Optional.empty());
+    }
+    if (!List.of("paused", "finished").contains(sink.getState())) {
+      throw new CommandException("another command has resumed sink " + sinkName);
+    }
+    return new Progress(true, "Paused sink " + sinkName + ".", Optional.empty());
+  }
+
   static SinkStatus selectSink(JobStatus job, String sinkName) {
     List<String> sinkNames = job.getSinksList().stream().map(SinkStatus::getName).toList();
     if (!sinkNames.contains(sinkName)) {

@@ -4,9 +4,11 @@ import io.epochlog.cli.admin.ReplayGuard.SharedTarget;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.Polling;
 import io.epochlog.cli.jobfile.JobFileParser;
+import io.epochlog.cli.jobfile.SinkTargets;
 import io.epochlog.cli.jobfile.StoredJob;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.rpc.CommandSender.RetentionWait;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -18,7 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /** Adds or updates the sink that {@code file} describes. Both methods return the sink's name. */
 record SinkChanger(ConnectorRegistry connectors, String jobName, Path file, boolean allowsReplay) {
@@ -43,7 +45,8 @@ record SinkChanger(ConnectorRegistry connectors, String jobName, Path file, bool
     };
   }
 
-  String addSink(AdminClient admin, SinkAddition.Builder start) {
+  String addSink(
+      AdminClient admin, SinkAddition.Builder start, boolean areRowsMoved, RetentionWait wait) {
     if (start.getStart() == SinkStart.START_REPLACING_SINK) {
       // A job saves its last rows just after a pause. The coordinator refuses a remaining backlog.
       Polling.waitUntil(
@@ -53,7 +56,24 @@ record SinkChanger(ConnectorRegistry connectors, String jobName, Path file, bool
     }
     return changeSink(
         admin,
-        sink -> ChangeJobRequest.newBuilder().setAddSink(start.setJobName(jobName).setSink(sink)));
+        wait,
+        (job, sink) -> {
+          ShardLayout layout = new ShardLayout(connectors, job, sink.getSpec());
+          if (!areRowsMoved) {
+            layout.checkKeysStay();
+          }
+          boolean inheritsProgress =
+              start.getStart() == SinkStart.START_REPLACING_SINK
+                  && job.findSink(start.getOtherSinkName())
+                      .filter(layout::hasSameTables)
+                      .isPresent()
+                  && SinkTargets.createSink(connectors, job.getSpec(), sink.getSpec())
+                      .orElseThrow()
+                      .canInheritProgress();
+          return ChangeJobRequest.newBuilder()
+              .setAddSink(
+                  start.setJobName(jobName).setSink(sink).setInheritsProgress(inheritsProgress));
+        });
   }
 
   private static boolean isDrained(JobStatus job, String sinkName) {
@@ -65,7 +85,8 @@ record SinkChanger(ConnectorRegistry connectors, String jobName, Path file, bool
   String updateSink(AdminClient admin) {
     return changeSink(
         admin,
-        sink ->
+        RetentionWait.NONE,
+        (_, sink) ->
             ChangeJobRequest.newBuilder()
                 .setUpdateSink(
                     SinkCommand.createUpdate(jobName, sink.getSpec().getName())
@@ -73,13 +94,15 @@ record SinkChanger(ConnectorRegistry connectors, String jobName, Path file, bool
   }
 
   private String changeSink(
-      AdminClient admin, Function<NewSink, ChangeJobRequest.Builder> changeCreator) {
+      AdminClient admin,
+      RetentionWait wait,
+      BiFunction<StoredJob, NewSink, ChangeJobRequest.Builder> changeCreator) {
     return CatalogTransaction.runTransaction(
         admin,
         transaction -> {
           StoredJob job = transaction.getJob(jobName);
           NewSink sink = new JobFileParser(connectors).parseSinkFile(file, job);
-          ChangeJobRequest.Builder change = changeCreator.apply(sink);
+          ChangeJobRequest.Builder change = changeCreator.apply(job, sink);
           Optional<SharedTarget> written =
               allowsReplay
                   ? Optional.empty()
@@ -88,7 +111,7 @@ record SinkChanger(ConnectorRegistry connectors, String jobName, Path file, bool
                       .checkSink(job, sink.getSpec(), job.findSink(getPredecessorName(change)));
           written.ifPresent(shared -> change.setWrittenEpoch(shared.target().getLastEpoch()));
           try {
-            transaction.commitChange(change);
+            transaction.commitChange(change, wait);
           } catch (RpcException e) {
             throw e.getCode() == ErrorCode.REPLAY_REFUSED
                 ? createReplayError(sink, written.orElseThrow(), change.hasAddSink(), e)

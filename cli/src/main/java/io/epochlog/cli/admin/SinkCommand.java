@@ -4,6 +4,9 @@ import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.Limits;
 import io.epochlog.cli.common.Plugins;
 import io.epochlog.client.admin.AdminClient;
+import io.epochlog.rpc.CommandSender.RetentionWait;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.RewindSinkRequest;
 import io.epochlog.rpc.proto.SinkAddition;
 import io.epochlog.rpc.proto.SinkStart;
@@ -18,11 +21,22 @@ import picocli.CommandLine.Parameters;
 /** {@code epochlog sink}. */
 @Command(name = "sink", description = "Change the sinks of a running job.")
 public final class SinkCommand extends AdminCommand {
-  @Command(name = "pause", description = "Stop delivery to a sink. Its backlog grows.")
+  @Command(
+      name = "pause",
+      description = "Stop delivery to a sink, and wait until its readers have closed the target.")
   void pauseSink(
       @Parameters(paramLabel = "JOB") String jobName,
-      @Parameters(paramLabel = "SINK") String sinkName) {
-    updateSink(createUpdate(jobName, sinkName).setPaused(true), "Paused sink " + sinkName + ".");
+      @Parameters(paramLabel = "SINK") String sinkName,
+      @Option(
+              names = "--timeout",
+              paramLabel = "DURATION",
+              defaultValue = "1m",
+              description = "Default: 1m.")
+          Duration timeout) {
+    try (AdminClient admin = createAdminClient(AdminClient.DEFAULT_TIMEOUT)) {
+      admin.updateSink(createUpdate(jobName, sinkName).setPaused(true).build());
+    }
+    waitForGoal(admin -> JobProgress.measurePause(admin.getJobStatus(jobName), sinkName), timeout);
   }
 
   @Command(name = "resume", description = "Continue delivery to a sink.")
@@ -69,6 +83,14 @@ public final class SinkCommand extends AdminCommand {
               description =
                   "Remove this sink once it has no backlog, and continue after its last row.")
           @Nullable String replacedName,
+      @Option(names = ShardLayout.OPTION, description = ShardLayout.DESCRIPTION)
+          boolean areRowsMoved,
+      @Option(
+              names = "--timeout",
+              paramLabel = "DURATION",
+              defaultValue = RETENTION_TIMEOUT,
+              description = RETENTION_TIMEOUT_DESCRIPTION)
+          Duration timeout,
       @Option(names = ReplayGuard.OPTION, description = ReplayGuard.DESCRIPTION)
           boolean allowsReplay) {
     SinkChanger changer = new SinkChanger(Plugins.loadConnectors(), jobName, file, allowsReplay);
@@ -82,7 +104,18 @@ public final class SinkCommand extends AdminCommand {
                 .setOtherSinkName(replacedName)
             : parseOption(
                 "--from", position == null ? "backlog" : position, SinkChanger::parseStart);
-    printLine("Added sink " + queryCluster(admin -> changer.addSink(admin, start)) + ".");
+    RetentionWait wait = createRetentionWait(timeout);
+    try {
+      printLine(
+          "Added sink "
+              + queryCluster(admin -> changer.addSink(admin, start, areRowsMoved, wait))
+              + ".");
+    } catch (RpcException e) {
+      throw e.getCode() == ErrorCode.RETENTION_PENDING
+          ? createRetentionError(
+              e, "add the sink with --from, and remove the other with " + DISCARD_OPTION)
+          : e;
+    }
   }
 
   @Command(
@@ -143,9 +176,16 @@ public final class SinkCommand extends AdminCommand {
   void removeSink(
       @Parameters(paramLabel = "JOB") String jobName,
       @Parameters(paramLabel = "SINK") String sinkName,
-      @Option(names = DISCARD_OPTION, description = DISCARD_DESCRIPTION) boolean discard) {
+      @Option(names = DISCARD_OPTION, description = DISCARD_DESCRIPTION) boolean discard,
+      @Option(
+              names = "--timeout",
+              paramLabel = "DURATION",
+              defaultValue = RETENTION_TIMEOUT,
+              description = RETENTION_TIMEOUT_DESCRIPTION)
+          Duration timeout) {
     removeFromCluster(
-        admin -> admin.removeSink(jobName, sinkName, discard), "Removed sink " + sinkName + ".");
+        admin -> admin.removeSink(jobName, sinkName, discard, createRetentionWait(timeout)),
+        "Removed sink " + sinkName + ".");
   }
 
   @Command(name = "wait", description = "Wait until a sink has committed an epoch.")

@@ -8,6 +8,7 @@ import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SinkSpec;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -27,6 +28,21 @@ public final class SinkTargets {
               .identifyTargets(options, Schemas.fromMessage(job.getSchema())));
     } catch (InvalidOptionException _) {
       return Set.of();
+    }
+  }
+
+  /**
+   * Returns the ids of each shard, or no shard for options that the connector no longer accepts.
+   */
+  public static List<Set<String>> identifyShardTargets(
+      ConnectorRegistry connectors, JobSpec job, SinkSpec sink) {
+    ConnectorOptions options = new ConnectorOptions(sink.getConnector());
+    try {
+      return connectors
+          .getSinkFactory(options.getType())
+          .identifyShardTargets(options, Schemas.fromMessage(job.getSchema()));
+    } catch (InvalidOptionException _) {
+      return List.of();
     }
   }
 

@@ -4,6 +4,8 @@ import io.epochlog.client.blob.BlobClient;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.text.Suggestions;
 import io.epochlog.rpc.BlockingCalls;
+import io.epochlog.rpc.CommandSender;
+import io.epochlog.rpc.CommandSender.RetentionWait;
 import io.epochlog.rpc.CoordinatorClient;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.NodeRuntime;
@@ -51,15 +53,21 @@ import java.util.function.Function;
  *
  * <p>Each call follows the coordinator leader and retries until the client's timeout. It throws
  * {@link RpcException} if the leader refuses it, or with {@link ErrorCode#TIMEOUT} if no leader
- * answers; after a timeout the request may or may not have been applied, and can be repeated.
+ * answers; after a timeout the request may or may not have been applied, and can be repeated. A
+ * command takes effect at most once, and never after a later one; see {@link CommandSender}.
  */
 public final class AdminClient implements AutoCloseable {
   /** Long enough for a leader election. */
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
 
+  /** Covers the longest guaranteed retention of 60 s, and the steps in which it is measured. */
+  private static final RetentionWait DEFAULT_RETENTION_WAIT =
+      new RetentionWait(Duration.ofMinutes(3), reason -> {});
+
   private final NodeRuntime runtime;
   private final Endpoint endpoint;
   private final CoordinatorClient coordinator;
+  private final CommandSender commands;
   private final BlobClient blobs;
   private final Duration timeout;
 
@@ -67,6 +75,7 @@ public final class AdminClient implements AutoCloseable {
     this.runtime = runtime;
     this.endpoint = runtime.createEndpoint("admin");
     this.coordinator = new CoordinatorClient(endpoint, cluster, runtime.createRandom());
+    this.commands = new CommandSender(endpoint.getLoop(), coordinator, runtime.createRandom());
     this.blobs = new BlobClient(endpoint);
     this.timeout = timeout;
   }
@@ -117,12 +126,12 @@ public final class AdminClient implements AutoCloseable {
 
   /** Creates a job. It returns once the job is replicated, before its first checkpoint. */
   public void submitJob(SubmitJobRequest request) {
-    sendRequest(Request.newBuilder().setSubmitJob(request));
+    sendCommand(Request.newBuilder().setSubmitJob(request));
   }
 
   /** Changes the settings of a job that are present in {@code request}. */
   public void updateJob(UpdateJobRequest request) {
-    sendRequest(Request.newBuilder().setUpdateJob(request));
+    sendCommand(Request.newBuilder().setUpdateJob(request));
   }
 
   /** Returns the present and the dropped jobs, without their source options and splits. */
@@ -137,20 +146,35 @@ public final class AdminClient implements AutoCloseable {
 
   /**
    * Applies a change that the caller has checked against {@link #getJobCatalog}. It throws with
-   * {@link ErrorCode#FENCED} if the catalog has changed since, if only by a retry of this call.
+   * {@link ErrorCode#FENCED} if the catalog has changed since.
    */
   public void changeJob(ChangeJobRequest request) {
-    sendRequest(Request.newBuilder().setChangeJob(request));
+    changeJob(request, DEFAULT_RETENTION_WAIT);
   }
 
-  /** Deletes a job and its log. Fails if rows are undelivered, unless they are to be discarded. */
+  /** Like {@link #changeJob(ChangeJobRequest)}. A change that ends a sink follows {@code wait}. */
+  public void changeJob(ChangeJobRequest request, RetentionWait wait) {
+    sendCommand(Request.newBuilder().setChangeJob(request), wait);
+  }
+
+  /**
+   * Deletes a job and its log. Unless rows are to be discarded, it fails if any are undelivered,
+   * and waits until each target has held its rows for the job's retention, or for 60 s if that is
+   * less.
+   */
   public void dropJob(String jobName, boolean discardUndelivered) {
-    sendRequest(
+    dropJob(jobName, discardUndelivered, DEFAULT_RETENTION_WAIT);
+  }
+
+  /** Like {@link #dropJob(String, boolean)}, with another timeout for the retention. */
+  public void dropJob(String jobName, boolean discardUndelivered, RetentionWait wait) {
+    sendCommand(
         Request.newBuilder()
             .setDropJob(
                 DropJobRequest.newBuilder()
                     .setJobName(jobName)
-                    .setDiscardUndelivered(discardUndelivered)));
+                    .setDiscardUndelivered(discardUndelivered)),
+        wait);
   }
 
   /** Changes the settings of a sink that are present in {@code request}. */
@@ -158,7 +182,7 @@ public final class AdminClient implements AutoCloseable {
     if (request.hasSpec()) {
       changeJob(ChangeJobRequest.newBuilder().setUpdateSink(request).build());
     } else {
-      sendRequest(Request.newBuilder().setUpdateSink(request));
+      sendCommand(Request.newBuilder().setUpdateSink(request));
     }
   }
 
@@ -172,31 +196,41 @@ public final class AdminClient implements AutoCloseable {
 
   /** Lets a sink continue from the progress in its target. */
   public void rewindSink(RewindSinkRequest request) {
-    sendRequest(Request.newBuilder().setRewindSink(request));
+    sendCommand(Request.newBuilder().setRewindSink(request));
   }
 
-  /** Removes a sink. Fails if it has undelivered rows, unless they are to be discarded. */
+  /**
+   * Removes a sink. It fails or waits like {@link #dropJob(String, boolean)}, for the rows that
+   * were saved before this call.
+   */
   public void removeSink(String jobName, String sinkName, boolean discardUndelivered) {
-    changeJob(
-        ChangeJobRequest.newBuilder()
-            .setRemoveSink(
-                RemoveSinkRequest.newBuilder()
-                    .setJobName(jobName)
-                    .setSinkName(sinkName)
-                    .setDiscardUndelivered(discardUndelivered))
-            .build());
+    removeSink(jobName, sinkName, discardUndelivered, DEFAULT_RETENTION_WAIT);
+  }
+
+  /** Like {@link #removeSink(String, String, boolean)}, with another timeout for the retention. */
+  public void removeSink(
+      String jobName, String sinkName, boolean discardUndelivered, RetentionWait wait) {
+    RemoveSinkRequest.Builder removal =
+        RemoveSinkRequest.newBuilder()
+            .setJobName(jobName)
+            .setSinkName(sinkName)
+            .setDiscardUndelivered(discardUndelivered);
+    getStatus().getJobsList().stream()
+        .filter(job -> job.getName().equals(jobName))
+        .forEach(job -> removal.setThroughEpoch(job.getCommittedEpoch()));
+    changeJob(ChangeJobRequest.newBuilder().setRemoveSink(removal).build(), wait);
   }
 
   /** Starts to move a node's actors or replicas elsewhere, or returns the node to service. */
   public void setNodeDraining(String nodeId, boolean draining) {
-    sendRequest(
+    sendCommand(
         Request.newBuilder()
             .setDrainNode(DrainNodeRequest.newBuilder().setNodeId(nodeId).setDraining(draining)));
   }
 
   /** Forgets a node that is down and that no blob needs. */
   public void removeNode(String nodeId) {
-    sendRequest(
+    sendCommand(
         Request.newBuilder().setRemoveNode(RemoveNodeRequest.newBuilder().setNodeId(nodeId)));
   }
 
@@ -282,11 +316,23 @@ public final class AdminClient implements AutoCloseable {
     return sendRequest(Request.newBuilder().setGetStatus(request)).getGetStatus();
   }
 
-  private Response sendRequest(Request.Builder request) {
+  private void sendCommand(Request.Builder request) {
+    sendCommand(request, RetentionWait.NONE);
+  }
+
+  private void sendCommand(Request.Builder request, RetentionWait wait) {
     VariableOption.listOptions(request).stream()
         .map(VariableOption::variableName)
         .filter(runtime.getVariableNames()::contains)
         .forEach(request::addSenderVariableNames);
+    BlockingCalls.waitForResponse(
+        CompletableFuture.supplyAsync(
+                () -> commands.sendCommand(request.build(), timeout, wait), endpoint.getLoop())
+            .thenCompose(Function.identity()),
+        timeout.plus(wait.timeout()));
+  }
+
+  private Response sendRequest(Request.Builder request) {
     return BlockingCalls.callCoordinator(endpoint.getLoop(), coordinator, request.build(), timeout);
   }
 }

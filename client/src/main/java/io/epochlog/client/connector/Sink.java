@@ -75,6 +75,20 @@ public interface Sink {
    */
   default void checkAccess(int shardIndex) throws SinkException {}
 
+  /**
+   * Returns whether a claim continues from the progress of {@link FormerSink.Succession#INHERITED}
+   * sinks. A replacement in the same tables then keeps the retained rows, and need not wait.
+   */
+  default boolean canInheritProgress() {
+    return false;
+  }
+
+  /**
+   * Leaves a shard ready to be restored, after a paused reader has closed its connection. It
+   * completes what a reader that was killed or frozen has left behind.
+   */
+  default void prepareForRestore(int shardIndex) throws SinkException {}
+
   /** Creates an unopened connection, without I/O. {@link SinkConnection#claimVnodes} opens it. */
   SinkConnection createConnection(SinkClaim claim);
 }

@@ -4,6 +4,7 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.epochlog.core.schema.Schema;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,5 +39,14 @@ public interface SinkFactory {
     return normalized.isEmpty()
         ? Set.of()
         : Set.of("the %s target with options digest %x".formatted(getType(), digest.asLong()));
+  }
+
+  /**
+   * Returns the ids of {@link #identifyTargets} for each shard, in order. By default every shard
+   * has them all.
+   */
+  default List<Set<String>> identifyShardTargets(ConnectorOptions options, Schema schema) {
+    return Collections.nCopies(
+        createSink(options, schema).getShardCount(), identifyTargets(options, schema));
   }
 }

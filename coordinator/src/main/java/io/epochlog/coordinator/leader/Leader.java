@@ -10,6 +10,7 @@ import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.read.ReaderController;
 import io.epochlog.coordinator.state.ExternalLog;
 import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.SinkState;
 import io.epochlog.coordinator.state.SplitTable;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
@@ -24,7 +25,6 @@ import io.epochlog.rpc.proto.AcquireReadBudgetResponse;
 import io.epochlog.rpc.proto.AddSplitsRequest;
 import io.epochlog.rpc.proto.AllocateBlobsRequest;
 import io.epochlog.rpc.proto.AllocateBlobsResponse;
-import io.epochlog.rpc.proto.DrainNodeRequest;
 import io.epochlog.rpc.proto.Empty;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.GetHistoryRequest;
@@ -37,7 +37,6 @@ import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.PollLogResponse;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.PollWriterResponse;
-import io.epochlog.rpc.proto.RemoveNodeRequest;
 import io.epochlog.rpc.proto.ReportLanesRequest;
 import io.epochlog.rpc.proto.ReportLanesResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
@@ -45,6 +44,7 @@ import io.epochlog.rpc.proto.ReportPhaseResponse;
 import io.epochlog.rpc.proto.ReportSplitsRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.RewindSinkRequest;
 import io.epochlog.rpc.proto.WriterId;
 import java.time.Duration;
 import java.util.Comparator;
@@ -93,9 +93,12 @@ public final class Leader {
 
   /** Answers a request, or throws or fails with an {@link RpcException}. */
   public CompletableFuture<Response.Builder> handleRequest(Request request) {
+    if (request.hasCommandIdentity()
+        && term.getState().getLedger().checkApplied(request.getCommandIdentity())) {
+      return completedFuture(createEmptyResponse());
+    }
     variableNames.checkRequest(request);
     Response.Builder response = Response.newBuilder();
-    Command.Builder command = Command.newBuilder();
     return switch (request.getBodyCase()) {
       case BLOB_HEARTBEAT ->
           completedFuture(
@@ -134,15 +137,17 @@ public final class Leader {
           getReaders(request.getPollCommitTask().getLane())
               .pollCommitTask(request.getPollCommitTask())
               .thenApply(response::setPollCommitTask);
-      case SUBMIT_JOB -> runCommand(command.setSubmitJob(request.getSubmitJob()));
-      case UPDATE_JOB -> runCommand(command.setUpdateJob(request.getUpdateJob()));
-      case UPDATE_SINK -> runCommand(command.setUpdateSink(request.getUpdateSink()));
-      case ADD_SINK -> runCommand(command.setAddSink(request.getAddSink()));
-      case REWIND_SINK -> runCommand(command.setRewindSink(request.getRewindSink()));
-      case REMOVE_SINK -> runCommand(command.setRemoveSink(request.getRemoveSink()));
-      case DROP_JOB -> runCommand(command.setDropJob(request.getDropJob()));
-      case DRAIN_NODE -> drainNode(request.getDrainNode());
-      case REMOVE_NODE -> removeNode(request.getRemoveNode());
+      case SUBMIT_JOB,
+          UPDATE_JOB,
+          UPDATE_SINK,
+          ADD_SINK,
+          REWIND_SINK,
+          REMOVE_SINK,
+          DROP_JOB,
+          CHANGE_JOB,
+          DRAIN_NODE,
+          REMOVE_NODE ->
+          handleCommand(request);
       case PROBE_LEADER -> term.readLinearizably(Leader::createEmptyResponse);
       case GET_STATUS ->
           waitForFirstHeartbeats()
@@ -150,7 +155,6 @@ public final class Leader {
                   _ ->
                       term.readLinearizably(
                           () -> response.setGetStatus(getStatus(request.getGetStatus()))));
-      case CHANGE_JOB -> runCommand(command.setChangeJob(request.getChangeJob()));
       case GET_JOB_CATALOG ->
           term.readLinearizably(
               () ->
@@ -166,6 +170,37 @@ public final class Leader {
               "a coordinator does not serve %s requests",
               request.getBodyCase());
     };
+  }
+
+  private CompletableFuture<Response.Builder> handleCommand(Request request) {
+    Command.Builder command = Command.newBuilder().setIdentity(request.getCommandIdentity());
+    return switch (request.getBodyCase()) {
+      case SUBMIT_JOB -> runCommand(command.setSubmitJob(request.getSubmitJob()));
+      case UPDATE_JOB -> runCommand(command.setUpdateJob(request.getUpdateJob()));
+      case UPDATE_SINK -> runCommand(command.setUpdateSink(request.getUpdateSink()));
+      case ADD_SINK -> runCommand(command.setAddSink(request.getAddSink()));
+      case REWIND_SINK -> runCommand(command.setRewindSink(limitFlags(request.getRewindSink())));
+      case REMOVE_SINK -> runCommand(command.setRemoveSink(request.getRemoveSink()));
+      case DROP_JOB -> runCommand(command.setDropJob(request.getDropJob()));
+      case CHANGE_JOB -> runCommand(command.setChangeJob(request.getChangeJob()));
+      case DRAIN_NODE -> drainNode(command.setDrainNode(request.getDrainNode()));
+      default -> removeNode(command.setRemoveNode(request.getRemoveNode()));
+    };
+  }
+
+  /** An unknown job or sink is left to the state machine, whose refusal is final. */
+  private RewindSinkRequest.Builder limitFlags(RewindSinkRequest request) {
+    RewindSinkRequest.Builder limited = request.toBuilder().clearUnflaggedShardIndexes();
+    for (LogState log : term.getState().getLogs()) {
+      for (SinkState sink : log.getSinks()) {
+        if (log.getSpec().getName().equals(request.getJobName())
+            && sink.getSpec().getName().equals(request.getSinkName())) {
+          limited.addAllUnflaggedShardIndexes(
+              cluster.getJob(log).getSinkEntry(sink).readers().listUnjudgedShards());
+        }
+      }
+    }
+    return limited;
   }
 
   private void runTick() {
@@ -302,19 +337,20 @@ public final class Leader {
         .thenApply(bytes -> AcquireReadBudgetResponse.newBuilder().setGrantedBytes(bytes).build());
   }
 
-  private CompletableFuture<Response.Builder> drainNode(DrainNodeRequest request) {
-    nodeStatuses.getStorageOrWorkerNode(request.getNodeId());
-    return runCommand(Command.newBuilder().setDrainNode(request));
+  private CompletableFuture<Response.Builder> drainNode(Command.Builder command) {
+    nodeStatuses.getStorageOrWorkerNode(command.getDrainNode().getNodeId());
+    return runCommand(command);
   }
 
-  private CompletableFuture<Response.Builder> removeNode(RemoveNodeRequest request) {
-    String nodeId = nodeStatuses.getStorageOrWorkerNode(request.getNodeId()).getId();
+  private CompletableFuture<Response.Builder> removeNode(Command.Builder command) {
+    String nodeId =
+        nodeStatuses.getStorageOrWorkerNode(command.getRemoveNode().getNodeId()).getId();
     require(
         !cluster.getWorkers().isUp(nodeId) && !cluster.getBlobs().getNodes().isUp(nodeId),
         ErrorCode.FAILED_PRECONDITION,
         "%s is up and would join again; drain it and stop it first",
         nodeId);
-    return runCommand(Command.newBuilder().setRemoveNode(request))
+    return runCommand(command)
         .thenApply(
             response -> {
               cluster.getWorkers().removeWorker(nodeId);

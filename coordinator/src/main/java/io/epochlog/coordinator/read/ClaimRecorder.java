@@ -14,7 +14,9 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.ClaimReport;
 import io.epochlog.rpc.proto.ClaimVerdict;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Gives the claims of one sink their verdicts, after it has replicated what they change. */
 final class ClaimRecorder {
@@ -35,7 +37,25 @@ final class ClaimRecorder {
       Generation generation, VnodeRange vnodes, ClaimReport claim) {
     // A deposed leader has old truncation points, and would accept progress that has gone back.
     return term.readLinearizably(() -> createReview(generation, vnodes, claim))
-        .thenCompose(review -> recordClaim(generation, vnodes, claim, review));
+        .thenCompose(review -> recordClaim(generation, vnodes, claim, review))
+        .thenApply(verdict -> recordGap(vnodes, claim, verdict));
+  }
+
+  private ClaimVerdict recordGap(VnodeRange vnodes, ClaimReport claim, ClaimVerdict verdict) {
+    if (verdict.hasSkipTo()) {
+      List<Long> ends = verdict.getSkipTo().getNextSequencesList();
+      long rowCount =
+          claim.hasTableRowCount()
+              ? sink.computeTableProgress(0, verdict.getSkipTo()).getRowCount()
+                  - claim.getTableRowCount()
+              : IntStream.range(0, ends.size())
+                  .mapToLong(index -> Math.max(0, ends.get(index) - claim.getNextSequences(index)))
+                  .sum();
+      term.recordEvent(
+          "sink %s of job %s skips an accepted gap of %d rows in vnodes %s"
+              .formatted(sink.getSpec().getName(), log.getSpec().getName(), rowCount, vnodes));
+    }
+    return verdict;
   }
 
   private ClaimReview createReview(Generation generation, VnodeRange vnodes, ClaimReport claim) {

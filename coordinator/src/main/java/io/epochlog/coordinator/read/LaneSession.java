@@ -20,6 +20,7 @@ import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.Actor;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.FormerSinkMessage;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.LaneProgress;
 import io.epochlog.rpc.proto.LaneState;
@@ -62,6 +63,8 @@ final class LaneSession {
   private long lastReportActiveNanos;
   private @Nullable Truncate waitingTruncation;
   private boolean truncationInFlight;
+  private boolean connectionFailed;
+  private boolean pauseConfirmed;
   private int stalePollCount;
   private OptionalLong lastSentAtNanos = OptionalLong.empty();
 
@@ -99,7 +102,7 @@ final class LaneSession {
   }
 
   /** Returns the lane's assignment, from the current truncation points. */
-  ReaderAssignment createAssignment(JobSpec job) {
+  ReaderAssignment createAssignment(JobSpec job, List<FormerSinkMessage> formerSinks) {
     return ReaderAssignment.newBuilder()
         .setStartPhase(startPhase)
         .setJob(job)
@@ -110,6 +113,7 @@ final class LaneSession {
         .addAllStartingSequences(sink.getStartingSequences(getRange()))
         .setClaimedVnodes(sink.getClaims().encodeClaimedVnodes(getRange()))
         .setStore(sink.getClaims().getStore(getRange()))
+        .addAllFormerSinks(formerSinks)
         .build();
   }
 
@@ -135,6 +139,20 @@ final class LaneSession {
 
   String getError() {
     return truncationError.isEmpty() ? error : truncationError;
+  }
+
+  boolean hasConnectionFailed() {
+    return connectionFailed && state == LaneState.LANE_RETRYING;
+  }
+
+  /** Returns whether the lane has closed the target, and has not been told to open it since. */
+  boolean isPauseConfirmed() {
+    return pauseConfirmed;
+  }
+
+  /** Records the answer to the lane's last report. */
+  void recordDirective(boolean isPaused) {
+    pauseConfirmed = isPaused && state == LaneState.LANE_PAUSED;
   }
 
   void recordPoll(boolean stale) {
@@ -178,6 +196,7 @@ final class LaneSession {
         getRange());
     lastSentAtNanos = OptionalLong.of(report.getSentAtNanos());
     state = report.getState();
+    connectionFailed = report.getConnectionFailed();
     error = report.getError().isEmpty() ? "" : lane.worker().getNodeId() + ": " + report.getError();
     if (state == LaneState.LANE_RUNNING || report.getConnectionFailed()) {
       ConnectorUse use =

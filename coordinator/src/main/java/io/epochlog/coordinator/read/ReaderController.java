@@ -30,6 +30,7 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.CommitTask;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.FormerSinkMessage;
 import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.LaneState;
 import io.epochlog.rpc.proto.PhaseId;
@@ -51,6 +52,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +80,7 @@ public final class ReaderController {
   private NavigableMap<Integer, LaneSession> lanesByFirstVnode = new TreeMap<>();
   private List<LaneSession> lanes = List.of();
   private ListMultimap<WorkerIdentity, LaneSession> lanesByWorker = ArrayListMultimap.create();
+  private List<FormerSinkMessage> formerSinks = List.of();
   private long generation;
 
   /** Present while a coordinated sink has lanes. */
@@ -177,7 +180,7 @@ public final class ReaderController {
     followGeneration();
     return needsReaders
         ? lanesByWorker.get(worker).stream()
-            .map(lane -> lane.createAssignment(log.getSpec()))
+            .map(lane -> lane.createAssignment(log.getSpec(), formerSinks))
             .toList()
         : List.of();
   }
@@ -254,12 +257,49 @@ public final class ReaderController {
         .toList();
   }
 
+  /**
+   * Returns the shards whose state an administrator cannot have judged, so that the flags of a
+   * rewind must not apply to them. If any shard has stopped the sink, the flags answer that stop.
+   * Otherwise they are for the shards that follow the rewind at once, or for the only one.
+   */
+  public List<Integer> listUnjudgedShards() {
+    followGeneration();
+    int shardCount = sink.getSpec().getShardCount();
+    IntPredicate isJudged =
+        sink.getClaims().hasContradiction(log.getAllVnodes())
+            ? index ->
+                sink.getClaims().hasContradiction(log.getAllVnodes().getPart(index, shardCount))
+            : _ -> shardCount == 1 || !sink.isPaused();
+    return IntStream.range(0, shardCount)
+        .filter(index -> !isJudged.test(index) || isUnreachable(index))
+        .boxed()
+        .toList();
+  }
+
+  private boolean isUnreachable(int shardIndex) {
+    List<LaneSession> shardLanes =
+        lanes.stream().filter(lane -> lane.getLane().shardIndex() == shardIndex).toList();
+    return log.needsReaders(sink)
+        && !shardLanes.isEmpty()
+        && shardLanes.stream().allMatch(LaneSession::hasConnectionFailed);
+  }
+
   /** Adds the state of the lanes to {@code status}. */
   public void describeLanes(SinkStatus.Builder status) {
-    if (log.isDelivered(sink)) {
-      status.setState("finished");
-      return;
+    followGeneration();
+    if (log.needsReaders(sink)) {
+      describeRunningLanes(status);
     }
+    if (log.isDelivered(sink)) {
+      // The error remains, because retained rows are not released while it lasts.
+      status.setState("finished").clearLaneCount();
+      if (!status.getPausePending()) {
+        status.clearWaitingFor();
+      }
+    }
+  }
+
+  private void describeRunningLanes(SinkStatus.Builder status) {
     status.setLaneCount(lanes.size()).setState(lanes.isEmpty() ? "starting" : "running");
     lanes.stream().flatMap(LaneSession::describeMissingActors).forEach(status::addWaitingFor);
     STATES_BY_SEVERITY.stream()
@@ -274,7 +314,17 @@ public final class ReaderController {
       commits.describeCommit(status);
     }
     if (sink.isPaused()) {
-      status.setState("paused");
+      List<String> openLanes =
+          lanes.stream()
+              .filter(lane -> !lane.isPauseConfirmed())
+              .map(lane -> lane.getLane().worker().getNodeId() + " to close the target")
+              .distinct()
+              .toList();
+      // Without lanes, those of the previous generation may still be running.
+      status
+          .setState("paused")
+          .setPausePending(lanes.isEmpty() || !openLanes.isEmpty())
+          .addAllWaitingFor(openLanes);
     }
   }
 
@@ -305,11 +355,13 @@ public final class ReaderController {
   }
 
   private ReportLaneResponse.Builder createLaneResponse(LaneSession lane) {
+    boolean isPaused = sink.isPaused() || isBetweenConfirmations(lane);
+    lane.recordDirective(isPaused);
     return ReportLaneResponse.newBuilder()
         .setClaimRecorded(sink.getClaims().isAccepted(lane.getRange()))
         .setRetentionTimeMs(sink.getRetention().getTimeMillis())
         .setTruncatedEpochSum(sink.sumTruncatedEpochs(lane.getRange()))
-        .setPaused(sink.isPaused() || isBetweenConfirmations(lane))
+        .setPaused(isPaused)
         .setMaxHistoricalReadBytes(ReadBudgetScheduler.getMaxReadBytes(log))
         .setRowsPerSecond(computeRateLimit(lane.getRange()));
   }
@@ -425,6 +477,7 @@ public final class ReaderController {
                   tracker));
     }
     lanes = List.copyOf(lanesByFirstVnode.values());
+    formerSinks = term.getState().listFormerSinks(sink);
     lanesByWorker = Multimaps.index(lanes, lane -> lane.getLane().worker());
     if (isMove && commits != null) {
       commits.adoptPlan(phase.build(), ended.values());

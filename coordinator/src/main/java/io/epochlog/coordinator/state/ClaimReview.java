@@ -80,6 +80,10 @@ public final class ClaimReview {
       if (claim.getRowsWithoutProgress()) {
         // The vnodes stay claimed, so their progress stays missing until --trust-target.
         claims.setStore(vnodes, copyFoundTimeline());
+      } else if (!mayPrecedeTables && hasOnlyInheritedProgress()) {
+        // The standby may precede this sink's own progress table.
+        claims.recordFailover(
+            vnodes, copyFoundTimeline().toBuilder().setProgressId(found.getProgressId()).build());
       } else {
         claims.recordFailover(vnodes, mayPrecedeTables ? found : copyFoundTimeline());
       }
@@ -105,6 +109,13 @@ public final class ClaimReview {
         .setTimeline(found.getTimeline())
         .setTimelineId(found.getTimelineId())
         .build();
+  }
+
+  private boolean hasOnlyInheritedProgress() {
+    return claim.getNextSequencesCount() > 0
+        && IntStream.range(vnodes.start(), vnodes.end())
+            .allMatch(
+                vnode -> sink.isInherited(vnode, claim.getNextSequences(vnode - vnodes.start())));
   }
 
   private ClaimVerdict computeVerdict() {

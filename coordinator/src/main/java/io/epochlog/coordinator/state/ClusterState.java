@@ -10,6 +10,7 @@ import io.epochlog.coordinator.proto.SnapshotHeader;
 import io.epochlog.coordinator.proto.WorkerRecord;
 import io.epochlog.rpc.proto.DrainNodeRequest;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.FormerSinkMessage;
 import io.epochlog.rpc.proto.GetJobCatalogRequest;
 import io.epochlog.rpc.proto.GetJobCatalogResponse;
 import java.util.Collection;
@@ -21,6 +22,7 @@ import java.util.Queue;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All replicated metadata. Only {@link MetadataStateMachine} changes it. */
@@ -36,12 +38,14 @@ public final class ClusterState {
   private final NavigableMap<String, NodeHealthRecord> nodeHealth = new TreeMap<>();
   private final BlobTable blobs;
   private final JobCatalog catalog;
+  private final CommandLedger ledger;
   private String metadataId;
 
   ClusterState(SnapshotHeader stored) {
     metadataId = stored.getMetadataId();
     blobs = new BlobTable(stored);
     catalog = new JobCatalog(stored);
+    ledger = new CommandLedger(stored);
     stored.getBlobNodesList().forEach(this::putBlobNode);
     stored.getWorkersList().forEach(this::putWorker);
     stored.getNodeHealthList().forEach(this::putNodeHealth);
@@ -61,6 +65,7 @@ public final class ClusterState {
             .setLogCount(logsById.size());
     blobs.writeTo(header);
     catalog.writeTo(header);
+    ledger.writeTo(header);
     return header;
   }
 
@@ -77,9 +82,27 @@ public final class ClusterState {
     return catalog;
   }
 
+  public CommandLedger getLedger() {
+    return ledger;
+  }
+
   /** Describes the sources and targets of the present and the dropped jobs. */
   public GetJobCatalogResponse describeJobs(GetJobCatalogRequest request) {
-    return catalog.describeJobs(getLogs(), request);
+    return catalog
+        .describeJobs(getLogs(), request)
+        .setCommandCount(ledger.getCommandCount())
+        .build();
+  }
+
+  /** Returns the sinks that {@code sink} has replaced, newest first, and then removed ones. */
+  public List<FormerSinkMessage> listFormerSinks(SinkState sink) {
+    List<FormerSinkMessage> replaced = sink.getReplacedSinks();
+    List<String> replacedIds = replaced.stream().map(FormerSinkMessage::getSinkId).toList();
+    return Stream.concat(
+            replaced.stream(),
+            catalog.listRemovedSinks(getLogs(), sink.getSpec()).stream()
+                .filter(removed -> !replacedIds.contains(removed.getSinkId())))
+        .toList();
   }
 
   /** Returns a view of the logs, in id order. */

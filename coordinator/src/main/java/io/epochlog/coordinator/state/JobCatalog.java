@@ -1,15 +1,18 @@
 package io.epochlog.coordinator.state;
 
 import io.epochlog.coordinator.proto.SnapshotHeader;
+import io.epochlog.rpc.proto.FormerSinkMessage;
 import io.epochlog.rpc.proto.GetJobCatalogRequest;
 import io.epochlog.rpc.proto.GetJobCatalogResponse;
 import io.epochlog.rpc.proto.JobRecord;
+import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.TargetRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -22,6 +25,9 @@ import java.util.stream.Stream;
 final class JobCatalog {
   private static final int MAX_DROPPED_JOB_BYTES = 16 << 20;
   private static final int MAX_FORMER_TARGETS_PER_JOB = 1000;
+
+  /** Each successor has fenced those before it. */
+  private static final int MAX_FENCED_SINK_COUNT = 16;
 
   private final Map<String, List<TargetRecord>> formerTargetsByLogId = new TreeMap<>();
   private final Deque<JobRecord> droppedJobs = new ArrayDeque<>();
@@ -86,7 +92,12 @@ final class JobCatalog {
   /**
    * Describes the present jobs, which are {@code logs}, and then the dropped ones, newest first.
    */
-  GetJobCatalogResponse describeJobs(Collection<LogState> logs, GetJobCatalogRequest request) {
+  GetJobCatalogResponse.Builder describeJobs(
+      Collection<LogState> logs, GetJobCatalogRequest request) {
+    if (request.getNamesOnly()) {
+      return GetJobCatalogResponse.newBuilder()
+          .addAllJobs(logs.stream().map(JobCatalog::describeNames).toList());
+    }
     String logId = request.getLogId();
     Stream<JobRecord> jobs =
         Stream.concat(
@@ -96,8 +107,63 @@ final class JobCatalog {
         .addAllJobs(
             logId.isEmpty()
                 ? jobs.map(JobCatalog::removeDetail).toList()
-                : jobs.filter(job -> job.getLogId().equals(logId)).toList())
-        .build();
+                : jobs.filter(job -> job.getLogId().equals(logId)).toList());
+  }
+
+  /**
+   * Returns the latest removed sinks whose readers may still write a table with the name of that of
+   * {@code sink}. The connector decides whether it is the same table.
+   */
+  List<FormerSinkMessage> listRemovedSinks(Collection<LogState> logs, SinkSpec sink) {
+    Stream<TargetRecord> removed =
+        logs.stream()
+            .flatMap(
+                log ->
+                    formerTargetsByLogId
+                        .getOrDefault(log.getId().toString(), List.of())
+                        .reversed()
+                        .stream()
+                        .filter(target -> log.findSink(target.getSinkId()) == null));
+    Stream<TargetRecord> dropped =
+        droppedJobs.reversed().stream().flatMap(job -> job.getTargetsList().reversed().stream());
+    List<String> table = findTableName(sink);
+    return Stream.of(removed, dropped)
+        .flatMap(
+            targets ->
+                targets
+                    .filter(target -> findTableName(target.getSpec()).equals(table))
+                    .limit(MAX_FENCED_SINK_COUNT))
+        .map(
+            target ->
+                FormerSinkMessage.newBuilder()
+                    .setSinkId(target.getSinkId())
+                    .setConnector(target.getSpec().getConnector())
+                    .build())
+        .toList();
+  }
+
+  /** Returns the sink's type, and its option {@code table} without schema, quotes or case. */
+  private static List<String> findTableName(SinkSpec sink) {
+    Stream<String> names =
+        sink.getConnector().getOptionsList().stream()
+            .filter(option -> option.getKey().equals("table"))
+            .flatMap(option -> option.getValuesList().stream())
+            .map(name -> name.substring(name.lastIndexOf('.') + 1).replace("\"", "").strip());
+    return Stream.concat(Stream.of(sink.getConnector().getType()), names)
+        .map(text -> text.toLowerCase(Locale.ROOT))
+        .toList();
+  }
+
+  private static JobRecord describeNames(LogState log) {
+    JobRecord.Builder job = JobRecord.newBuilder().setLogId(log.getId().toString());
+    job.getSpecBuilder().setName(log.getSpec().getName());
+    for (SinkState sink : log.getSinks()) {
+      job.addTargetsBuilder()
+          .setSinkId(sink.getId().toString())
+          .getSpecBuilder()
+          .setName(sink.getSpec().getName());
+    }
+    return job.build();
   }
 
   private JobRecord describeJob(LogState log, String detailedLogId) {

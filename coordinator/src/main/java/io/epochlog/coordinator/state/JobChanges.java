@@ -23,9 +23,9 @@ final class JobChanges {
   private final ClusterState state;
   private final JobCommands jobs;
 
-  JobChanges(ClusterState state) {
+  JobChanges(ClusterState state, JobCommands jobs) {
     this.state = state;
-    jobs = new JobCommands(state);
+    this.jobs = jobs;
   }
 
   void applyChange(ChangeJobRequest request) {
@@ -147,20 +147,18 @@ final class JobChanges {
     TruncationPoints start = StartingPoints.findPoints(log, addition);
     StartingPoints.checkNoReplay(log, start, writtenEpoch);
     OrderBarriers.checkStart(log, start, addition.getSink().getSpec());
-    SinkState replaced = null;
     if (addition.getStart() == SinkStart.START_REPLACING_SINK) {
-      replaced = JobCommands.getSink(log, addition.getOtherSinkName());
-      JobCommands.checkVerified(log, replaced);
+      SinkState replaced = JobCommands.getSink(log, addition.getOtherSinkName());
+      SinkRemoval.checkVerified(log, replaced);
       require(
           log.getBacklogRows(replaced) == 0,
           ErrorCode.FAILED_PRECONDITION,
           "sink %s has %d undelivered rows, and is replaced only once it has none",
           addition.getOtherSinkName(),
           log.getBacklogRows(replaced));
-    }
-    JobCommands.addSink(log, addition.getSink(), start, replaced);
-    if (replaced != null) {
-      state.removeSink(log, replaced);
+      jobs.replaceSink(log, replaced, addition, start);
+    } else {
+      JobCommands.addSink(log, addition.getSink(), JobCommands.createRecord(start), null);
     }
   }
 

@@ -15,6 +15,7 @@ import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.RemoveSinkRequest;
 import io.epochlog.rpc.proto.RewindSinkRequest;
+import io.epochlog.rpc.proto.SinkAddition;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.proto.TruncationPoints;
@@ -38,8 +39,12 @@ final class JobCommands {
 
   private final ClusterState state;
 
-  JobCommands(ClusterState state) {
+  /** False for the entry of an earlier release, which must have the result that it had there. */
+  private final boolean hasIdentity;
+
+  JobCommands(ClusterState state, boolean hasIdentity) {
     this.state = state;
+    this.hasIdentity = hasIdentity;
   }
 
   void submitJob(SubmitJobRequest request) {
@@ -133,7 +138,8 @@ final class JobCommands {
         log.getBacklogRows() + log.getAttempts().getStagedRows(),
         "job " + request.getJobName());
     if (!request.getDiscardUndelivered()) {
-      log.getSinks().forEach(sink -> checkVerified(log, sink));
+      log.getSinks().forEach(sink -> SinkRemoval.checkVerified(log, sink));
+      log.getSinks().forEach(sink -> checkRetained(log, sink, log.getCommittedEpoch().value()));
     }
     state.removeLog(log);
   }
@@ -147,12 +153,54 @@ final class JobCommands {
   }
 
   private static void addSink(LogState log, NewSink sink) {
-    addSink(log, sink, StartingPoints.findBacklogPoints(log), null);
+    addSink(log, sink, createRecord(StartingPoints.findBacklogPoints(log)), null);
+  }
+
+  /** Returns the state of a sink that starts at {@code start}. */
+  static SinkRecord.Builder createRecord(TruncationPoints start) {
+    return SinkRecord.newBuilder()
+        .setTruncation(start)
+        .addAllStartingSequences(start.getNextSequencesList());
+  }
+
+  /**
+   * Removes {@code replaced}, which has no backlog, and adds a sink that starts at {@code start}.
+   */
+  void replaceSink(
+      LogState log, SinkState replaced, SinkAddition addition, TruncationPoints start) {
+    SinkRecord.Builder record = createRecord(start);
+    boolean inherits =
+        addition.getInheritsProgress()
+            && canInherit(replaced.getSpec(), addition.getSink().getSpec());
+    if (inherits) {
+      SinkRemoval.checkTargetReached(log, replaced);
+      record = replaced.createSuccessorRecord();
+    } else {
+      checkRetained(log, replaced, log.getCommittedEpoch().value());
+    }
+    if (hasIdentity) {
+      record.addAllReplacedSinks(replaced.listAsReplaced(inherits));
+    }
+    addSink(log, addition.getSink(), record, replaced);
+    state.removeSink(log, replaced);
+  }
+
+  /** After a failover the successor delivers rows that were saved for its predecessor. */
+  private static boolean canInherit(SinkSpec replaced, SinkSpec next) {
+    return hasSameLayout(replaced, next)
+        && (replaced.getInputRequirementsCount() == 0
+            || replaced.getInputRequirementsList().equals(next.getInputRequirementsList()));
+  }
+
+  private static boolean hasSameLayout(SinkSpec current, SinkSpec next) {
+    return next.getConnector().getType().equalsIgnoreCase(current.getConnector().getType())
+        && next.getShardCount() == current.getShardCount()
+        && next.getCoordinated() == current.getCoordinated();
   }
 
   /** Adds a sink, which may take the name of {@code replaced}. The caller removes that one. */
   static void addSink(
-      LogState log, NewSink sink, TruncationPoints start, @Nullable SinkState replaced) {
+      LogState log, NewSink sink, SinkRecord.Builder record, @Nullable SinkState replaced) {
     SinkSpec spec = sink.getSpec();
     checkUuid("sink_id", sink.getSinkId());
     require(
@@ -170,12 +218,10 @@ final class JobCommands {
     checkSinkLimits(spec);
     log.addSink(
         new SinkState(
-            SinkRecord.newBuilder()
+            record
                 .setSinkId(sink.getSinkId())
                 .setSpec(spec)
                 .setParallelism(log.getSpec().getParallelism())
-                .setTruncation(start)
-                .addAllStartingSequences(start.getNextSequencesList())
                 .build()));
   }
 
@@ -189,6 +235,9 @@ final class JobCommands {
       checkReplacement(sink.getSpec(), update.getSpec());
       if (!update.getSpec().getConnector().equals(sink.getSpec().getConnector())) {
         state.getCatalog().recordFormerTarget(state.getJob(update.getJobName()), sink);
+        if (hasIdentity) {
+          sink.getClaims().requireNewClaims();
+        }
       }
     }
     sink.applyUpdate(update);
@@ -198,10 +247,7 @@ final class JobCommands {
   static void checkReplacement(SinkSpec current, SinkSpec next) {
     checkSinkLimits(next);
     require(
-        next.getName().equals(current.getName())
-            && next.getConnector().getType().equalsIgnoreCase(current.getConnector().getType())
-            && next.getShardCount() == current.getShardCount()
-            && next.getCoordinated() == current.getCoordinated(),
+        next.getName().equals(current.getName()) && hasSameLayout(current, next),
         ErrorCode.FAILED_PRECONDITION,
         "sink %s has type %s and %d shards, and cannot become sink %s with type %s and %d shards; add a new sink instead, with sink add --replace",
         current.getName(),
@@ -231,7 +277,8 @@ final class JobCommands {
   }
 
   void rewindSink(RewindSinkRequest request) {
-    getSink(state.getJob(request.getJobName()), request.getSinkName()).requestRewind(request);
+    getSink(state.getJob(request.getJobName()), request.getSinkName())
+        .requestRewind(request, hasIdentity);
   }
 
   void removeSink(RemoveSinkRequest request) {
@@ -243,10 +290,17 @@ final class JobCommands {
         "%s is the only sink of job %s; add another sink first",
         request.getSinkName(),
         request.getJobName());
-    checkDiscard(
-        request.getDiscardUndelivered(), log.getBacklogRows(sink), "sink " + request.getSinkName());
+    long epoch =
+        request.hasThroughEpoch() ? request.getThroughEpoch() : log.getCommittedEpoch().value();
+    if (!request.hasThroughEpoch() || sink.getTruncatedEpoch(log.getAllVnodes()).value() < epoch) {
+      checkDiscard(
+          request.getDiscardUndelivered(),
+          log.getBacklogRows(sink),
+          "sink " + request.getSinkName());
+    }
     if (!request.getDiscardUndelivered()) {
-      checkVerified(log, sink);
+      SinkRemoval.checkVerified(log, sink);
+      checkRetained(log, sink, epoch);
     }
     state.removeSink(log, sink);
   }
@@ -269,13 +323,10 @@ final class JobCommands {
                     log.getSinks().stream().map(sink -> sink.getSpec().getName()).toList()));
   }
 
-  /** A restored target lacks rows that are not in the backlog until the sink has rewound. */
-  static void checkVerified(LogState log, SinkState sink) {
-    require(
-        sink.getClaims().isVerified(log.getAllVnodes()),
-        ErrorCode.FAILED_PRECONDITION,
-        "sink %s may have undelivered rows, because it has not resumed since its target lost commits or was rewound",
-        sink.getSpec().getName());
+  private void checkRetained(LogState log, SinkState sink, long epoch) {
+    if (hasIdentity) {
+      SinkRemoval.checkRetained(log, sink, epoch);
+    }
   }
 
   private static void checkDiscard(boolean allowed, long rowCount, String subject) {

@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies replicated commands to the {@link ClusterState}. A command is applied whole or refused
- * with no change, and the result depends on nothing but the state and the command.
+ * with no change outside the {@link CommandLedger}, and the result depends on nothing but the state
+ * and the command.
  */
 public final class MetadataStateMachine {
   /** The version of {@link CommandBatch} that this release writes. It reads earlier ones too. */
@@ -102,7 +103,11 @@ public final class MetadataStateMachine {
     preparedEntry = null;
     CommandResult.Builder result = CommandResult.newBuilder();
     try {
-      dispatchCommand(command, result);
+      if (command.hasIdentity()) {
+        state.getLedger().applyOnce(command, () -> dispatchCommand(command, result));
+      } else {
+        dispatchCommand(command, result);
+      }
     } catch (RpcException refusal) {
       result.setError(refusal.getError());
     }
@@ -121,7 +126,7 @@ public final class MetadataStateMachine {
   }
 
   private void dispatchCommand(Command command, CommandResult.Builder result) {
-    JobCommands jobs = new JobCommands(state);
+    JobCommands jobs = new JobCommands(state, command.hasIdentity());
     switch (command.getBodyCase()) {
       case INITIALIZE_METADATA_ID -> state.initializeMetadataId(command.getInitializeMetadataId());
       case SUBMIT_JOB -> jobs.submitJob(command.getSubmitJob());
@@ -131,7 +136,7 @@ public final class MetadataStateMachine {
       case REWIND_SINK -> jobs.rewindSink(command.getRewindSink());
       case REMOVE_SINK -> jobs.removeSink(command.getRemoveSink());
       case DROP_JOB -> jobs.dropJob(command.getDropJob());
-      case CHANGE_JOB -> new JobChanges(state).applyChange(command.getChangeJob());
+      case CHANGE_JOB -> new JobChanges(state, jobs).applyChange(command.getChangeJob());
       case DRAIN_NODE -> state.setDraining(command.getDrainNode());
       case REMOVE_NODE -> state.removeNode(command.getRemoveNode().getNodeId());
       case REGISTER_BLOB_NODE -> state.putBlobNode(command.getRegisterBlobNode());

@@ -114,6 +114,29 @@ public final class Retention {
     return Math.max(getReleasedBytes(), releasableEndBytes.getAsLong());
   }
 
+  /**
+   * Returns whether each row of {@code log} through {@code epoch} is released, or the sink was seen
+   * to hold it for the guaranteed duration.
+   */
+  boolean isHeldThrough(long epoch, LogState log) {
+    long guaranteedMillis = getGuaranteedDuration(log.getSpec()).toMillis();
+    PositionTest covers =
+        (positions, vnode) ->
+            positions.getEpoch(vnode) >= epoch
+                || positions.getSequence(vnode) == log.getSaved().getSequence(vnode);
+    int[] pending = streamVnodes().filter(vnode -> !covers.isHeld(released, vnode)).toArray();
+    for (RetentionMark mark : marks) {
+      VnodePositions marked = decodeMark(mark);
+      long dueMillis = mark.getTimeMs() + guaranteedMillis;
+      pending =
+          Arrays.stream(pending)
+              .filter(
+                  vnode -> confirmedTimesMillis[vnode] < dueMillis || !covers.isHeld(marked, vnode))
+              .toArray();
+    }
+    return pending.length == 0;
+  }
+
   VnodePositions getReleased() {
     return released;
   }

@@ -23,6 +23,12 @@ public final class SinkClaims {
   /** The next claim may be behind, because of {@link #lastRewind}. */
   private final BitSet rewinding;
 
+  /** The sink's options have changed, and no claim with the new ones has been accepted. */
+  private final BitSet unchecked;
+
+  /** These vnodes count as unclaimed only until {@link #lastRewind} is replaced. */
+  private final BitSet trusted;
+
   private final VnodeRange allVnodes;
   private final List<StoreIdentityMessage> stores;
   private RewindSinkRequest lastRewind;
@@ -32,6 +38,8 @@ public final class SinkClaims {
     unverified = BitSet.valueOf(stored.getUnverifiedVnodes().toByteArray());
     failedOver = BitSet.valueOf(stored.getFailedOverVnodes().toByteArray());
     rewinding = BitSet.valueOf(stored.getRewindingVnodes().toByteArray());
+    unchecked = BitSet.valueOf(stored.getUncheckedVnodes().toByteArray());
+    trusted = BitSet.valueOf(stored.getTrustedVnodes().toByteArray());
     allVnodes = new VnodeRange(0, stored.getTruncation().getEpochsCount());
     stores = new ArrayList<>(stored.getStoresList());
     while (stores.size() < stored.getSpec().getShardCount()) {
@@ -46,8 +54,22 @@ public final class SinkClaims {
         .setUnverifiedVnodes(ByteString.copyFrom(unverified.toByteArray()))
         .setFailedOverVnodes(ByteString.copyFrom(failedOver.toByteArray()))
         .setRewindingVnodes(ByteString.copyFrom(rewinding.toByteArray()))
+        .setUncheckedVnodes(ByteString.copyFrom(unchecked.toByteArray()))
+        .setTrustedVnodes(ByteString.copyFrom(trusted.toByteArray()))
         .addAllStores(stores)
         .setLastRewind(lastRewind);
+  }
+
+  /** The successor has the same servers, and identifies the tables in its own way. */
+  void writeToSuccessor(SinkRecord.Builder record) {
+    BitSet all = new BitSet();
+    all.set(0, allVnodes.end());
+    record
+        .setClaimedVnodes(encodeClaimedVnodes(allVnodes))
+        .setUncheckedVnodes(ByteString.copyFrom(all.toByteArray()));
+    stores.forEach(
+        store ->
+            record.addStores(store.toBuilder().clearTableName().clearTableId().clearProgressId()));
   }
 
   /** Returns whether the last claim of every vnode of {@code range} was accepted. */
@@ -59,9 +81,24 @@ public final class SinkClaims {
     return claimed.nextClearBit(range.start()) >= range.end();
   }
 
-  /** Returns whether nothing suggests that the store lacks committed rows of {@code range}. */
+  /** Returns whether the present store is known to hold the committed rows of {@code range}. */
   public boolean isVerified(VnodeRange range) {
-    return !hasAny(unverified, range) && !hasAny(failedOver, range) && !hasAny(rewinding, range);
+    return !mayLackRows(range) && !hasAny(unchecked, range);
+  }
+
+  /** Returns whether anything suggests that the store lacks committed rows of {@code range}. */
+  boolean mayLackRows(VnodeRange range) {
+    return hasContradiction(range) || hasAny(failedOver, range) || hasAny(rewinding, range);
+  }
+
+  /** Returns whether a claim of some vnode of {@code range} has stopped its lane. */
+  public boolean hasContradiction(VnodeRange range) {
+    return hasAny(unverified, range);
+  }
+
+  /** Follows a change of the sink's options, which may name another store. */
+  void requireNewClaims() {
+    unchecked.set(0, allVnodes.end());
   }
 
   /** Returns the number of rewinds that an administrator has requested. */
@@ -86,9 +123,11 @@ public final class SinkClaims {
     return rewinding.get(vnode);
   }
 
-  /** Returns the request that a vnode of {@code range} has still to follow, or an empty one. */
+  /** Returns the request whose flags apply to a vnode of {@code range}, or an empty one. */
   RewindSinkRequest getPendingRewind(VnodeRange range) {
-    return hasAny(rewinding, range) ? lastRewind : RewindSinkRequest.getDefaultInstance();
+    return hasAny(rewinding, range) && isFlagged(findShardIndex(range))
+        ? lastRewind
+        : RewindSinkRequest.getDefaultInstance();
   }
 
   /** Returns the recorded store of the shard that holds {@code range}. */
@@ -100,12 +139,30 @@ public final class SinkClaims {
     return allVnodes.getPart(findShardIndex(range), stores.size());
   }
 
-  void requestRewind(RewindSinkRequest request) {
+  /**
+   * Lets the next claim of each vnode be behind.
+   *
+   * @param replacesTrust whether the next request withdraws {@code trust_target} from the vnodes
+   *     that have not followed this one
+   */
+  void requestRewind(RewindSinkRequest request, boolean replacesTrust) {
     lastRewind = request;
     rewinding.set(0, allVnodes.end());
-    if (request.getTrustTarget()) {
-      claimed.clear();
+    claimed.or(trusted);
+    trusted.clear();
+    for (int index = 0; index < stores.size(); index++) {
+      VnodeRange shard = allVnodes.getPart(index, stores.size());
+      trusted.set(shard.start(), shard.end(), request.getTrustTarget() && isFlagged(index));
     }
+    trusted.and(claimed);
+    claimed.andNot(trusted);
+    if (!replacesTrust) {
+      trusted.clear();
+    }
+  }
+
+  private boolean isFlagged(int shardIndex) {
+    return !lastRewind.getUnflaggedShardIndexesList().contains(shardIndex);
   }
 
   /**
@@ -139,7 +196,7 @@ public final class SinkClaims {
   }
 
   void recordVerification(VnodeRange range) {
-    for (BitSet pending : List.of(unverified, failedOver, rewinding)) {
+    for (BitSet pending : List.of(unverified, failedOver, rewinding, unchecked, trusted)) {
       pending.clear(range.start(), range.end());
     }
   }

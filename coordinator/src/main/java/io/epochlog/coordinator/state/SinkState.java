@@ -12,6 +12,7 @@ import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.FormerSinkMessage;
 import io.epochlog.rpc.proto.RewindSinkRequest;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.TableProgressMessage;
@@ -20,6 +21,7 @@ import io.epochlog.rpc.proto.UpdateSinkRequest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A sink's settings, reader generation, truncation points, retention and claims. */
 public final class SinkState {
@@ -30,6 +32,8 @@ public final class SinkState {
   private final SinkClaims claims;
   private final long[] startingSequences;
   private final long startingRowCount;
+  private final List<FormerSinkMessage> replacedSinks;
+  private final long[] inheritedSequences;
 
   private SinkSpec spec;
   private int parallelism;
@@ -44,6 +48,8 @@ public final class SinkState {
     claims = new SinkClaims(stored);
     startingSequences = Longs.toArray(stored.getStartingSequencesList());
     startingRowCount = Arrays.stream(startingSequences).sum();
+    replacedSinks = stored.getReplacedSinksList();
+    inheritedSequences = Longs.toArray(stored.getInheritedSequencesList());
 
     spec = stored.getSpec();
     parallelism = stored.getParallelism();
@@ -64,7 +70,46 @@ public final class SinkState {
         .setTruncation(getTruncationPoints(allVnodes))
         .addAllStartingSequences(getStartingSequences(allVnodes))
         .setRetention(retention.toRecord())
+        .addAllReplacedSinks(replacedSinks)
+        .addAllInheritedSequences(Longs.asList(inheritedSequences))
         .build();
+  }
+
+  /** Returns the state of a sink that continues from this one's progress in the same tables. */
+  SinkRecord.Builder createSuccessorRecord() {
+    VnodeRange allVnodes = committed.getAllVnodes();
+    SinkRecord.Builder record =
+        SinkRecord.newBuilder()
+            .setTruncation(getTruncationPoints(allVnodes))
+            .addAllStartingSequences(getStartingSequences(allVnodes))
+            .setRetention(retention.toRecord())
+            .addAllInheritedSequences(getTruncated().getSequences(allVnodes));
+    claims.writeToSuccessor(record);
+    return record;
+  }
+
+  /** Returns the replaced sinks of this one's successor. */
+  List<FormerSinkMessage> listAsReplaced(boolean isInherited) {
+    FormerSinkMessage self =
+        FormerSinkMessage.newBuilder()
+            .setSinkId(id.toString())
+            .setConnector(spec.getConnector())
+            .setReplaced(true)
+            .setProgressInherited(true)
+            .build();
+    return Stream.concat(Stream.of(self), replacedSinks.stream())
+        .map(sink -> isInherited ? sink : sink.toBuilder().clearProgressInherited().build())
+        .toList();
+  }
+
+  /** Returns the sinks that this one has replaced, newest first. */
+  List<FormerSinkMessage> getReplacedSinks() {
+    return replacedSinks;
+  }
+
+  /** Returns whether a store at {@code sequence} has only rows that a predecessor has written. */
+  boolean isInherited(int vnode, long sequence) {
+    return inheritedSequences.length > 0 && sequence <= inheritedSequences[vnode];
   }
 
   public SinkId getId() {
@@ -186,9 +231,9 @@ public final class SinkState {
    * The new generation fences reports from before the rewind, and readers whose generation and
    * commit count match the restored progress.
    */
-  void requestRewind(RewindSinkRequest request) {
+  void requestRewind(RewindSinkRequest request, boolean replacesTrust) {
     if (request.getRewindNumber() > claims.getRewindCount()) {
-      claims.requestRewind(request);
+      claims.requestRewind(request, replacesTrust);
       readers.endGeneration();
     }
   }

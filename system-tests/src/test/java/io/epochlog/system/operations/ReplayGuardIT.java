@@ -28,7 +28,7 @@ class ReplayGuardIT extends WarehouseFixture {
   void refusesTheInputOfADroppedJobInAnySpellingAfterARestart() throws Exception {
     submitJob(formatJob(SOURCE, formatWarehouse()));
     waitForCompletion("events");
-    cluster.runCommand("job", "drop", "events");
+    cluster.dropDeliveredJob("events");
     cluster.getCluster().getNode("coordinator-0").stopProcess();
     cluster.getCluster().getNode("coordinator-0").startProcess();
     cluster.waitForNodeState("worker-0", "up");
@@ -57,7 +57,7 @@ class ReplayGuardIT extends WarehouseFixture {
     waitForCompletion("events");
 
     for (String sql : List.of("DELETE FROM events", "DROP TABLE events")) {
-      cluster.runCommand("job", "drop", "events");
+      cluster.dropDeliveredJob("events");
       executeSql(url, sql);
       assertThat(runRefusedCommand("job", "submit", writeFile("job.yaml", job)))
           .contains("local.db");
@@ -74,7 +74,7 @@ class ReplayGuardIT extends WarehouseFixture {
     String job = formatJob(SOURCE, formatWarehouse());
     submitJob(job);
     waitForCompletion("events");
-    cluster.runCommand("job", "drop", "events");
+    cluster.dropDeliveredJob("events");
     executeSql(
         url,
         """
@@ -129,7 +129,7 @@ class ReplayGuardIT extends WarehouseFixture {
       assertThat(runRefusedCommand("sink", "add", "events", writeFile("sink.yaml", copy)))
           .contains("already writes");
     }
-    cluster.runCommand("job", "drop", "events");
+    cluster.dropDeliveredJob("events");
     for (String copy : copies) {
       assertThat(runRefusedCommand("job", "submit", writeFile("job.yaml", formatJob(SOURCE, copy))))
           .contains("the dropped job events");
@@ -152,7 +152,7 @@ class ReplayGuardIT extends WarehouseFixture {
           log.createCheckpoint(log.getInitialCheckpoint(), List.of(writer.stageCut())));
     }
     cluster.runCommand("sink", "wait", "events", "warehouse");
-    cluster.runCommand("job", "drop", "events");
+    cluster.dropDeliveredJob("events");
 
     String file = writeFile("job.yaml", job);
     assertThat(runRefusedCommand("job", "submit", file)).contains("the dropped job events");
@@ -186,6 +186,7 @@ class ReplayGuardIT extends WarehouseFixture {
         .contains("sink warehouse already writes");
     assertThat(runRefusedCommand("sink", "update", "events", moved))
         .contains("sink warehouse already writes");
+    cluster.runCommand("job", "set", "events", "--retention", "0s");
     cluster.runCommand("sink", "remove", "events", "warehouse");
     assertThat(runRefusedCommand("sink", "add", "events", added))
         .contains("which sink warehouse has written", "--from latest");

@@ -68,6 +68,8 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
 
   private record Claiming(SinkCaller caller) implements Connected {}
 
+  private record Pausing(SinkCaller caller) implements Connected {}
+
   /** The claim, which started at {@code retentionTimeMillis}, has found {@code store}. */
   private record AwaitingVerdict(
       SinkCaller caller, StoreState store, ClaimReport claim, long retentionTimeMillis)
@@ -112,6 +114,9 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
    * Absent until the lane has made progress, so that it never reports points from before a rewind.
    */
   private @Nullable TruncationPoints committedPoints;
+
+  /** Whether the target was left ready for a restore, and has not been opened since. */
+  private boolean isTargetClosed;
 
   private long acknowledgedEpochSum;
   private long retryNanos;
@@ -183,7 +188,7 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
       report.setTruncation(committedPoints);
     }
     ShownFailure shown = findShownFailure();
-    if (directive == Directive.PAUSE && state instanceof Disconnected) {
+    if (directive == Directive.PAUSE && state instanceof Disconnected && hasClosedTarget()) {
       report.setState(LaneState.LANE_PAUSED);
     } else if (shown != null) {
       report
@@ -269,8 +274,9 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
 
   private void advanceState() {
     selectCommitter();
-    boolean shouldRun = directive == Directive.RUN && loop.getNanoTime() - retryNanos >= 0;
-    if (!shouldRun
+    boolean isRetryDue = loop.getNanoTime() - retryNanos >= 0;
+    boolean shouldRun = directive == Directive.RUN && isRetryDue;
+    if ((!shouldRun && !(state instanceof Pausing && directive != Directive.TERMINATE))
         || (state instanceof Delivering delivering
             && committer.canYield()
             && delivering.caller().tryYieldMemory())) {
@@ -278,9 +284,8 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
     }
     switch (state) {
       case Disconnected _ when shouldRun -> connectSink();
-      case Disconnected _
-          when directive == Directive.PAUSE && !sink.isCreated() && shownFailure == null ->
-          createSink();
+      case Disconnected _ when directive == Directive.PAUSE && !hasClosedTarget() && isRetryDue ->
+          closeTarget();
       case Disconnected _ when directive == Directive.TERMINATE -> termination.complete(null);
       case Delivering delivering when !delivering.caller().isBusy() -> confirmProgress(delivering);
       case Draining(SinkCaller caller) when !caller.isBusy() -> closeConnection(caller);
@@ -317,15 +322,28 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
     }
   }
 
-  /** A lane that starts paused may combine rows too. */
-  private void createSink() {
+  /** A sink that cannot be created has never opened the target. */
+  private boolean hasClosedTarget() {
+    return isTargetClosed || (shownFailure != null && !sink.isCreated());
+  }
+
+  /** This also creates the sink, so that a lane that starts paused may combine rows. */
+  private void closeTarget() {
     SinkCaller caller = new SinkCaller(lane, sink);
-    state = new Claiming(caller);
-    handleCall(caller, caller.createSink(), _ -> {});
-    disconnectSink();
+    state = new Pausing(caller);
+    checkStartNanos = loop.getNanoTime();
+    handleCall(
+        caller,
+        caller.prepareForRestore(),
+        _ -> {
+          isTargetClosed = true;
+          disconnectSink();
+          reporter.reportSoon(this);
+        });
   }
 
   private void connectSink() {
+    isTargetClosed = false;
     SinkCaller caller = new SinkCaller(lane, sink);
     state = new Claiming(caller);
     checkStartNanos = loop.getNanoTime();

@@ -2,6 +2,9 @@ package io.epochlog.worker.reader;
 
 import com.google.common.collect.Lists;
 import io.epochlog.client.connector.CombiningRule;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.FormerSink;
+import io.epochlog.client.connector.FormerSink.Succession;
 import io.epochlog.client.connector.MemoryDemand;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
@@ -116,7 +119,37 @@ final class LaneSink {
                 SinkId.parse(lane.getSinkId()),
                 generation,
                 lane.assignment().getShardIndex(),
-                lane.vnodes()));
+                lane.vnodes(),
+                listFormerSinks()));
+  }
+
+  /**
+   * Called on the executor. After an accepted claim no earlier reader can write, so a failure then
+   * comes from another user of the target.
+   */
+  void prepareForRestore() throws SinkException {
+    try {
+      getSink().prepareForRestore(lane.assignment().getShardIndex());
+    } catch (SinkException e) {
+      if (!claimRecorded) {
+        throw e;
+      }
+    }
+  }
+
+  private List<FormerSink> listFormerSinks() {
+    String type = lane.assignment().getSink().getConnector().getType();
+    return lane.assignment().getFormerSinksList().stream()
+        .filter(former -> former.getConnector().getType().equalsIgnoreCase(type))
+        .map(
+            former ->
+                new FormerSink(
+                    SinkId.parse(former.getSinkId()),
+                    new ConnectorOptions(former.getConnector()),
+                    former.getProgressInherited()
+                        ? Succession.INHERITED
+                        : former.getReplaced() ? Succession.REPLACED : Succession.REMOVED))
+        .toList();
   }
 
   /** Claims the lane's vnodes through an unopened connection. Called on the executor. */

@@ -91,6 +91,22 @@ final class SinkCaller {
     return runTask("request to start", timeouts.getCallTimeoutNanos(), this::readMemoryDemand);
   }
 
+  /** Creates the sink if necessary, and calls {@link LaneSink#prepareForRestore}. */
+  CompletableFuture<?> prepareForRestore() {
+    return createSink()
+        .thenCompose(
+            _ ->
+                aborted
+                    ? CompletableFuture.failedFuture(describeSlowCall())
+                    : runTask(
+                        "request to pause",
+                        timeouts.getCallTimeoutNanos(),
+                        () -> {
+                          sink.prepareForRestore();
+                          return true;
+                        }));
+  }
+
   /** Creates the sink if necessary, and completes once the connection has its memory. */
   CompletableFuture<Void> reserveMemory() {
     return createSink()

@@ -20,6 +20,9 @@ import io.epochlog.connector.sql.TableCatalog;
 import io.epochlog.connector.sql.TableColumn;
 import io.epochlog.connector.sql.TableName;
 import io.epochlog.connector.sql.WriteMode;
+import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.SinkId;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.ColumnType;
 import java.net.SocketTimeoutException;
 import java.sql.BatchUpdateException;
@@ -249,6 +252,13 @@ final class PostgresSession implements SqlSession {
   @Override
   public boolean hasCrossKeyConstraint() {
     return hasCrossKeyConstraint;
+  }
+
+  @Override
+  public void evictSink(SinkId sinkId) throws SQLException {
+    VnodeRange allVnodes = new VnodeRange(0, VnodeRange.MAX_VNODE_COUNT);
+    new SessionName(new SinkClaim(sinkId, new Generation(Long.MAX_VALUE), 0, allVnodes))
+        .evictPredecessors(requireNonNull(connection), isPooled);
   }
 
   @Override

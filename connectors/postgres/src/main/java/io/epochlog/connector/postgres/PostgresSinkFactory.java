@@ -37,6 +37,13 @@ public final class PostgresSinkFactory implements SinkFactory {
     return PostgresTargets.identifyTargets(options);
   }
 
+  @Override
+  public List<Set<String>> identifyShardTargets(ConnectorOptions options, Schema schema) {
+    return options.getList("url").stream()
+        .map(url -> identifyTargets(options.withOption("url", url), schema))
+        .toList();
+  }
+
   /**
    * A sink with one shard per URL.
    *

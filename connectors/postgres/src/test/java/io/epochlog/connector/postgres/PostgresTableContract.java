@@ -11,7 +11,7 @@ import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.PostgresServer;
 import io.epochlog.testing.SinkDriver;
-import io.epochlog.testing.SqlUpsertContract;
+import io.epochlog.testing.SqlSuccessionContract;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +25,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The tests of table definitions with which PostgreSQL merges, skips, loses or quotes rows. */
-abstract class PostgresTableContract extends SqlUpsertContract {
+abstract class PostgresTableContract extends SqlSuccessionContract {
+  @Override
+  protected String createSuccessorProgressName() throws SQLException {
+    executeSql("CREATE SCHEMA IF NOT EXISTS extensions");
+    return "extensions.progress";
+  }
+
   private static final Schema COUNT_SCHEMA = createSchema("id int64", "hits int64");
   private static final Schema TEXT_KEY_SCHEMA = createSchema("id string", "version int64");
   private static final String KEY_TYPES_SQL =

@@ -16,11 +16,19 @@ public record SinkTables(
     boolean hasCommittedRows) {
   /** Returns the name of the sink's {@link KeyTable}, which exists only if the sink needs it. */
   public TableName getKeyTable() {
-    return getPrivateTable("keys");
+    return getKeyTable(sinkId, progress);
+  }
+
+  static TableName getKeyTable(SinkId sinkId, TableName progress) {
+    return getPrivateTable("keys", sinkId, progress);
   }
 
   /** Returns the name of a table that only this sink uses, in the progress table's schema. */
   public TableName getPrivateTable(String purpose) {
+    return getPrivateTable(purpose, sinkId, progress);
+  }
+
+  private static TableName getPrivateTable(String purpose, SinkId sinkId, TableName progress) {
     return new TableName(
         progress.schema(), "epochlog_" + purpose + "_" + sinkId.toString().replace("-", ""));
   }

@@ -4,6 +4,7 @@ import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
+import io.epochlog.core.id.SinkId;
 import io.epochlog.core.schema.ColumnType;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -116,4 +117,7 @@ public interface SqlSession {
 
   /** Implements {@link SinkConnection#abort}. */
   void abort();
+
+  /** Ends the sessions of a sink that no longer exists, so that they keep no lock. */
+  default void evictSink(SinkId sinkId) throws SQLException {}
 }

@@ -68,6 +68,11 @@ public interface SqlSink extends Sink {
   }
 
   @Override
+  default boolean canInheritProgress() {
+    return true;
+  }
+
+  @Override
   default MemoryDemand getMemoryDemand() {
     return SqlSinkConnection.computeMemoryDemand(getSqlOptions());
   }

@@ -73,13 +73,19 @@ public final class SqlSinkConnection implements SinkConnection {
       connection = session.openConnection();
       TableCatalog catalog = new TableCatalog(session, connection, options);
       names = resolveNames(catalog);
-      if (initial.stream().anyMatch(VnodeProgress::isMissing)
+      FormerSinks formerSinks = new FormerSinks(session, connection, options, claim);
+      if (!claim.formerSinks().isEmpty() && !hasProgress(connection, catalog, names.progress())) {
+        formerSinks.fenceSinks();
+        formerSinks.adoptKeyTable(SinkTables.getKeyTable(claim.sinkId(), names.progress()));
+      }
+      List<VnodeProgress> start = formerSinks.inheritProgress(initial);
+      if (start.stream().anyMatch(VnodeProgress::isMissing)
           && session.describeTable(names.progress()).isEmpty()) {
         // The reader stops, and a created table would conflict with the one that is being restored.
-        return initial;
+        return start;
       }
       ProgressStore store = prepareTables(connection, catalog, names.target(), names.progress());
-      List<VnodeProgress> stored = store.claimVnodes(initial, options.schema().getColumnCount());
+      List<VnodeProgress> stored = store.claimVnodes(start, options.schema().getColumnCount());
       session.verifyCommit();
       progress = store;
       return stored;
@@ -216,11 +222,13 @@ public final class SqlSinkConnection implements SinkConnection {
 
   private TableNames resolveNames(TableCatalog catalog) throws SQLException {
     TableName table = catalog.resolveName(options.table());
-    return new TableNames(
-        table,
-        options.progressTable() == null
-            ? new TableName(table.schema(), ProgressStore.DEFAULT_TABLE_NAME)
-            : catalog.resolveName(options.progressTable()));
+    return new TableNames(table, catalog.resolveProgressTable(table, options.progressTable()));
+  }
+
+  private boolean hasProgress(Connection opened, TableCatalog catalog, TableName progressTable)
+      throws SQLException {
+    return catalog.hasTable(progressTable)
+        && new ProgressStore(opened, progressTable, claim).readHistory().isPresent();
   }
 
   private ProgressStore prepareTables(

@@ -40,7 +40,7 @@ public record SqlSinkOptions(
             schema,
             parseTable(options),
             options.getEnum("mode", WriteMode.APPEND),
-            options.findValue("progress_table", TableName::parse).orElse(null),
+            parseProgressTable(options),
             options.findValue("dead_letter_table", TableName::parse).orElse(null),
             options.getByteSize("buffer_size", DEFAULT_BUFFER_BYTES),
             ColumnNames.parse(options),
@@ -57,6 +57,11 @@ public record SqlSinkOptions(
     return options
         .findValue("table", TableName::parse)
         .orElseThrow(() -> options.createMissingKeyError("table"));
+  }
+
+  /** Reads the option {@code progress_table}, and returns null for the default. */
+  static @Nullable TableName parseProgressTable(ConnectorOptions options) {
+    return options.findValue("progress_table", TableName::parse).orElse(null);
   }
 
   /** Returns whether this sink adds up the column at {@code bufferIndex} of a {@link RowBuffer}. */

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds, creates and extends a sink's tables. Each statement commits by itself, so a reader that
@@ -32,6 +33,14 @@ public final class TableCatalog {
   /** Returns {@code table}, or its lower-case spelling if only that exists. */
   TableName resolveName(TableName table) throws SQLException {
     return !hasTable(table) && hasTable(table.toLowerCase()) ? table.toLowerCase() : table;
+  }
+
+  /** Returns the progress table of {@code target}, given the option {@code progressTable}. */
+  TableName resolveProgressTable(TableName target, @Nullable TableName progressTable)
+      throws SQLException {
+    return progressTable == null
+        ? new TableName(target.schema(), ProgressStore.DEFAULT_TABLE_NAME)
+        : resolveName(progressTable);
   }
 
   /** Runs {@code createSql} only if the table is missing, because it needs a privilege. */
@@ -84,7 +93,7 @@ public final class TableCatalog {
     return mappings;
   }
 
-  private boolean hasTable(TableName table) throws SQLException {
+  boolean hasTable(TableName table) throws SQLException {
     return !session.describeTable(table).isEmpty();
   }
 

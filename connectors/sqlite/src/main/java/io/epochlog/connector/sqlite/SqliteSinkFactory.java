@@ -67,10 +67,15 @@ public final class SqliteSinkFactory implements SinkFactory {
 
   @Override
   public Set<String> identifyTargets(ConnectorOptions options, Schema schema) {
+    return identifyShardTargets(options, schema).stream().flatMap(Set::stream).collect(toSet());
+  }
+
+  @Override
+  public List<Set<String>> identifyShardTargets(ConnectorOptions options, Schema schema) {
     String table = Ascii.toLowerCase(SqlSinkOptions.parseTable(options).name());
     return parseFiles(options).stream()
-        .map(file -> "table " + table + " in " + Locations.resolvePath(file))
-        .collect(toSet());
+        .map(file -> Set.of("table " + table + " in " + Locations.resolvePath(file)))
+        .toList();
   }
 
   private static List<Path> parseFiles(ConnectorOptions options) {
@@ -176,6 +181,28 @@ public final class SqliteSinkFactory implements SinkFactory {
       } catch (SQLException e) {
         throw new SinkException(
             SinkException.Kind.RETRYABLE, files.get(shardIndex) + ": " + e.getMessage(), e);
+      }
+    }
+
+    /** SQLite would apply a remaining write-ahead log to a backup that is copied over the file. */
+    @Override
+    public void prepareForRestore(int shardIndex) throws SinkException {
+      Path file = files.get(shardIndex);
+      if (Files.notExists(file.resolveSibling(file.getFileName() + "-wal"))) {
+        return;
+      }
+      try (Connection connection = openExistingFile(file)) {
+        if (Statements.queryRows(
+                connection, "PRAGMA wal_checkpoint(TRUNCATE)", row -> row.getBoolean("busy"))
+            .getFirst()) {
+          throw new SinkException(
+              SinkException.Kind.RETRYABLE,
+              file + ": another connection has an open transaction; end it, or kill its process",
+              null);
+        }
+      } catch (SQLException e) {
+        // A file that is missing or damaged is the reason for a restore.
+        LOG.warn("the write-ahead log of {} remains: {}", file, e.getMessage());
       }
     }
 

@@ -20,7 +20,7 @@ import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.SinkDriver;
-import io.epochlog.testing.SqlUpsertContract;
+import io.epochlog.testing.SqlSuccessionContract;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -50,7 +50,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-final class SqliteSinkTest extends SqlUpsertContract {
+final class SqliteSinkTest extends SqlSuccessionContract {
   @TempDir Path directory;
 
   @Override
@@ -75,6 +75,18 @@ final class SqliteSinkTest extends SqlUpsertContract {
   @Override
   protected boolean canEvictLockHolder() {
     return false;
+  }
+
+  @Test
+  void leavesNoWriteAheadLogForABackupThatIsCopiedOverTheFile() throws Exception {
+    Sink sink = createSink(SCHEMA);
+    SinkDriver frozen = openDriver(sink, SCHEMA, 1).addRow(0, 1, "a").writeRows();
+    assertFailure(RETRYABLE, () -> sink.prepareForRestore(0)).contains("open transaction");
+    frozen.commitRows();
+
+    sink.prepareForRestore(0);
+
+    assertThat(directory.resolve("events.db-wal")).isEmptyFile();
   }
 
   @Test

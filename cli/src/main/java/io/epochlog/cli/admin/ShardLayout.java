@@ -1,0 +1,71 @@
+package io.epochlog.cli.admin;
+
+import io.epochlog.cli.common.CommandException;
+import io.epochlog.cli.jobfile.SinkTargets;
+import io.epochlog.cli.jobfile.StoredJob;
+import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.TargetRecord;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Compares the tables to which a new sink of {@code job} sends each vnode with those of others. */
+record ShardLayout(ConnectorRegistry connectors, StoredJob job, SinkSpec sink) {
+  static final String OPTION = "--rows-moved";
+  static final String DESCRIPTION =
+      "State that the rows of a keyed table are already in the shards of the new sink.";
+
+  /** Returns whether {@code other} sends every vnode to the same table. */
+  boolean hasSameTables(SinkSpec other) {
+    List<Set<String>> own = identifyShards(sink);
+    List<Set<String>> others = identifyShards(other);
+    return own.size() == others.size()
+        && IntStream.range(0, own.size())
+            .noneMatch(index -> Collections.disjoint(own.get(index), others.get(index)));
+  }
+
+  /** Refuses a keyed sink that would look for a key in another shard than the one that has it. */
+  void checkKeysStay() {
+    if (List.of(InputRequirement.EVERY_RECORD.name())
+        .containsAll(sink.getInputRequirementsList())) {
+      return;
+    }
+    List<Set<String>> own = identifyShards(sink);
+    job.record().getTargetsList().stream()
+        .filter(target -> sharesTable(own, identifyShards(target.getSpec())))
+        .max(
+            Comparator.comparingLong(
+                target -> target.hasLastEpoch() ? target.getLastEpoch() : Long.MAX_VALUE))
+        .map(TargetRecord::getSpec)
+        .filter(other -> !hasSameTables(other))
+        .ifPresent(
+            other -> {
+              throw new CommandException(
+                  ("sink %s (shards: %d) shares a table with sink %s (shards: %d), but sends some"
+                          + " keys to another shard, so updates and deletes would miss their rows."
+                          + " Load the input again into new tables, or move each row to its new"
+                          + " shard while the job is paused and pass %s")
+                      .formatted(
+                          sink.getName(),
+                          sink.getShardCount(),
+                          other.getName(),
+                          other.getShardCount(),
+                          OPTION));
+            });
+  }
+
+  private static boolean sharesTable(List<Set<String>> own, List<Set<String>> others) {
+    return own.stream()
+        .anyMatch(ids -> others.stream().anyMatch(other -> !Collections.disjoint(ids, other)));
+  }
+
+  private List<Set<String>> identifyShards(SinkSpec spec) {
+    return spec.getConnector().getType().equalsIgnoreCase(sink.getConnector().getType())
+        ? SinkTargets.identifyShardTargets(connectors, job.getSpec(), spec)
+        : List.of();
+  }
+}

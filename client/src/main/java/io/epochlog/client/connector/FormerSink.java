@@ -1,0 +1,24 @@
+package io.epochlog.client.connector;
+
+import io.epochlog.core.id.SinkId;
+
+/**
+ * A sink of the same type that has ended, and that may have written the table of a present one. Its
+ * readers may still be running.
+ *
+ * @param options its last options
+ */
+public record FormerSink(SinkId sinkId, ConnectorOptions options, Succession succession) {
+  /** How the present sink relates to the former one. */
+  public enum Succession {
+    /** The former sink was removed, or its job was dropped. */
+    REMOVED,
+    /** The present sink has replaced it, and starts after its last row. */
+    REPLACED,
+    /**
+     * The present sink has replaced it in the same tables. Where the present sink has no progress,
+     * that of the former one stands for it. See {@link Sink#canInheritProgress}.
+     */
+    INHERITED
+  }
+}

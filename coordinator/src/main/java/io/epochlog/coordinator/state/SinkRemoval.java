@@ -1,0 +1,56 @@
+package io.epochlog.coordinator.state;
+
+import static io.epochlog.coordinator.state.Refusals.createError;
+import static io.epochlog.coordinator.state.Refusals.require;
+
+import io.epochlog.rpc.proto.ErrorCode;
+
+/**
+ * Decides whether a sink may end with its retained rows. Only those rows can repair a target that
+ * loses its last commits in a failover.
+ */
+final class SinkRemoval {
+  private SinkRemoval() {}
+
+  /** A restored target lacks rows that are not in the backlog until the sink has rewound. */
+  static void checkVerified(LogState log, SinkState sink) {
+    require(
+        !sink.getClaims().mayLackRows(log.getAllVnodes()),
+        ErrorCode.FAILED_PRECONDITION,
+        "sink %s may have undelivered rows, because it has not resumed since its target lost commits or was rewound",
+        sink.getSpec().getName());
+  }
+
+  /** Refuses a sink that has not read its progress in the target that it now names. */
+  static void checkTargetReached(LogState log, SinkState sink) {
+    if (!sink.getClaims().isVerified(log.getAllVnodes())) {
+      refuseRemoval(sink, "has not reached its target since its options were changed");
+    }
+  }
+
+  /**
+   * Refuses a sink unless its present target has held the rows through {@code epoch} for the
+   * guaranteed retention.
+   */
+  static void checkRetained(LogState log, SinkState sink, long epoch) {
+    checkTargetReached(log, sink);
+    if (!sink.getRetention().isHeldThrough(epoch, log)) {
+      refuseRemoval(
+          sink,
+          "has rows that its target has not been seen to hold for "
+              + Retention.getGuaranteedDuration(log.getSpec()).toSeconds()
+              + " s, and that a failover could lose");
+    }
+  }
+
+  private static void refuseRemoval(SinkState sink, String reason) {
+    String name = sink.getSpec().getName();
+    throw sink.isPaused()
+        ? createError(
+            ErrorCode.FAILED_PRECONDITION,
+            "sink %s is paused, and %s; run sink resume first, or remove it or its job with --discard-undelivered",
+            name,
+            reason)
+        : createError(ErrorCode.RETENTION_PENDING, "sink %s %s", name, reason);
+  }
+}

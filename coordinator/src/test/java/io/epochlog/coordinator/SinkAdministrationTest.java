@@ -1,0 +1,150 @@
+package io.epochlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.coordinator.state.SinkClaims;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.LaneMessages;
+import io.epochlog.rpc.proto.ClaimReport;
+import io.epochlog.rpc.proto.CommandIdentity;
+import io.epochlog.rpc.proto.LaneState;
+import io.epochlog.rpc.proto.ReaderAssignment;
+import io.epochlog.rpc.proto.RemoveNodeRequest;
+import io.epochlog.rpc.proto.ReportLaneRequest;
+import io.epochlog.rpc.proto.ReportLaneResponse;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.RewindSinkRequest;
+import io.epochlog.rpc.proto.StoreIdentityMessage;
+import io.epochlog.rpc.proto.UpdateSinkRequest;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A sink has two shards of one lane, and each lane has claimed its vnodes. */
+class SinkAdministrationTest {
+  private static final StoreIdentityMessage STORE =
+      StoreIdentityMessage.newBuilder()
+          .setSystemId("7")
+          .setTableName("events")
+          .setTableId("1")
+          .setProgressId("2")
+          .build();
+  private static final StoreIdentityMessage REPLACED = STORE.toBuilder().setProgressId("3").build();
+
+  private final ScriptedCoordinator coordinator =
+      new ScriptedCoordinator(job -> job, sink -> sink.setShardCount(2).setMaxConnections(1));
+
+  @BeforeEach
+  void claimShards() {
+    assertThat(claimShard(0, STORE)).isEmpty();
+    assertThat(claimShard(1, STORE)).isEmpty();
+  }
+
+  @Test
+  void appliesTheFlagsOfARewindOnlyToTheShardThatHasStopped() {
+    assertThat(claimShard(0, REPLACED)).contains("--trust-target");
+
+    rewindSink(/* trustsTarget= */ true);
+
+    assertThat(claimShard(0, REPLACED)).isEmpty();
+    assertThat(hasClaims(1)).isTrue();
+    assertThat(claimShard(1, REPLACED)).contains("--trust-target");
+  }
+
+  @Test
+  void appliesTheFlagsOfARewindToNoShardThatIsUnreachable() {
+    reportLane(
+        1,
+        ReportLaneRequest.newBuilder().setState(LaneState.LANE_RETRYING).setConnectionFailed(true));
+
+    rewindSink(/* trustsTarget= */ true);
+
+    assertThat(claimShard(0, REPLACED)).isEmpty();
+    assertThat(claimShard(1, REPLACED)).contains("--trust-target");
+  }
+
+  @Test
+  void withdrawsTheTrustAtALaterRewind() {
+    rewindSink(/* trustsTarget= */ true);
+    assertThat(hasClaims(0)).isFalse();
+
+    rewindSink(/* trustsTarget= */ false);
+
+    assertThat(hasClaims(0)).isTrue();
+  }
+
+  @Test
+  void showsAPauseAsPendingUntilEveryLaneHasClosedTheTarget() {
+    ReportLaneRequest.Builder paused =
+        ReportLaneRequest.newBuilder().setState(LaneState.LANE_PAUSED);
+    assertThat(reportLane(1, paused).getPaused()).as("the lane opens the target next").isFalse();
+    coordinator.call(
+        Request.newBuilder()
+            .setUpdateSink(
+                UpdateSinkRequest.newBuilder()
+                    .setJobName("job")
+                    .setSinkName("sink")
+                    .setPaused(true)));
+
+    reportLane(0, paused);
+    assertThat(coordinator.getJob().getSinks(0).getPausePending()).isTrue();
+
+    reportLane(1, paused);
+    assertThat(coordinator.getJob().getSinks(0).getPausePending()).isFalse();
+  }
+
+  @Test
+  void answersARepeatedRemovalOfANodeWithSuccess() {
+    coordinator.stopNode("worker-1");
+    coordinator.runFor(Duration.ofSeconds(5));
+    Request.Builder removal =
+        Request.newBuilder()
+            .setRemoveNode(RemoveNodeRequest.newBuilder().setNodeId("worker-1"))
+            .setCommandIdentity(CommandIdentity.newBuilder().setCommandId(1));
+    coordinator.call(removal);
+
+    assertThat(coordinator.call(removal).hasEmpty()).isTrue();
+  }
+
+  private SinkClaims getClaims() {
+    return coordinator.getState().getJob("job").findSink(ScriptedCoordinator.SINK_ID).getClaims();
+  }
+
+  private boolean hasClaims(int shardIndex) {
+    return !getClaims().encodeClaimedVnodes(new VnodeRange(0, 8).getPart(shardIndex, 2)).isEmpty();
+  }
+
+  private void rewindSink(boolean trustsTarget) {
+    coordinator.call(
+        Request.newBuilder()
+            .setRewindSink(
+                RewindSinkRequest.newBuilder()
+                    .setJobName("job")
+                    .setSinkName("sink")
+                    .setRewindNumber(getClaims().getRewindCount() + 1)
+                    .setTrustTarget(trustsTarget)));
+    coordinator.runFor(Duration.ofMillis(500));
+  }
+
+  /** Returns the reason why the lane must stop, or an empty string. */
+  private String claimShard(int shardIndex, StoreIdentityMessage store) {
+    ClaimReport.Builder claim =
+        ClaimReport.newBuilder().setStore(store).addAllNextSequences(Collections.nCopies(4, 0L));
+    return reportLane(shardIndex, ReportLaneRequest.newBuilder().setClaim(claim))
+        .getClaimVerdict()
+        .getStopReason();
+  }
+
+  private ReportLaneResponse reportLane(int shardIndex, ReportLaneRequest.Builder report) {
+    for (String nodeId : List.of("worker-0", "worker-1")) {
+      for (ReaderAssignment lane : coordinator.getAssignments(nodeId).getReadersList()) {
+        if (lane.getShardIndex() == shardIndex) {
+          report.setLane(ScriptedCoordinator.getLaneId(nodeId, lane));
+        }
+      }
+    }
+    return coordinator.call(LaneMessages.createReportRequest(report)).getReportLanes().getLanes(0);
+  }
+}

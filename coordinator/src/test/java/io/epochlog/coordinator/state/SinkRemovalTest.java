@@ -1,0 +1,216 @@
+package io.epochlog.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.ClaimReport;
+import io.epochlog.rpc.proto.ClaimVerdict;
+import io.epochlog.rpc.proto.CommandIdentity;
+import io.epochlog.rpc.proto.FormerSinkMessage;
+import io.epochlog.rpc.proto.SinkStart;
+import io.epochlog.rpc.proto.StoreIdentityMessage;
+import io.epochlog.testing.ExpectedFailure;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The sink has committed 40 rows in the last 20 s. */
+class SinkRemovalTest extends StateMachineFixture {
+  private static final String PENDING = "has not been seen to hold for 60 s";
+  private static final StoreIdentityMessage PRIMARY =
+      StoreIdentityMessage.newBuilder()
+          .setSystemId("7")
+          .setTimeline(1)
+          .setTableName("events")
+          .setTableId("1")
+          .setProgressId("2")
+          .build();
+
+  @BeforeEach
+  void deliverRows() {
+    claimVnodes(SINK_ID, PRIMARY, 0);
+    deliverEpochs(4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"drop,60", "drop,3600", "remove,60", "replace,60", "replace,3600"})
+  void endsASinkOnlyOnceItsTargetHasHeldTheRowsForAMinute(String verb, int retentionSeconds) {
+    setRetention(retentionSeconds);
+    Command.Builder command =
+        switch (verb) {
+          case "drop" -> createDrop();
+          case "remove" -> createRemoval();
+          default -> createReplacement(/* inheritsProgress= */ false);
+        };
+    advanceClock(11, true);
+    assertRefused(command, PENDING);
+    advanceClock(100, false);
+    assertRefused(command, PENDING);
+
+    advanceClock(1, true);
+    applyCommand(command);
+  }
+
+  @Test
+  void keepsTheRowsOfADroppedJobForARetentionAboveAMinute() {
+    setRetention(3600);
+    advanceClock(13, true);
+
+    machine.applyCommand(createDrop().build());
+
+    ExpectedFailure.assertFailsWith(
+        "the log with the retained rows",
+        () ->
+            assertThat(machine.getState().findLog(LOG_ID))
+                .as("the log with the retained rows")
+                .isNotNull());
+  }
+
+  @Test
+  void removesASinkOfARunningJobOnceTheEarlierRowsAreHeld() {
+    Command.Builder removal = createRemoval();
+    removal.getRemoveSinkBuilder().setThroughEpoch(getLog().getCommittedEpoch().value());
+    deliverEpochs(11);
+    commitEpoch();
+    assertRefused(removal, PENDING);
+
+    deliverEpochs(5);
+    commitEpoch();
+    applyCommand(removal);
+  }
+
+  @Test
+  void replaysTheDropOfAnEarlierReleaseWithoutAWait() {
+    applyCommand(createDrop().clearIdentity());
+
+    assertThat(machine.getState().getLogs()).isEmpty();
+  }
+
+  @Test
+  void keepsAnUpdatedSinkUntilItHasReachedItsNewTarget() throws IOException {
+    advanceClock(20, true);
+    Command.Builder update = createCommand();
+    update
+        .getUpdateSinkBuilder()
+        .setJobName("job")
+        .setSinkName(SINK_ID)
+        .setSpec(getSink().getSpec())
+        .getSpecBuilder()
+        .getConnectorBuilder()
+        .addOptionsBuilder()
+        .setKey("url");
+    applyCommand(update);
+    machine.restoreSnapshot(new ByteArrayInputStream(writeSnapshot(machine)));
+
+    assertThat(getSink().getClaims().isVerified(getLog().getAllVnodes())).isFalse();
+    assertRefused(createDrop(), "has not reached its target");
+    claimVnodes(SINK_ID, PRIMARY, 40);
+    applyCommand(createDrop());
+  }
+
+  @Test
+  void rewindsASuccessorIntoTheRowsOfTheSinkThatItReplaced() throws IOException {
+    applyCommand(createReplacement(/* inheritsProgress= */ true));
+    machine.restoreSnapshot(new ByteArrayInputStream(writeSnapshot(machine)));
+    claimVnodes(SECOND_SINK_ID, PRIMARY.toBuilder().setProgressId("3").build(), 40);
+    StoreIdentityMessage standby = PRIMARY.toBuilder().setTimeline(2).setProgressId("4").build();
+
+    claimVnodes(SECOND_SINK_ID, standby, 10);
+
+    assertThat(claimVnodes(SECOND_SINK_ID, standby, 10).getAccepted().getNextSequencesList())
+        .containsExactly(10L);
+    assertThat(getLog().getBacklogRows()).isEqualTo(30);
+    assertThat(machine.getState().listFormerSinks(getLog().findSink(SECOND_SINK_ID)))
+        .singleElement()
+        .matches(FormerSinkMessage::getProgressInherited);
+  }
+
+  @Test
+  void rewindsASuccessorWhoseFirstClaimFollowsAFailover() {
+    applyCommand(createReplacement(/* inheritsProgress= */ true));
+    StoreIdentityMessage standby = PRIMARY.toBuilder().setTimeline(2).build();
+
+    claimVnodes(SECOND_SINK_ID, standby, 10);
+
+    assertThat(claimVnodes(SECOND_SINK_ID, standby, 10).hasAccepted()).isTrue();
+    assertThat(getLog().getBacklogRows()).isEqualTo(30);
+  }
+
+  @Test
+  void namesARemovedSinkToALaterOne() {
+    Command.Builder removal = createRemoval();
+    removal.getRemoveSinkBuilder().setDiscardUndelivered(true);
+    applyCommand(removal);
+
+    assertThat(machine.getState().listFormerSinks(getLog().findSink(SECOND_SINK_ID)))
+        .extracting(FormerSinkMessage::getSinkId)
+        .containsExactly(SINK_ID);
+  }
+
+  private void advanceClock(int stepCount, boolean isUp) {
+    for (int step = 0; step < stepCount; step++) {
+      applyCommand(Command.newBuilder().setAdvanceRetention(createStep(5, isUp)));
+    }
+  }
+
+  private void setRetention(int seconds) {
+    Command.Builder update = createCommand();
+    update.getUpdateJobBuilder().setJobName("job").setRetentionMs(seconds * 1000L);
+    applyCommand(update);
+  }
+
+  private ClaimVerdict claimVnodes(String sinkId, StoreIdentityMessage store, long nextSequence) {
+    SinkState sink = getLog().findSink(sinkId);
+    VnodeRange vnodes = getLog().getAllVnodes();
+    ClaimReport claim =
+        ClaimReport.newBuilder().setStore(store).addNextSequences(nextSequence).build();
+    Command.Builder command = Command.newBuilder();
+    command
+        .getRecordClaimBuilder()
+        .setLogId(LOG_ID)
+        .setSinkId(sinkId)
+        .setGeneration(sink.getReaders().getGeneration().value())
+        .setVnodes(VnodeRanges.toMessage(vnodes))
+        .setClaim(claim);
+    applyCommand(command);
+    return new ClaimReview(getLog(), sink, vnodes, claim).getVerdict();
+  }
+
+  private static Command.Builder createCommand() {
+    return Command.newBuilder().setIdentity(CommandIdentity.getDefaultInstance());
+  }
+
+  private static Command.Builder createDrop() {
+    Command.Builder drop = createCommand();
+    drop.getDropJobBuilder().setJobName("job");
+    return drop;
+  }
+
+  /** Adds a second sink, because the only one cannot be removed. */
+  private Command.Builder createRemoval() {
+    Command.Builder addition = createCommand();
+    addition.getAddSinkBuilder().setJobName("job").setSink(createSink(SECOND_SINK_ID));
+    applyCommand(addition);
+    Command.Builder removal = createCommand();
+    removal.getRemoveSinkBuilder().setJobName("job").setSinkName(SINK_ID);
+    return removal;
+  }
+
+  private static Command.Builder createReplacement(boolean inheritsProgress) {
+    Command.Builder replacement = createCommand();
+    replacement
+        .getChangeJobBuilder()
+        .getAddSinkBuilder()
+        .setJobName("job")
+        .setSink(createSink(SECOND_SINK_ID))
+        .setStart(SinkStart.START_REPLACING_SINK)
+        .setOtherSinkName(SINK_ID)
+        .setInheritsProgress(inheritsProgress);
+    return replacement;
+  }
+}

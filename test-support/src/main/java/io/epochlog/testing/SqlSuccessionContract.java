@@ -1,0 +1,110 @@
+package io.epochlog.testing;
+
+import static io.epochlog.core.row.Operation.DELETE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.FormerSink;
+import io.epochlog.client.connector.FormerSink.Succession;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.SinkId;
+import io.epochlog.core.schema.Schema;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Adds the tests of a sink that takes over the table of a removed or replaced one. */
+public abstract class SqlSuccessionContract extends SqlUpsertContract {
+  private static final SinkId FORMER_ID = new SinkId(new UUID(1, 1));
+
+  @ParameterizedTest
+  @EnumSource(names = {"REPLACED", "INHERITED"})
+  void keepsTheVersionsOfKeysThatAReplacedSinkHasDeleted(Succession succession) throws Exception {
+    try (SinkDriver former = openFormerSink(VERSIONED_SCHEMA, VERSIONED)) {
+      former.addRow(0, 1, 1, "a").addChange(DELETE, 0, 1, 3, "a").commitRows();
+    }
+
+    try (SinkDriver successor = openSuccessor(VERSIONED_SCHEMA, VERSIONED, succession)) {
+      successor.addRow(0, 1, 2, "late").addRow(0, 2, 2, "new").commitRows();
+    }
+
+    assertThat(queryText("SELECT name FROM events")).containsExactly("new");
+  }
+
+  @Test
+  void continuesFromTheProgressOfAReplacedSinkUntilItHasItsOwn() throws Exception {
+    try (SinkDriver former = openFormerSink(SCHEMA, Map.of())) {
+      former.addRow(1, 1, "a").addRow(1, 2, "b").commitRows();
+    }
+
+    try (SinkDriver successor = openSuccessor(SCHEMA, Map.of(), Succession.INHERITED)) {
+      assertThat(successor.getCommittedSequence(1)).isEqualTo(2);
+      successor.addRow(1, 3, "c").commitRows();
+      try (SinkDriver restarted = openSuccessor(SCHEMA, Map.of(), Succession.INHERITED)) {
+        assertThat(restarted.getCommittedSequence(1)).isEqualTo(3);
+      }
+    }
+  }
+
+  @Test
+  void fencesAFrozenReaderOfARemovedSink() throws Exception {
+    try (SinkDriver frozen = openFormerSink(SCHEMA, UPSERT)) {
+      frozen.addRow(0, 1, "old");
+      if (canEvictLockHolder()) {
+        frozen.writeRows();
+      }
+
+      try (SinkDriver successor = openSuccessor(SCHEMA, UPSERT, Succession.REMOVED)) {
+        successor.addRow(0, 1, "new").commitRows();
+      }
+
+      assertThatExceptionOfType(SinkException.class).isThrownBy(frozen::commitRows);
+    }
+    assertFailure(SinkException.Kind.FENCED, () -> openFormerSink(SCHEMA, UPSERT));
+    assertThat(queryText("SELECT name FROM events")).containsExactly("new");
+  }
+
+  private SinkDriver openFormerSink(Schema schema, Map<String, String> options)
+      throws SinkException {
+    return openClaim(schema, options, FORMER_ID, List.of());
+  }
+
+  /** The successor differs from the former sink only in its progress table. */
+  private SinkDriver openSuccessor(
+      Schema schema, Map<String, String> options, Succession succession)
+      throws SinkException, SQLException {
+    ConnectorOptions formerOptions = getConnectionOptions().withOption("table", "events");
+    for (Map.Entry<String, String> option : options.entrySet()) {
+      formerOptions = formerOptions.withOption(option.getKey(), option.getValue());
+    }
+    Map<String, String> nextOptions = new HashMap<>(options);
+    nextOptions.put("progress_table", createSuccessorProgressName());
+    return openClaim(
+        schema,
+        nextOptions,
+        new SinkId(new UUID(2, 2)),
+        List.of(new FormerSink(FORMER_ID, formerOptions, succession)));
+  }
+
+  /** Returns the successor's {@code progress_table}, in another schema if the database has any. */
+  protected String createSuccessorProgressName() throws SQLException {
+    return "next_progress";
+  }
+
+  private SinkDriver openClaim(
+      Schema schema, Map<String, String> options, SinkId sinkId, List<FormerSink> formerSinks)
+      throws SinkException {
+    SinkClaim claim = new SinkClaim(sinkId, new Generation(1), 0, ALL_VNODES, formerSinks);
+    SinkDriver driver = new SinkDriver(createSink(schema, options), schema, claim);
+    driver.claimVnodes();
+    return driver;
+  }
+}
