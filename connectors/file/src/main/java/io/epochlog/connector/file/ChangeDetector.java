@@ -85,14 +85,21 @@ final class ChangeDetector {
         && version.sizeBytes() > offset.fileSizeBytes();
   }
 
-  /** Returns whether a file that was read to its end differs now. A deleted one does not. */
+  /** Returns whether a file that was read to its end may differ now. A deleted one does not. */
   boolean hasChangedAfterEnd(FileOffset offset) {
     FileVersion version = FileVersion.readVersion(file);
-    if (version == null || offset.fileSizeBytes() == FileOffset.UNKNOWN_SIZE) {
+    if (version == null) {
       return false;
+    }
+    if (offset.fileSizeBytes() == FileOffset.UNKNOWN_SIZE) {
+      // Only reading from the offset shows whether it is still the end, and records the size.
+      return Files.isReadable(file);
     }
     if (version.sizeBytes() != offset.fileSizeBytes()) {
       return true;
+    }
+    if (offset.needsVerification(version)) {
+      return Files.isReadable(file);
     }
     // In another encoding the checksum costs a pass over the file, too much for each recovery.
     boolean needsChecksum =

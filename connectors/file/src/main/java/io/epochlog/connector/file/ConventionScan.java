@@ -12,6 +12,7 @@ import java.util.EnumSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a whole file for the values that show one convention or its opposite, so that no ambiguous
@@ -28,6 +29,9 @@ final class ConventionScan implements Conventions {
 
   /** The usual readings of the ambiguous values. With both, no default applies. */
   private final Set<Convention> candidates = EnumSet.noneOf(Convention.class);
+
+  /** The first record that was not read whole. It may hide a convention, as may the rest. */
+  private @Nullable String firstFailure;
 
   private long lineNumber;
   private Position position = Position.START;
@@ -62,7 +66,9 @@ final class ConventionScan implements Conventions {
         lineNumber = lines.getRecordLineNumber();
         parser.scanRecord(scratch.beginRow());
       } catch (InputException | InvalidValueException e) {
-        // The record is reported when the reader of rows reaches it.
+        if (firstFailure == null) {
+          firstFailure = "line %d cannot be read: %s".formatted(lineNumber, e.getMessage());
+        }
         input.discardParser();
       }
       lines.markConsumed();
@@ -76,7 +82,7 @@ final class ConventionScan implements Conventions {
   /**
    * Returns {@code flags} of {@link FileConventions} with the result of the complete scan.
    *
-   * @throws InputException if the file shows or suggests both conventions
+   * @throws InputException if the file shows or suggests both conventions, or may hide one
    */
   int addResult(int flags) {
     Convention opposite = subject.getOpposite();
@@ -92,6 +98,11 @@ final class ConventionScan implements Conventions {
     }
     if (firstLineNumbers.isEmpty() && candidates.containsAll(Set.of(subject, opposite))) {
       throw subject.createAmbiguityError();
+    }
+    if (firstLineNumbers.isEmpty() && firstFailure != null) {
+      throw new InputException(
+          "a value is ambiguous, and no readable line decides it; %s, or correct the file, in which %s"
+              .formatted(subject.getOptionAdvice(), firstFailure));
     }
     FileConventions result = new FileConventions(flags | FileConventions.getScanFlag(subject));
     firstLineNumbers.keySet().forEach(result::recordConvention);

@@ -24,9 +24,15 @@ import java.util.stream.Stream;
  * @param names the field names, without surrounding spaces and trailing empty names
  * @param padded whether a space follows each delimiter, and so presumably in the rows too
  * @param quoted whether names are in quotes, and so presumably all text in the rows
+ * @param titles the fields of each line above it that is not blank
  */
 record CsvHeader(
-    int lineIndex, char delimiter, List<String> names, boolean padded, boolean quoted) {
+    int lineIndex,
+    char delimiter,
+    List<String> names,
+    boolean padded,
+    boolean quoted,
+    List<List<String>> titles) {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_SAMPLE_LINE_COUNT = 50;
   private static final int MAX_SAMPLE_LENGTH = 256 << 10;
@@ -90,7 +96,11 @@ record CsvHeader(
                   delimiter,
                   names,
                   isPadded(line, delimiter),
-                  line.contains("\""));
+                  line.contains("\""),
+                  sample.subList(0, index).stream()
+                      .map(title -> splitLine(title, delimiter, options))
+                      .filter(title -> !title.isEmpty())
+                      .toList());
           if (columnCount > 1 && columnCount == names.size()) {
             return best;
           }

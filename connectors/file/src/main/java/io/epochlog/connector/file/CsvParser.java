@@ -51,9 +51,10 @@ final class CsvParser implements RecordParser {
         fields
             .createReader(header.delimiter(), options.allowsQuotes(), new LineFeeder(lines, trim))
             .iterator();
-    // Spreadsheets separate fields by semicolons where the comma is the decimal separator.
+    // Only a comma between fields shows a locale in which it is not the decimal separator.
+    boolean defaultsToPoint = header.delimiter() == ',' && header.names().size() > 1;
     NumberParser numbers =
-        new NumberParser(options.decimalSeparator(), conventions, header.delimiter() != ';');
+        new NumberParser(options.decimalSeparator(), conventions, defaultsToPoint);
     values = new ValueParser(schema, options.mapping().times(), conventions, numbers);
     columnsByField = readHeader(lines, header, schema, options);
     classifier = new CsvRecordClassifier(schema, options, header, columnsByField);
@@ -66,18 +67,34 @@ final class CsvParser implements RecordParser {
 
   @Override
   public void scanRecord(RowBuilder scratch) throws IOException {
-    int fieldCount = readFields() ? Math.min(fields.getFieldCount(), columnsByField.length) : 0;
-    for (int field = 0; field < fieldCount; field++) {
+    if (readRecord() != Result.ROW) {
+      return;
+    }
+    RuntimeException firstFailure = null;
+    for (int field = 0; field < columnsByField.length; field++) {
       try {
         parseField(scratch, field, columnsByField[field]);
-      } catch (InputException | InvalidValueException _) {
+      } catch (InputException | InvalidValueException failure) {
         // An ambiguous value may fit only by the convention that a later field shows.
+        firstFailure = Objects.requireNonNullElse(firstFailure, failure);
       }
+    }
+    if (firstFailure != null) {
+      throw firstFailure;
     }
   }
 
   @Override
   public Result parseRecord(RowBuilder row) throws IOException {
+    Result result = readRecord();
+    for (int field = 0; result == Result.ROW && field < columnsByField.length; field++) {
+      parseField(row, field, columnsByField[field]);
+    }
+    return result;
+  }
+
+  /** Reads the next record into {@link #fields}, and checks that a row matches the header. */
+  private Result readRecord() throws IOException {
     if (!readFields()) {
       return Result.END_OF_FILE;
     }
@@ -93,9 +110,6 @@ final class CsvParser implements RecordParser {
       throw new InputException(
           "the record has %d fields, but the header has %d; quote values that contain the delimiter %s"
               .formatted(fieldCount, expectedCount, describeDelimiter()));
-    }
-    for (int field = 0; field < expectedCount; field++) {
-      parseField(row, field, columnsByField[field]);
     }
     return Result.ROW;
   }
@@ -204,10 +218,35 @@ final class CsvParser implements RecordParser {
   }
 
   private boolean isNull(int field, Kind kind) {
-    boolean isText = kind == Kind.STRING || kind == Kind.BYTES;
-    if (isText && fields.isQuoted(field) && !options.quotedNulls()) {
-      return false;
+    if (!isText(kind) || !fields.isQuoted(field) || options.hasQuotedNulls()) {
+      return hasNullSpelling(field, isText(kind));
     }
+    if (options.quotedNulls() == null && hasNullSpelling(field, true) && quotesEveryField()) {
+      throw new InputException(
+          "the value is ambiguous: every field is quoted, so it may be text or null; set quoted_nulls to true for null, or to false for text");
+    }
+    return false;
+  }
+
+  private static boolean isText(Kind kind) {
+    return kind == Kind.STRING || kind == Kind.BYTES;
+  }
+
+  /** Returns whether the record's writer seems to quote all fields, and so its nulls too. */
+  private boolean quotesEveryField() {
+    boolean hasNeedlessQuotes = header.quoted();
+    for (int field = 0; field < columnsByField.length; field++) {
+      if (!fields.isQuoted(field)) {
+        return false;
+      }
+      int column = columnsByField[field];
+      hasNeedlessQuotes |=
+          column >= 0 && !isText(schema.getColumn(column).type().kind()) && !fields.isBlank(field);
+    }
+    return hasNeedlessQuotes;
+  }
+
+  private boolean hasNullSpelling(int field, boolean isText) {
     for (int index = 0; index < options.nullValues().size(); index++) {
       if (fields.hasValue(field, options.nullValues().get(index))) {
         return true;

@@ -52,7 +52,7 @@ final class CsvRecordClassifier {
   /**
    * Returns whether the record is a row, and not blank or a repetition of the header.
    *
-   * @throws InputException if it may be another header or a row of totals
+   * @throws InputException if it may be a title, another header or a row of totals
    */
   boolean isRow(CsvFields fields, LineReader lines) throws IOException {
     int firstField = 0;
@@ -60,7 +60,7 @@ final class CsvRecordClassifier {
       firstField++;
     }
     if (firstField == fields.getFieldCount()) {
-      return !options.quotedNulls() && IntStream.range(0, firstField).anyMatch(fields::isQuoted);
+      return !options.hasQuotedNulls() && IntStream.range(0, firstField).anyMatch(fields::isQuoted);
     }
     if (options.allRecordsAreData()) {
       return true;
@@ -68,10 +68,24 @@ final class CsvRecordClassifier {
     if (mayBeHeader(fields) && repeatsHeader(fields)) {
       return false;
     }
+    if (repeatsTitle(fields)) {
+      throw new InputException(
+          "the record repeats a line above the header; delete it, or " + DATA_ADVICE);
+    }
     if (TOTALS_FILTER.mayMatch(fields, firstField) && hasTotals(fields, firstField, lines)) {
       throw new InputException("the record looks like totals; delete it, or " + DATA_ADVICE);
     }
     return true;
+  }
+
+  /** Files that were joined end to end repeat their titles too. */
+  private boolean repeatsTitle(CsvFields fields) {
+    for (List<String> title : header.titles()) {
+      if (fields.hasValue(0, title.getFirst()) && fields.getNames().equals(title)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean mayBeHeader(CsvFields fields) {

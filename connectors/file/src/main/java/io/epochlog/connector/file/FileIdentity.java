@@ -68,6 +68,47 @@ final class FileIdentity {
         .equals(Optional.of(position.fingerprint()));
   }
 
+  /** Returns whether a finished {@code file} now has other content of the same size. */
+  static boolean isReplaced(Path file, Charset encoding, FileOffset offset) {
+    FileVersion version = FileVersion.readVersion(file);
+    return offset.finished()
+        && version != null
+        && version.sizeBytes() == offset.fileSizeBytes()
+        && version.getModifiedNanos() != offset.modifiedNanos()
+        && Files.isReadable(file)
+        && !hasSavedInput(file, encoding, offset.position());
+  }
+
+  static String describeReplacement(Path file) {
+    return "file %s was read to its end, and now has other content; restore or delete it, and give new input a new name"
+        .formatted(file);
+  }
+
+  /**
+   * Returns whether {@code file} equals {@code original}, of which {@code offset} has been read.
+   */
+  static boolean isCopy(Path file, Path original, Charset encoding, FileOffset offset)
+      throws IOException {
+    if (offset.finished()) {
+      return Files.size(file) == offset.fileSizeBytes()
+          && hasSavedInput(file, encoding, offset.position());
+    }
+    return Files.isReadable(original) && Files.mismatch(file, original) < 0;
+  }
+
+  /** Like {@link #beginsWith}, but reads all that input. */
+  private static boolean hasSavedInput(Path file, Charset encoding, Position position) {
+    if (!beginsWith(file, encoding, position)) {
+      return false;
+    }
+    try (LineReader lines =
+        new LineReader(file, encoding, new ReaderMemory(MemoryAccount.UNLIMITED))) {
+      return !position.hasDigest() || lines.verifyPrefix(position, Long.MAX_VALUE);
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   private static Optional<Integer> readFingerprint(Path file, Charset encoding, long byteCount) {
     try (LineReader lines =
         new LineReader(file, encoding, new ReaderMemory(MemoryAccount.UNLIMITED))) {

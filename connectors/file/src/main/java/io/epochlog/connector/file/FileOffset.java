@@ -2,6 +2,8 @@ package io.epochlog.connector.file;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 
 /**
  * A position between two records of a file, and what a reader must know to resume there.
@@ -10,15 +12,22 @@ import java.nio.ByteBuffer;
  * @param fileSizeBytes the file's size when it was read, or {@link #UNKNOWN_SIZE}
  * @param rejected whether the next record was rejected, so that the file is expected to change
  * @param conventions the {@link FileConventions} by which the rows before it were read
+ * @param modifiedNanos the modification time at which the file had the input before it
  */
 record FileOffset(
-    Position position, boolean finished, long fileSizeBytes, boolean rejected, int conventions) {
+    Position position,
+    boolean finished,
+    long fileSizeBytes,
+    boolean rejected,
+    int conventions,
+    long modifiedNanos) {
   static final long UNKNOWN_SIZE = -1;
 
   private static final FileOffset START =
-      new FileOffset(Position.START, false, UNKNOWN_SIZE, false, 0);
-  private static final byte FORMAT_VERSION = 2;
-  private static final int ENCODED_BYTES = 32;
+      new FileOffset(Position.START, false, UNKNOWN_SIZE, false, 0, 0);
+  private static final byte FORMAT_VERSION = 3;
+  private static final int ENCODED_BYTES = 48;
+  private static final int VERSION_2_BYTES = 32;
   private static final int VERSION_1_BYTES = 22;
 
   /**
@@ -26,9 +35,16 @@ record FileOffset(
    *
    * @param byteCount its bytes, after conversion to UTF-8
    * @param fingerprint a checksum of its first and its last bytes
+   * @param digest a checksum of all its bytes but those that {@code fingerprint} ends with, or
+   *     {@link #UNKNOWN_DIGEST} in a file that an earlier release began to read
    */
-  record Position(long byteCount, long lineCount, int fingerprint) {
-    static final Position START = new Position(0, 0, 0);
+  record Position(long byteCount, long lineCount, int fingerprint, long digest) {
+    static final long UNKNOWN_DIGEST = -1;
+    static final Position START = new Position(0, 0, 0, 0);
+
+    boolean hasDigest() {
+      return digest != UNKNOWN_DIGEST;
+    }
   }
 
   static FileOffset decode(ByteString encoded) {
@@ -38,32 +54,61 @@ record FileOffset(
     ByteBuffer bytes = encoded.asReadOnlyByteBuffer();
     byte version = bytes.get();
     boolean isVersion1 = version == 1 && encoded.size() == VERSION_1_BYTES;
-    if (!isVersion1 && (version != FORMAT_VERSION || encoded.size() != ENCODED_BYTES)) {
+    boolean isVersion2 = version == 2 && encoded.size() == VERSION_2_BYTES;
+    if (!isVersion1
+        && !isVersion2
+        && (version != FORMAT_VERSION || encoded.size() != ENCODED_BYTES)) {
       throw new IllegalArgumentException(
           "file offset has format version %d and %d bytes; expected version %d and %d bytes"
               .formatted(version, encoded.size(), FORMAT_VERSION, ENCODED_BYTES));
     }
-    Position position = new Position(bytes.getLong(), bytes.getLong(), bytes.getInt());
+    boolean hasDigest = version == FORMAT_VERSION;
+    long digest = hasDigest ? bytes.getLong(VERSION_2_BYTES) : Position.UNKNOWN_DIGEST;
+    long modifiedNanos = hasDigest ? bytes.getLong(VERSION_2_BYTES + Long.BYTES) : 0;
+    Position position = new Position(bytes.getLong(), bytes.getLong(), bytes.getInt(), digest);
     boolean finished = bytes.get() != 0;
     return isVersion1
         // Version 1 does not record a rejection, so the file may be awaiting a correction.
-        ? new FileOffset(position, finished, UNKNOWN_SIZE, /* rejected= */ !finished, 0)
-        : new FileOffset(position, finished, bytes.getLong(), bytes.get() != 0, bytes.get());
+        ? new FileOffset(position, finished, UNKNOWN_SIZE, /* rejected= */ !finished, 0, 0)
+        : new FileOffset(
+            position, finished, bytes.getLong(), bytes.get() != 0, bytes.get(), modifiedNanos);
   }
 
   ByteString encode() {
     ByteBuffer bytes = ByteBuffer.allocate(ENCODED_BYTES).put(FORMAT_VERSION);
     bytes.putLong(position.byteCount).putLong(position.lineCount).putInt(position.fingerprint);
     bytes.put((byte) (finished ? 1 : 0)).putLong(fileSizeBytes).put((byte) (rejected ? 1 : 0));
-    return ByteString.copyFrom(bytes.put((byte) conventions).flip());
+    bytes.put((byte) conventions).putLong(position.digest).putLong(modifiedNanos);
+    return ByteString.copyFrom(bytes.flip());
   }
 
   /** Returns this offset in a file that has been opened with {@code sizeBytes}. */
   FileOffset withFileSize(long sizeBytes) {
-    return new FileOffset(position, false, sizeBytes, false, conventions);
+    return new FileOffset(position, false, sizeBytes, false, conventions, modifiedNanos);
+  }
+
+  /** Version 1 has no size. That of a finished UTF-8 file with rows is its position. */
+  FileOffset withInferredSize(Charset encoding) {
+    return finished
+            && fileSizeBytes == UNKNOWN_SIZE
+            && position.byteCount > 0
+            && encoding.equals(StandardCharsets.UTF_8)
+        ? new FileOffset(position, true, position.byteCount, rejected, conventions, modifiedNanos)
+        : this;
   }
 
   FileOffset withRejection() {
-    return new FileOffset(position, finished, fileSizeBytes, true, conventions);
+    return new FileOffset(position, finished, fileSizeBytes, true, conventions, modifiedNanos);
+  }
+
+  FileOffset withModifiedNanos(long nanos) {
+    return new FileOffset(position, finished, fileSizeBytes, rejected, conventions, nanos);
+  }
+
+  /** Returns whether {@code version} of the file must be read again to know its saved input. */
+  boolean needsVerification(FileVersion version) {
+    return position.byteCount > 0
+        && position.hasDigest()
+        && version.getModifiedNanos() != modifiedNanos;
   }
 }

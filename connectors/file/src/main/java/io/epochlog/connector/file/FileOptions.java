@@ -28,7 +28,7 @@ record FileOptions(
     @Nullable Boolean quoting,
     boolean allRecordsAreData,
     List<String> nullValues,
-    boolean quotedNulls,
+    @Nullable Boolean quotedNulls,
     @Nullable Character decimalSeparator,
     FieldMapping mapping,
     Map<String, Long> fileSizes) {
@@ -50,7 +50,7 @@ record FileOptions(
         findBoolean(options, "quoting"),
         options.getBoolean("all_records_are_data", false),
         options.getList("null_values"),
-        options.getBoolean("quoted_nulls", false),
+        findBoolean(options, "quoted_nulls"),
         options.findValue("decimal_separator", FileOptions::parseDecimalSeparator).orElse(null),
         FieldMapping.parse(options),
         FileSizes.parseSizes(options));
@@ -65,6 +65,10 @@ record FileOptions(
           "in CSV each column needs a field of its own; correct the option fields");
     }
     return new FieldNames(names);
+  }
+
+  boolean hasQuotedNulls() {
+    return quotedNulls != null && quotedNulls;
   }
 
   boolean allowsQuotes() {

@@ -54,13 +54,19 @@ public final class FileSourceFactory implements SourceFactory {
         other, splitIds.stream().map(options.getBaseDirectory()::resolve).toList());
   }
 
-  /** The file must begin as it was read, because this machine may have another at that path. */
+  /**
+   * A file must have its size or begin as it was read, because this machine may have another at
+   * that path.
+   */
   @Override
   public Optional<String> findChangedInput(SourceState ended) {
     FileOptions options = FileOptions.parse(ended.options());
     for (Split split : ended.splits()) {
       Path file = options.baseDirectory().resolve(split.id());
-      FileOffset offset = FileOffset.decode(split.offset());
+      FileOffset offset = FileOffset.decode(split.offset()).withInferredSize(options.encoding());
+      if (FileIdentity.isReplaced(file, options.encoding(), offset)) {
+        return Optional.of(FileIdentity.describeReplacement(file));
+      }
       ChangeDetector changes = new ChangeDetector(file, options.encoding(), null);
       if (changes.hasGrown(offset)
           && FileIdentity.beginsWith(file, options.encoding(), offset.position())) {

@@ -1,5 +1,7 @@
 package io.epochlog.connector.file;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.Locations;
@@ -9,10 +11,13 @@ import io.epochlog.client.connector.Split;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Resolves a change of a file source's options. */
 final class FileUpdate {
@@ -24,14 +29,12 @@ final class FileUpdate {
     FileOptions updated = FileOptions.parse(requested);
     for (Split split : current.splits()) {
       checkOffset(split, stored, updated);
+      checkNotReplaced(split, stored);
     }
     // Split ids are relative to the stored directory, wherever the job file is now.
     Path base = stored.baseDirectory();
     List<String> splitIds = new ArrayList<>(current.getSplitIds());
-    List<String> addedIds =
-        updated.patterns().equals(stored.patterns())
-            ? findAddedFiles(current, findAccessibleFiles(stored))
-            : findAddedFiles(current, findFilesOfNewPath(current, updated));
+    List<String> addedIds = findAddedFiles(current, findMatchingFiles(current, stored, updated));
     splitIds.addAll(addedIds);
     return new SourceUpdate(
         FileSizes.recordSizes(requested.withBaseDirectory(base), splitIds, stored.fileSizes()),
@@ -66,17 +69,90 @@ final class FileUpdate {
             .formatted(lineCount, file, advice));
   }
 
-  /** Finished files may have been deleted, and this machine need not have the others. */
-  private static Map<Path, Path> findAccessibleFiles(FileOptions stored) throws IOException {
-    return indexByRealPath(stored, FileFinder.findRemainingFiles(stored));
+  /** The new content would never be read, because the job knows a file by its path. */
+  private static void checkNotReplaced(Split split, FileOptions stored) {
+    Path file = stored.baseDirectory().resolve(split.id());
+    if (FileIdentity.isReplaced(
+        file,
+        stored.encoding(),
+        FileOffset.decode(split.offset()).withInferredSize(stored.encoding()))) {
+      throw new InvalidOptionException("path", FileIdentity.describeReplacement(file));
+    }
   }
 
-  private static Map<Path, Path> findFilesOfNewPath(SourceState current, FileOptions updated)
+  /** Lists {@code path} from the present directory of the job file, and keys it by real path. */
+  private static Map<Path, Path> findMatchingFiles(
+      SourceState current, FileOptions stored, FileOptions updated) throws IOException {
+    if (!updated.patterns().equals(stored.patterns())) {
+      Map<Path, Path> files = indexByRealPath(updated, FileFinder.findFiles(updated));
+      checkUnfinishedFilesMatch(current, files.keySet());
+      return files;
+    }
+    // Finished files may have been deleted, and this machine need not have the others.
+    Map<Path, Path> files = indexByRealPath(updated, FileFinder.findRemainingFiles(updated));
+    Map<Path, Path> storedFiles = indexByRealPath(stored, FileFinder.findRemainingFiles(stored));
+    if (files.keySet().equals(storedFiles.keySet())) {
+      return files;
+    }
+    Set<Path> knownPaths = listKnownPaths(current);
+    if (files.isEmpty() && !knownPaths.containsAll(storedFiles.keySet())) {
+      // The job file has moved away from new input, so this fails with the directory's name.
+      FileFinder.findFiles(updated);
+    }
+    Set<Path> matchedPaths = new HashSet<>(files.keySet());
+    matchedPaths.addAll(removeCopies(current, stored, files, knownPaths));
+    if (!knownPaths.containsAll(files.keySet())) {
+      checkUnfinishedFilesMatch(current, matchedPaths);
+    }
+    return files;
+  }
+
+  /**
+   * Removes the files that were copied or moved along with the job file.
+   *
+   * @return the real paths of their originals
+   */
+  private static Set<Path> removeCopies(
+      SourceState current,
+      FileOptions stored,
+      Map<Path, Path> filesByRealPath,
+      Set<Path> knownPaths)
       throws IOException {
-    Map<Path, Path> filesByRealPath = indexByRealPath(updated, FileFinder.findFiles(updated));
+    ListMultimap<Path, Path> candidatesByName = ArrayListMultimap.create();
+    filesByRealPath.forEach(
+        (realPath, file) -> {
+          if (!knownPaths.contains(realPath)) {
+            candidatesByName.put(file.getFileName(), realPath);
+          }
+        });
+    Set<Path> originals = new HashSet<>();
+    for (Split split : current.splits()) {
+      Path original = stored.baseDirectory().normalize().resolve(split.id());
+      for (Path candidate : candidatesByName.get(original.getFileName())) {
+        if (FileIdentity.isCopy(
+            candidate,
+            original,
+            stored.encoding(),
+            FileOffset.decode(split.offset()).withInferredSize(stored.encoding()))) {
+          filesByRealPath.remove(candidate);
+          originals.add(Locations.resolvePath(original));
+        }
+      }
+    }
+    return originals;
+  }
+
+  private static Set<Path> listKnownPaths(SourceState current) {
+    Path base = current.options().getBaseDirectory().normalize();
+    return current.getSplitIds().stream()
+        .map(id -> Locations.resolvePath(base.resolve(id)))
+        .collect(Collectors.toSet());
+  }
+
+  private static void checkUnfinishedFilesMatch(SourceState current, Set<Path> matchedPaths) {
     for (Split split : current.splits()) {
       Path file = current.options().getBaseDirectory().normalize().resolve(split.id());
-      if (!filesByRealPath.containsKey(Locations.resolvePath(file))
+      if (!matchedPaths.contains(Locations.resolvePath(file))
           && !FileOffset.decode(split.offset()).finished()) {
         throw new InvalidOptionException(
             "path",
@@ -84,7 +160,6 @@ final class FileUpdate {
                 .formatted(file));
       }
     }
-    return filesByRealPath;
   }
 
   private static Map<Path, Path> indexByRealPath(FileOptions options, List<String> splitIds) {
@@ -99,9 +174,7 @@ final class FileUpdate {
   private static List<String> findAddedFiles(SourceState current, Map<Path, Path> filesByRealPath)
       throws IOException {
     Path base = current.options().getBaseDirectory().normalize();
-    current
-        .getSplitIds()
-        .forEach(id -> filesByRealPath.remove(Locations.resolvePath(base.resolve(id))));
+    filesByRealPath.keySet().removeAll(listKnownPaths(current));
     List<Path> addedFiles = List.copyOf(filesByRealPath.values());
     Optional<String> replayed = FileIdentity.findReplayedFile(current, addedFiles);
     if (replayed.isPresent()) {

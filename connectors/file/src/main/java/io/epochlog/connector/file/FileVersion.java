@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The attributes that change when a file is edited or replaced. */
@@ -18,5 +19,9 @@ record FileVersion(@Nullable Object fileKey, long sizeBytes, FileTime modifiedAt
     } catch (IOException e) {
       return null;
     }
+  }
+
+  long getModifiedNanos() {
+    return modifiedAt.to(TimeUnit.NANOSECONDS);
   }
 }

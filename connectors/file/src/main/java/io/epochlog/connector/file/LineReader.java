@@ -34,6 +34,9 @@ final class LineReader implements Closeable {
   /** The size of record that {@link ReaderMemory#BASE_BYTES} covers. */
   private static final int SMALL_RECORD_BYTES = 8 << 10;
 
+  /** It is odd, so a change of one block's checksum always changes the digest. */
+  private static final long DIGEST_MULTIPLIER = 0x9e3779b97f4a7c15L;
+
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
 
   private static final VarHandle LONG_VIEW =
@@ -63,6 +66,14 @@ final class LineReader implements Closeable {
   private boolean lacksLineBreak;
   private int reservedRecordBytes = SMALL_RECORD_BYTES;
 
+  /**
+   * Covers the first {@link #digestedByteCount} bytes, in whole blocks of {@link
+   * #FINGERPRINT_BYTES}. Unlike a single CRC of the JDK, it can continue from a stored value.
+   */
+  private long digest;
+
+  private long digestedByteCount;
+
   LineReader(Path file, Charset encoding, ReaderMemory memory) throws IOException {
     this.memory = memory;
     this.file = file;
@@ -81,15 +92,47 @@ final class LineReader implements Closeable {
       } else if (getPosition().fingerprint() != target.fingerprint()) {
         change = "changed";
       } else {
+        digest = target.byteCount() == 0 ? 0 : target.digest();
         return;
       }
     } catch (CharacterCodingException e) {
       throw new FileChangedException(lineCount + 1, describeEncodingError());
     }
-    throw new FileChangedException(
-        lineCount + 1,
-        "the file was %s after its first %d lines were saved; restore those lines"
-            .formatted(change, lineCount));
+    throw createChangeError(change, target);
+  }
+
+  /**
+   * Moves a reader that has read no line toward {@code target}, by about {@code maxByteCount}.
+   *
+   * @return whether it has arrived
+   * @throws FileChangedException if any byte before {@code target} has changed
+   */
+  boolean verifyPrefix(Position target, long maxByteCount) throws IOException {
+    long startByteCount = getConsumedByteCount();
+    while (getConsumedByteCount() < target.byteCount()) {
+      if (getConsumedByteCount() - startByteCount >= maxByteCount) {
+        return false;
+      }
+      try {
+        if (!hasByte(0)) {
+          throw createChangeError("truncated", target);
+        }
+      } catch (InputException _) {
+        throw createChangeError("changed", target);
+      }
+      position = (int) Math.min(limit, target.byteCount() - bufferOffset);
+      markConsumed();
+    }
+    Position actual = getPosition();
+    if (actual.fingerprint() != target.fingerprint() || actual.digest() != target.digest()) {
+      throw createChangeError("changed", target);
+    }
+    return true;
+  }
+
+  /** Returns the version of the file that all reads come from, or null if it is unknown. */
+  @Nullable FileVersion getVersion() {
+    return version;
   }
 
   /** Moves a new reader past {@code byteCount} bytes, and returns whether the file has them. */
@@ -107,6 +150,8 @@ final class LineReader implements Closeable {
     }
     position = limit;
     markConsumed();
+    digest = Position.UNKNOWN_DIGEST;
+    digestedByteCount = byteCount - byteCount % FINGERPRINT_BYTES;
     return limit == tailBytes;
   }
 
@@ -235,12 +280,31 @@ final class LineReader implements Closeable {
     CRC32C checksum = new CRC32C();
     checksum.update(head, 0, length);
     checksum.update(buffer, mark - length, length);
-    return new Position(byteCount, markedLineCount, (int) checksum.getValue());
+    updateDigest();
+    return new Position(byteCount, markedLineCount, (int) checksum.getValue(), digest);
   }
 
   @Override
   public void close() throws IOException {
     input.close();
+  }
+
+  private static FileChangedException createChangeError(String change, Position target) {
+    return new FileChangedException(
+        target.lineCount() + 1,
+        "the file was %s after its first %d lines were saved; restore those lines"
+            .formatted(change, target.lineCount()));
+  }
+
+  private void updateDigest() {
+    CRC32C checksum = new CRC32C();
+    while (digest != Position.UNKNOWN_DIGEST
+        && digestedByteCount + FINGERPRINT_BYTES <= getConsumedByteCount()) {
+      checksum.reset();
+      checksum.update(buffer, (int) (digestedByteCount - bufferOffset), FINGERPRINT_BYTES);
+      digest = (digest * DIGEST_MULTIPLIER + checksum.getValue()) & Long.MAX_VALUE;
+      digestedByteCount += FINGERPRINT_BYTES;
+    }
   }
 
   private static boolean isLineBreak(byte value) {
@@ -293,6 +357,7 @@ final class LineReader implements Closeable {
   }
 
   private void discardConsumedBytes() {
+    updateDigest();
     int discardedBytes = Math.max(0, mark - FINGERPRINT_BYTES);
     if (discardedBytes > 0) {
       System.arraycopy(buffer, discardedBytes, buffer, 0, limit - discardedBytes);

@@ -19,7 +19,9 @@ interface RecordParser {
    */
   Result parseRecord(RowBuilder row) throws IOException;
 
-  /** Parses the next record only for the conventions of its values. */
+  /**
+   * Parses the next record only for the conventions of its values, and throws if it has a fault.
+   */
   default void scanRecord(RowBuilder scratch) throws IOException {
     parseRecord(scratch);
   }

@@ -1,5 +1,7 @@
 package io.epochlog.connector.file;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.Split;
 import io.epochlog.client.connector.SplitError;
@@ -36,6 +38,9 @@ final class SplitReader {
   /** Bounds the time of a poll in a file of blank lines. */
   private static final int MAX_BLANK_RECORDS_PER_POLL = 100_000;
 
+  /** Bounds the time of a poll that verifies the saved input. */
+  private static final long MAX_VERIFIED_BYTES_PER_POLL = 8 << 20;
+
   private final Split split;
   private final Path file;
   private final FileOptions options;
@@ -53,6 +58,9 @@ final class SplitReader {
   /** While a scan runs, {@link #input} belongs to it. */
   private @Nullable ConventionScan scan;
 
+  /** Whether {@link #input} reads the saved input of a modified file again, to compare it. */
+  private boolean isVerifying;
+
   private long scanCauseLineNumber;
   private @Nullable OpenFile input;
   private @Nullable SplitError error;
@@ -64,7 +72,7 @@ final class SplitReader {
     this.memory = memory;
     file = options.baseDirectory().resolve(split.id());
     changes = new ChangeDetector(file, options.encoding(), options.fileSizes().get(split.id()));
-    offset = FileOffset.decode(split.offset());
+    offset = FileOffset.decode(split.offset()).withInferredSize(options.encoding());
     encodedOffset = split.offset();
     conventionFlags = offset.conventions();
   }
@@ -112,13 +120,16 @@ final class SplitReader {
   Outcome readRows(RowBatch output, int rowCountLimit, long valueBytesLimit) {
     error = null;
     if (offset.finished() && !hasChangedAfterEnd()) {
+      closeFile();
       return Outcome.FINISHED;
     }
     Outcome outcome = Outcome.MORE_AVAILABLE;
     try {
       if (scan == null || continueScan(scan, output)) {
-        OpenFile records = input == null ? openAtOffset() : input;
-        outcome = readRecords(records, output, rowCountLimit, valueBytesLimit);
+        OpenFile records = prepareInput();
+        if (records != null) {
+          outcome = readRecords(records, output, rowCountLimit, valueBytesLimit);
+        }
       }
     } catch (ReaderMemory.ExhaustedException e) {
       closeFile();
@@ -151,6 +162,7 @@ final class SplitReader {
       LOG.debug("closing {} failed", file, e);
     }
     input = null;
+    isVerifying = false;
   }
 
   /** Returns whether the scan has ended with one convention. */
@@ -173,16 +185,45 @@ final class SplitReader {
     }
   }
 
-  private OpenFile openAtOffset() throws IOException {
+  /** Returns the file at the offset, or null while its saved input is being verified. */
+  private @Nullable OpenFile prepareInput() throws IOException {
+    if (input == null) {
+      openAtOffset();
+    }
+    if (isVerifying) {
+      LineReader lines = requireNonNull(input).getLines();
+      if (lines.verifyPrefix(offset.position(), MAX_VERIFIED_BYTES_PER_POLL)) {
+        setOffset(offset.withModifiedNanos(requireNonNull(lines.getVersion()).getModifiedNanos()));
+        closeFile();
+        openAtOffset();
+      }
+    }
+    return isVerifying ? null : input;
+  }
+
+  /** Opens the file at the offset or, if it has been modified, starts its verification. */
+  private void openAtOffset() throws IOException {
     long sizeBytes = changes.recordOpen();
     conventions = new FileConventions(conventionFlags);
-    OpenFile opened = new OpenFile(file, options, schema, conventions, memory);
-    input = opened;
-    opened.getLines().seekPosition(offset.position());
+    input = new OpenFile(file, options, schema, conventions, memory);
+    LineReader lines = input.getLines();
+    lines.seekPosition(offset.position());
     changes.checkSize(offset, sizeBytes);
-    opened.getLines().endSavedLine();
-    setOffset(offset.withFileSize(sizeBytes));
-    return opened;
+    lines.endSavedLine();
+    FileVersion version = lines.getVersion();
+    if (version != null && offset.needsVerification(version)) {
+      closeFile();
+      input = new OpenFile(file, options, schema, conventions, memory);
+      isVerifying = input.getLines().getVersion() != null;
+      if (!isVerifying) {
+        throw new NoSuchFileException(file.toString());
+      }
+      return;
+    }
+    setOffset(
+        offset
+            .withFileSize(sizeBytes)
+            .withModifiedNanos(version == null ? 0 : version.getModifiedNanos()));
   }
 
   private Outcome readRecords(
@@ -241,7 +282,14 @@ final class SplitReader {
       // The offset moves only with rows, so a header stays editable until a row under it is saved.
       boolean hasRows = output.getRowCount() > initialRowCount || offset.position().lineCount() > 0;
       Position position = hasRows ? lines.getPosition() : Position.START;
-      setOffset(new FileOffset(position, finished, offset.fileSizeBytes(), false, savedFlags));
+      setOffset(
+          new FileOffset(
+              position,
+              finished,
+              offset.fileSizeBytes(),
+              false,
+              savedFlags,
+              offset.modifiedNanos()));
     }
   }
 

@@ -1,11 +1,14 @@
 package io.epochlog.connector.file;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import io.epochlog.connector.file.FileFixture.Outcome;
+import io.epochlog.testing.ExpectedFailure;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +56,12 @@ final class AmbiguousInputTest {
           sales    @ item,count~Total,1~"Total",3               @ @ Total|null|1~Total|null|3
           users    @ id^name~1^"Heroes~2^b~3^12"                @ quoting=false @ 1|"Heroes|null~2|b|null~3|12"|null
           users    @ id^name~1^"a^b"~2^12"                      @ @ 1|a^b|null~2|12"|null
+          users    @ "id","name"~1,""~2,"a"                     @ @ 1||null~2|a|null
+          users    @ "id","name","email"~"1","",~"2","a","b"    @ @ 1||null~2|a|b
+          users    @ "id","name"~"1",""                         @ quoted_nulls=false @ 1||null
+          rates    @ id,amount~1,1.500~~id,amount~2,2.250       @ @ 1|1.50|null~2|2.25|null
+          rates    @ id^amount~1^1.500~2^0.25                   @ @ 1|1.50|null~2|0.25|null
+          days     @ id;day~1;03.04.2026~2;13.04.2026           @ @ 1|2026-04-03|null~2|2026-04-13|null
           rates    @ id;amount;rate~1;1.505;0,1234~2;2.000;1,500 @ @ 1|1505.00|0.1234~2|2000.00|1.5
           rates    @ id;amount~1;1.500~2;0.25~3;1,500           @ @ 1|1.50|null~2|0.25|null~3|1500.00|null
           rates    @ id,amount~1,1.500~2,2.250                  @ @ 1|1.50|null~2|2.25|null
@@ -97,6 +106,16 @@ final class AmbiguousInputTest {
           users    @ 1, ann~id,name~2,bob                       @ @ @ line 1 looks like a row
           rates    @ id^amount~1^1.500~2^2,250                  @ @ @ set decimal_separator
           rates    @ id,amount,rate~1,1.500,"2,250"             @ @ @ set decimal_separator
+          rates    @ id^amount~1^1.500~2^3.000                  @ @ @ set decimal_separator
+          rates    @ amount~1.500                               @ @ @ set decimal_separator
+          rates    @ id,amount~1,1.500~2,"7~3,12                @ @ @ line 3 cannot be read: invalid CSV
+          rates    @ id,amount~1,1.500~2,12,50                  @ @ @ line 3 cannot be read: the record has 3 fields
+          rates    @ id,amount~1,1.500~2,"12,50 EUR"            @ @ @ line 3 cannot be read: field "amount"
+          rates    @ id,amount~1,1.500~2,1.505                  @ @ @ set decimal_separator
+          days     @ id,day~1,03.04.2026                        @ @ @ set date_order
+          users    @ "id","name"~"1","a"~"2",""                 @ @ 1|a|null @ set quoted_nulls
+          users    @ id,name~"1","NA"                           @ null_values=NA @ @ set quoted_nulls
+          payments @ Payments, March 2026~~payer,payee~a,b~Payments, March 2026~~payer,payee @ @ a|b|null @ line 5: the record repeats a line above
           rates    @ id;amount~1;1.500                          @ @ @ set decimal_separator
           rates    @ id;amount~1;1.500~2;0.5~3;0,5              @ @ @ line 3 is written with a decimal point and line 4 with a decimal comma
           rates    @ id;amount;rate~1;0.5;~2;;0,5               @ @ 1|0.50|null @ line 3: field "rate"
@@ -133,6 +152,40 @@ final class AmbiguousInputTest {
     Outcome outcome = writeInput("rates", text, null).readAll();
     assertThat(outcome.rows()).containsExactly("1|1500.00|null");
     assertThat(outcome.getErrorMessage()).contains("line 3");
+  }
+
+  @Test
+  void appliesNoDefaultUntilTheWholeFileIsReadable() throws IOException {
+    FileFixture files = writeInput("rates", "id", null);
+    Files.writeString(
+        directory.resolve("a.csv"), "id,amount\n1,1.500\n2,\"1\u00a0234,50\"\n", ISO_8859_1);
+    Outcome stopped = files.readAll();
+    assertThat(stopped.rows()).isEmpty();
+    assertThat(stopped.getErrorMessage()).contains("line 2", "line 3 cannot be read", "encoding");
+    assertThat(files.setOption("encoding", "latin1").readRows(stopped.offsets(), 2).rows())
+        .containsExactly("1|1500.00|null", "2|1234.50|null");
+  }
+
+  /**
+   * Each file is also valid with the rows that it gives; see journal/bug-ambiguous-csv-records.md.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '\'',
+      textBlock =
+          """
+          users    @ id,name~1,"Heroes~2,12"               @ 1|Heroes
+          sales    @ item,count~a,3~All items,3            @ All items|null|3
+          payments @ Payments, March 2026~~payer,payee~a,b~Payments, April 2026~~payer,payee @ Payments| April 2026
+          payments @ payer,payee~a,b~sender,recipient~c,d  @ sender|recipient
+          rates    @ id,amount~1,1.500~2,3.000             @ 1|1.50
+          """)
+  void stopsAtRecordThatOnlyItsAuthorKnowsToBeMisread(String schema, String text, String wrongRow)
+      throws IOException {
+    Outcome outcome = writeInput(schema, text, null).readAll();
+    ExpectedFailure.assertFailsWith(
+        wrongRow, () -> assertThat(outcome.rows()).noneMatch(row -> row.startsWith(wrongRow)));
   }
 
   @Test

@@ -134,7 +134,9 @@ final class FileSourceTest {
         new FileFixture(directory, "id int64", "name string")
             .writeFile("a.csv", "\"id\",\"name\"\n\"1\",\"\"\n\"2\",\"NA\"\n\"3\",\"c\"\n")
             .setOption("null_values", "NA");
-    assertThat(quoted.readAll().rows()).containsExactly("1|", "2|NA", "3|c");
+    assertThat(quoted.readAll().getErrorMessage()).contains("line 2", "set quoted_nulls");
+    assertThat(quoted.setOption("quoted_nulls", "false").readAll().rows())
+        .containsExactly("1|", "2|NA", "3|c");
     assertThat(quoted.setOption("quoted_nulls", "true").readAll().rows())
         .containsExactly("1|null", "2|null", "3|c");
   }

@@ -60,12 +60,60 @@ final class FileUpdateTest {
   }
 
   @Test
-  void addsTheNewFilesOfAnUnchangedPathFromTheStoredDirectory() throws IOException {
-    SourceState state = createState(files.readRows(Map.of(), 1), true);
+  void addsTheNewFilesBesideAMovedJobFile() throws IOException {
+    SourceState state = createState(files.readAll(), true);
     files.writeFile("b.csv", "name,id\nc,3\n").writeFile("jobs/c.csv", "id,name\n4,d\n");
-    ConnectorOptions requested =
-        ConnectorOptions.create("file", directory.resolve("jobs")).withOption("path", "*.csv");
-    assertThat(factory.resolveUpdate(state, requested).addedSplitIds()).containsExactly("b.csv");
+    assertThat(updateFrom("jobs", state).addedSplitIds()).containsExactly("jobs/c.csv");
+  }
+
+  @Test
+  void addsAFileBesideAMovedJobFileThatOnlyHasAKnownName() throws IOException {
+    SourceState state = createState(files.readAll(), true);
+    files.writeFile("april/a.csv", TEXT.replace('2', '3'));
+    assertThat(updateFrom("april", state).addedSplitIds()).containsExactly("april/a.csv");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "1", "9"})
+  void skipsTheFilesThatWereCopiedWithTheJobFile(int readRowCount) throws IOException {
+    SourceState state = createState(files.readRows(Map.of(), readRowCount), true);
+    files.writeFile("copy/a.csv", TEXT).writeFile("copy/b.csv", "name,id\nc,3\n");
+    assertThat(updateFrom("copy", state).addedSplitIds()).containsExactly("copy/b.csv");
+  }
+
+  @Test
+  void refusesAJobFileThatHasMovedAwayFromNewInput() throws IOException {
+    SourceState state = createState(files.readAll(), true);
+    files.writeFile("b.csv", "name,id\nc,3\n");
+    assertThatThrownBy(() -> updateFrom("jobs", state)).hasMessageContaining("matches no file");
+  }
+
+  @Test
+  void refusesToAddAnUnreadFileAgainAfterItHasMoved() throws IOException {
+    SourceState state = createState(files.readRows(Map.of(), 0), true);
+    Files.delete(directory.resolve("a.csv"));
+    files.writeFile("moved/a.csv", TEXT);
+    assertThatThrownBy(() -> updateFrom("moved", state)).hasMessageContaining("must still match");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "1000"})
+  void reportsAFinishedFileThatIsReplacedWithTheSameSize(int fillerRowCount) throws IOException {
+    String text =
+        "id,name\n" + "1,a\n".repeat(fillerRowCount) + "2,b\n" + "1,a\n".repeat(fillerRowCount);
+    SourceState state =
+        createState(files.writeFile("a.csv", text).resolveOptions().readAll(), true);
+    files.writeFile("a.csv", text);
+    assertThat(factory.findChangedInput(state)).isEmpty();
+    assertThat(updateFrom("", state).addedSplitIds()).isEmpty();
+
+    files.writeFile("a.csv", text.replace("2,b", "3,c"));
+    assertThat(factory.findChangedInput(state)).get().asString().contains("other content");
+    assertThatThrownBy(() -> updateFrom("", state)).hasMessageContaining("other content");
+
+    Files.delete(directory.resolve("a.csv"));
+    files.writeFile("b.csv", "id,name\n3,c\n");
+    assertThat(updateFrom("", state).addedSplitIds()).containsExactly("b.csv");
   }
 
   @ParameterizedTest
@@ -105,6 +153,13 @@ final class FileUpdateTest {
         .containsExactly("a.csv", "extended.csv");
     assertThat(listReplayedFiles(createState(outcome, true)))
         .containsExactly("a.csv", "extended.csv", "unread.csv");
+  }
+
+  private SourceUpdate updateFrom(String jobDirectory, SourceState state) throws IOException {
+    return factory.resolveUpdate(
+        state,
+        ConnectorOptions.create("file", directory.resolve(jobDirectory))
+            .withOption("path", "*.csv"));
   }
 
   private List<String> listReplayedFiles(SourceState other) throws IOException {

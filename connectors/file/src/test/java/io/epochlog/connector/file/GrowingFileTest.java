@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.SourceReader;
 import io.epochlog.connector.file.FileFixture.Outcome;
+import io.epochlog.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -25,6 +26,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(60)
 final class GrowingFileTest {
   private static final String PARTIAL_TEXT = "id,amount\n1,5\n2,12";
+  private static final String LONG_TEXT =
+      "id,amount\n" + "1,5\n".repeat(2000) + "2,7\n" + "1,5\n".repeat(2000);
 
   @TempDir Path directory;
   private FileFixture files;
@@ -131,5 +134,71 @@ final class GrowingFileTest {
     files.writeFile("a.csv", "id\n1\n2\n");
     assertThat(files.readRows(Map.of("a.csv", ByteString.copyFrom(offset)), 9).rows())
         .containsExactly("2|null");
+  }
+
+  @Test
+  void resumesFromAnOffsetOfFormatVersion2() throws IOException {
+    files.writeFile("a.csv", LONG_TEXT);
+    byte[] offset =
+        files.readRows(Map.of(), 1000).offsets().get("a.csv").substring(0, 32).toByteArray();
+    offset[0] = 2;
+    Outcome resumed = files.readRows(Map.of("a.csv", ByteString.copyFrom(offset)), 1000);
+    assertThat(files.writeFile("a.csv", LONG_TEXT).readRows(resumed.offsets(), 9000).rows())
+        .hasSize(2001);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3000, UTF-8", "9000, UTF-8", "3000, latin1", "9000, latin1"})
+  void stopsAtAnEditInTheMiddleOfTheSavedLines(int savedRowCount, String encoding)
+      throws IOException {
+    files.writeFile("a.csv", LONG_TEXT).setOption("encoding", encoding).resolveOptions();
+    Outcome saved = files.readRows(files.readRows(Map.of(), 700).offsets(), savedRowCount);
+
+    files.writeFile("a.csv", LONG_TEXT.replace("2,7", "2,8"));
+    Outcome stopped = files.readRows(saved.offsets(), 9000);
+    assertThat(stopped.rows()).isEmpty();
+    assertThat(stopped.getErrorMessage()).contains("was changed after");
+
+    Outcome restored = files.writeFile("a.csv", LONG_TEXT).readRows(stopped.offsets(), 9000);
+    assertThat(restored.errors()).isEmpty();
+    assertThat(700 + saved.rows().size() + restored.rows().size()).isEqualTo(4001);
+  }
+
+  @Test
+  void verifiesALargeTouchedFileOverSeveralPolls() throws IOException {
+    String text = "id,amount\n" + ("1," + " ".repeat(900) + "5\n").repeat(20_000) + "2,7\n";
+    Outcome saved = files.writeFile("a.csv", text).readRows(Map.of(), 20_000);
+    assertThat(saved.errors()).isEmpty();
+    try (SourceReader reader = files.writeFile("a.csv", text).createReader(saved.offsets())) {
+      assertThat(files.pollOnce(reader)).isZero();
+      Outcome resumed = files.pollRows(reader, 9);
+      assertThat(resumed.errors()).isEmpty();
+      assertThat(resumed.rows()).containsExactly("2|7");
+    }
+  }
+
+  /** The paused file equals a complete one; see journal/bug-file-changes-unnoticed.md. */
+  @Test
+  void savesNoPartialRowOfAWriterThatPausesBeyondTheEndOfTheJob() throws IOException {
+    Outcome ended = files.writeFile("a.csv", PARTIAL_TEXT).resolveOptions().readAll();
+    files.writeFile("a.csv", PARTIAL_TEXT + "34\n");
+    ExpectedFailure.assertFailsWith("2|12", () -> assertThat(ended.rows()).doesNotContain("2|12"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UTF-8", "latin1"})
+  void readsRowsAppendedToAFinishedFileWithAnOffsetOfFormatVersion1(String encoding)
+      throws IOException {
+    files.writeFile("a.csv", "id\n1\n").setOption("encoding", encoding);
+    byte[] offset = files.readAll().offsets().get("a.csv").substring(0, 22).toByteArray();
+    offset[0] = 1;
+    Map<String, ByteString> offsets = Map.of("a.csv", ByteString.copyFrom(offset));
+    Outcome unchanged = files.readRows(offsets, 9);
+    assertThat(unchanged.errors()).isEmpty();
+    assertThat(unchanged.rows()).isEmpty();
+
+    files.writeFile("a.csv", "id\n1\n2\n").resolveOptions();
+
+    assertThat(files.readRows(offsets, 9).rows()).containsExactly("2|null");
   }
 }

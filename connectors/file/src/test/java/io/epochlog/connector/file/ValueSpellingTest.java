@@ -40,7 +40,7 @@ final class ValueSpellingTest {
           json         ; {"a": [1.10]}                       ;                          ; {"a": [1.10]}
           date         ; 2026/3/4                            ;                          ; 2026-03-04
           date         ; 20260304                            ;                          ; 2026-03-04
-          date         ; 04.03.2026                          ;                          ; 2026-03-04
+          date         ; 04.03.2026                          ; date_order=dmy           ; 2026-03-04
           date         ; June 4th, 2026                      ;                          ; 2026-06-04
           date         ; 3/14/2026 00:00                     ;                          ; 2026-03-14
           date         ; 03/04/2026                          ; date_order=dmy           ; 2026-04-03

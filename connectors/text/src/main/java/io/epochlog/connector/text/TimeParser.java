@@ -267,10 +267,10 @@ final class TimeParser {
       return firstNumber > 12;
     }
     Convention shown = conventions.resolveAmbiguity(Convention.DAY_FIRST).orElse(null);
-    if (hasDots ? shown == Convention.MONTH_FIRST : shown == null) {
+    if (shown == null || (hasDots && shown == Convention.MONTH_FIRST)) {
       throw Convention.DAY_FIRST.createAmbiguityError();
     }
-    return shown != Convention.MONTH_FIRST;
+    return shown == Convention.DAY_FIRST;
   }
 
   private static boolean isMonthName(String text) {
