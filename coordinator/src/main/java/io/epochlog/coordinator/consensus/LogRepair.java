@@ -34,6 +34,7 @@ final class LogRepair {
 
   private final TermIndex snapshot;
   private final Quarantine quarantine;
+  private final FileRewriter rewriter;
   private TermIndex lastEntry;
 
   // The intact prefix of the segment that is being read.
@@ -42,16 +43,18 @@ final class LogRepair {
   private long lastTerm;
   private boolean discontinuous;
 
-  private LogRepair(TermIndex snapshot, Quarantine quarantine) {
+  private LogRepair(TermIndex snapshot, Quarantine quarantine, FileRewriter rewriter) {
+    this.rewriter = rewriter;
     this.snapshot = snapshot;
     this.quarantine = quarantine;
     lastEntry = snapshot;
   }
 
   /** Returns the last entry that remains, or {@code snapshot} if none does. */
-  static TermIndex repairLog(Path directory, TermIndex snapshot, Quarantine quarantine)
+  static TermIndex repairLog(
+      Path directory, TermIndex snapshot, Quarantine quarantine, FileRewriter rewriter)
       throws IOException {
-    LogRepair repair = new LogRepair(snapshot, quarantine);
+    LogRepair repair = new LogRepair(snapshot, quarantine, rewriter);
     for (Segment segment : listSegments(directory)) {
       repair.repairSegment(segment);
     }
@@ -84,6 +87,8 @@ final class LogRepair {
       quarantine.moveFile(file, "it does not continue the log at entry " + expectedIndex);
       return;
     }
+    // Also a closed segment, since an earlier release closed the open one without rewriting it.
+    rewriter.rewriteFile(file);
     scanSegment(segment);
     if (hasDataAfter(file, intactBytes)) {
       quarantine.copyFile(file, "it is torn or damaged at entry " + nextIndex);
@@ -94,7 +99,6 @@ final class LogRepair {
     }
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
       channel.truncate(intactBytes);
-      // After a crash of the process the last entries may be in the page cache only.
       channel.force(true);
     }
     lastEntry = TermIndex.valueOf(lastTerm, nextIndex - 1);

@@ -52,7 +52,7 @@ final class RaftDirectory implements Closeable {
         new SnapshotStore(groupDirectory.resolve("sm"), groupDirectory.resolve("snapshot.tmp"));
     commitMarker = new CommitMarker(groupDirectory.resolve("commit-marker"));
     try {
-      initialState = repairFiles();
+      initialState = repairFiles(new FileRewriter(groupDirectory.resolve("rewrite.tmp")));
     } catch (IOException | RuntimeException failure) {
       commitMarker.close();
       throw failure;
@@ -81,11 +81,12 @@ final class RaftDirectory implements Closeable {
     Files.deleteIfExists(logDirectory.resolve("raft-meta.conf"));
   }
 
-  private MemberState repairFiles() throws IOException {
+  private MemberState repairFiles(FileRewriter rewriter) throws IOException {
     Quarantine quarantine = new Quarantine(dataDirectory.resolve("damaged"));
     Optional<TermIndex> newest = snapshots.findNewestFile();
     while (newest.isPresent()) {
       commitMarker.advanceTo(newest.get());
+      rewriter.rewriteFile(snapshots.getFile(newest.get()));
       try {
         snapshots.verifySnapshot(newest.get());
         break;
@@ -95,7 +96,8 @@ final class RaftDirectory implements Closeable {
       }
     }
     snapshots.adoptNewestFile();
-    TermIndex lastEntry = LogRepair.repairLog(logDirectory, snapshots.getPosition(), quarantine);
+    TermIndex lastEntry =
+        LogRepair.repairLog(logDirectory, snapshots.getPosition(), quarantine, rewriter);
     TermIndex committedEntry = commitMarker.getPosition();
     if (lastEntry.compareTo(committedEntry) < 0) {
       LOG.error(
