@@ -1,6 +1,6 @@
 package io.epochlog.coordinator.read;
 
-import static java.util.Objects.requireNonNull;
+import static io.epochlog.coordinator.state.Refusals.createError;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -18,6 +18,7 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.BlobLocation;
 import io.epochlog.rpc.proto.CheckpointRecord;
+import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.PollLogResponse;
 import java.time.Duration;
@@ -90,11 +91,12 @@ public final class LogLocator {
   /** Answers the poll of a lane of {@code sink}. */
   public CompletableFuture<PollLogResponse> pollLog(PollLogRequest poll, ReaderController sink) {
     sink.checkPosition(poll);
-    SinkState state = requireNonNull(log.findSink(poll.getLane().getSinkId()));
-    // The lane is checked again at the answer, since a schema change may have fenced it meanwhile.
+    // The sink and the lane are checked again at the answer, since a removal or a schema change may
+    // have fenced them meanwhile.
     return polls.answerPoll(
-        OrderBarriers.getLastReadableEpoch(log, state) > poll.getAfterEpoch(),
+        OrderBarriers.getLastReadableEpoch(log, getSink(poll)) > poll.getAfterEpoch(),
         () -> {
+          SinkState state = getSink(poll);
           List<PlannedLane> lanes = sink.listPollingLanes(poll);
           long lastReadableEpoch = OrderBarriers.getLastReadableEpoch(log, state);
           PollLogResponse.Builder response =
@@ -109,6 +111,14 @@ public final class LogLocator {
                   response.putGenerationsByFirstVnode(lane.vnodes().start(), lane.generation()));
           return response.build();
         });
+  }
+
+  private SinkState getSink(PollLogRequest poll) {
+    SinkState sink = log.findSink(poll.getLane().getSinkId());
+    if (sink == null) {
+      throw createError(ErrorCode.FENCED, "sink %s was removed", poll.getLane().getSinkId());
+    }
+    return sink;
   }
 
   /**
