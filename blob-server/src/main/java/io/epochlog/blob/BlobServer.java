@@ -42,6 +42,7 @@ public final class BlobServer {
   private final ReadScheduler scheduler;
   private final ReadService reads;
   private final Verifier verifier;
+  private final CheckpointMarkStore marks;
   private final HeartbeatSender heartbeats;
   private boolean stopping;
 
@@ -78,6 +79,7 @@ public final class BlobServer {
             runtime.createAllocator(),
             scheduler);
     verifier = new Verifier(context, reads);
+    marks = new CheckpointMarkStore(context, runtime.createExecutor("blob-mark", 1));
     heartbeats =
         new HeartbeatSender(
             context,
@@ -85,6 +87,7 @@ public final class BlobServer {
             statusExecutor,
             new ReplicaMaintainer(
                 context, runtime, appends, reads, monitor, new BlobClient(endpoint)),
+            marks,
             this::describeStatus);
   }
 
@@ -162,6 +165,7 @@ public final class BlobServer {
   }
 
   private CompletableFuture<Reply> handleAppend(AppendBlobRequest request, ByteBuf frames) {
+    checkReceiver(request.getNodeId());
     return appends
         .appendFrames(new BlobId(request.getBlobId()), request.getOffset(), frames)
         .thenApply(
@@ -172,6 +176,17 @@ public final class BlobServer {
                             AppendBlobResponse.newBuilder()
                                 .setDiskMicros(appends.getLastWriteNanos() / 1_000))
                         .build()));
+  }
+
+  /** With a reused or duplicated address, one disk would otherwise count as two replicas. */
+  private void checkReceiver(String expectedNodeId) {
+    Replica self = identity.getNode();
+    if (!expectedNodeId.isEmpty() && !expectedNodeId.equals(self.getNodeId())) {
+      throw new RpcException(
+          ErrorCode.UNAVAILABLE,
+          "a request for %s reached %s at %s; give each blob node its own address"
+              .formatted(expectedNodeId, self.getNodeId(), self.getAddress()));
+    }
   }
 
   private Reply createProbeReply() {
@@ -195,6 +210,7 @@ public final class BlobServer {
   }
 
   private CompletableFuture<Reply> handleCheck(CheckReplicaRequest request) {
+    checkReceiver(request.getNodeId());
     return verifier
         .checkReplica(new BlobId(request.getBlobId()), request.getLength())
         .thenApply(result -> new Reply(Response.newBuilder().setCheckReplica(result).build()));
@@ -206,6 +222,8 @@ public final class BlobServer {
 
   private BlobHeartbeatRequest.Builder describeStatus() {
     return identity.toBuilder()
+        .setCheckpointMark(marks.getMark())
+        .setHighestBlobId(Math.max(0, context.inventory().getLastId().value()))
         .setFreeBytes(monitor.getFreeBytes())
         .setUsedBytes(context.inventory().getUsedBytes())
         .setDiskMicros(monitor.measureDiskNanos() / 1_000)

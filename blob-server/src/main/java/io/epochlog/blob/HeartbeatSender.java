@@ -24,6 +24,7 @@ final class HeartbeatSender {
   private final CoordinatorClient coordinator;
   private final TaskExecutor executor;
   private final ReplicaMaintainer maintainer;
+  private final CheckpointMarkStore marks;
   private final Supplier<BlobHeartbeatRequest.Builder> statusSupplier;
   private String metadataId;
   private long heartbeatNumber;
@@ -38,12 +39,14 @@ final class HeartbeatSender {
       CoordinatorClient coordinator,
       TaskExecutor executor,
       ReplicaMaintainer maintainer,
+      CheckpointMarkStore marks,
       Supplier<BlobHeartbeatRequest.Builder> statusSupplier)
       throws IOException {
     this.context = context;
     this.coordinator = coordinator;
     this.executor = executor;
     this.maintainer = maintainer;
+    this.marks = marks;
     this.statusSupplier = statusSupplier;
     this.metadataId = context.disk().loadMetadataId().orElse("");
   }
@@ -111,10 +114,14 @@ final class HeartbeatSender {
       if (response.getNextBarrierInMs() > 0) {
         maintainer.announceBarrier(Duration.ofMillis(response.getNextBarrierInMs()));
       }
+      if (response.hasCheckpointMark()) {
+        marks.setMark(response.getCheckpointMark());
+      }
       maintainer.applyCommands(response.getDeleteBlobIdsList(), response.getRepairsList());
     } else {
       return ("the coordinator has metadata id %s and this disk belongs to %s, so its commands are"
-              + " ignored; restore the coordinator's data, or empty this node's data directory")
+              + " ignored; restore the coordinators' data directories, or correct this node's"
+              + " data_directory")
           .formatted(response.getMetadataId(), metadataId);
     }
     inventoryToken = response.getInventoryToken();

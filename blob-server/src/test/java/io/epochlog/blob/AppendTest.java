@@ -42,6 +42,15 @@ class AppendTest {
   }
 
   @Test
+  void refusesAppendForAnotherNodeAtTheSameAddress() {
+    Replica other = cluster.startServer(disk).toBuilder().setNodeId("blob-7").build();
+
+    assertThat(assertFailure(cluster.appendFrames(other, blob, 0, 10), ErrorCode.UNAVAILABLE))
+        .contains("a request for blob-7 reached blob-0");
+    assertThat(disk.getContent(1)).isNull();
+  }
+
+  @Test
   void sharesOneFsyncAmongAppendsThatWaited() {
     Replica node = cluster.startServer(disk);
     CompletableFuture<Void> gate = disk.blockOperation("sync 1");

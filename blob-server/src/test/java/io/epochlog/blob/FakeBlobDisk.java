@@ -3,6 +3,7 @@ package io.epochlog.blob;
 import com.google.common.primitives.Bytes;
 import io.epochlog.blob.disk.BlobDisk;
 import io.epochlog.core.id.BlobId;
+import io.epochlog.rpc.proto.CheckpointMark;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -25,6 +26,7 @@ final class FakeBlobDisk implements BlobDisk {
   private final List<String> operations = new CopyOnWriteArrayList<>();
   private volatile Map<BlobId, FakeFile> durableBlobs = Map.of();
   private volatile Optional<String> metadataId = Optional.empty();
+  private volatile Optional<CheckpointMark> checkpointMark = Optional.empty();
   private volatile long freeBytes = 1L << 40;
 
   /** Blocks {@code operation} until the returned future is completed. */
@@ -68,6 +70,7 @@ final class FakeBlobDisk implements BlobDisk {
     durableBlobs.forEach(
         (id, file) -> copy.putBlob(id.value(), Arrays.copyOf(file.content, file.durableLength)));
     copy.metadataId = metadataId;
+    copy.checkpointMark = checkpointMark;
     return copy;
   }
 
@@ -154,6 +157,16 @@ final class FakeBlobDisk implements BlobDisk {
   @Override
   public Optional<String> loadMetadataId() {
     return metadataId;
+  }
+
+  @Override
+  public Optional<CheckpointMark> loadCheckpointMark() {
+    return checkpointMark;
+  }
+
+  @Override
+  public void storeCheckpointMark(CheckpointMark mark) {
+    checkpointMark = Optional.of(mark);
   }
 
   @Override

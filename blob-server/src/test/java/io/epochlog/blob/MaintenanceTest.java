@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.proto.BlobHeartbeatResponse;
+import io.epochlog.rpc.proto.CheckpointMark;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ProbeBlobNodeRequest;
 import io.epochlog.rpc.proto.ReadPriority;
@@ -63,6 +64,21 @@ class MaintenanceTest {
     coordinator.setMetadataId("metadata-1");
     cluster.waitForLength(node, 1, -1);
     assertThat(restartedDisk.getContent(1)).isNull();
+  }
+
+  @Test
+  void reportsTheLastCheckpointMarkAfterRestart() {
+    CheckpointMark mark = CheckpointMark.newBuilder().setLogId("log").setEpoch(7).build();
+    coordinator.setCommands(
+        cluster.startServer(disk, blob),
+        BlobHeartbeatResponse.newBuilder().setCheckpointMark(mark));
+    waitUntil(() -> disk.loadCheckpointMark().isPresent());
+
+    Replica restarted = cluster.startServer(disk.copyDurableState());
+    cluster.waitForHeartbeats(restarted);
+
+    assertThat(coordinator.getLastHeartbeat(restarted).getCheckpointMark()).isEqualTo(mark);
+    assertThat(coordinator.getLastHeartbeat(restarted).getHighestBlobId()).isEqualTo(1);
   }
 
   @Test

@@ -23,6 +23,7 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -48,6 +49,7 @@ public final class Coordinator implements ReplicatedStateMachine, RequestHandler
   private long lastProbeNumber;
   private @Nullable Leader leader;
   private @Nullable TakeoverGate takeoverGate;
+  private @Nullable AnswerGuard answerGuard;
 
   /** Creates a follower with empty metadata. */
   public Coordinator(
@@ -95,6 +97,7 @@ public final class Coordinator implements ReplicatedStateMachine, RequestHandler
     log.describeMove().ifPresent(term::recordEvent);
     leader = new Leader(self, term);
     takeoverGate = new TakeoverGate(term);
+    answerGuard = new AnswerGuard(term);
     leader.start();
     // The commit of this term's first entry has just confirmed the leadership.
     Response empty = Response.newBuilder().setEmpty(Empty.getDefaultInstance()).build();
@@ -133,11 +136,13 @@ public final class Coordinator implements ReplicatedStateMachine, RequestHandler
           ? holdProbe(Duration.ofMillis(holdMillis))
           : CompletableFuture.failedFuture(createNotLeaderError());
     }
+    CompletableFuture<Response> answer;
     try {
-      return leader.handleRequest(request).thenApply(response -> new Reply(response.build()));
+      answer = leader.handleRequest(request).thenApply(Response.Builder::build);
     } catch (RpcException refusal) {
-      return CompletableFuture.failedFuture(refusal);
+      answer = CompletableFuture.failedFuture(refusal);
     }
+    return Objects.requireNonNull(answerGuard).guardAnswer(request, answer).thenApply(Reply::new);
   }
 
   private CompletableFuture<Reply> holdProbe(Duration holdDuration) {

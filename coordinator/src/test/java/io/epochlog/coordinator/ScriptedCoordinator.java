@@ -71,6 +71,7 @@ final class ScriptedCoordinator {
   private final FakeCluster cluster = new FakeCluster(1);
   private final EventLoop loop =
       cluster.createNode("coordinator-0").createEndpoint("main").getLoop();
+  private final ScriptedLog log = new ScriptedLog(new InMemoryLog(loop, this::applyCommand));
   private final Coordinator coordinator;
   private final SortedSet<String> liveWorkers = new TreeSet<>(List.of("worker-0", "worker-1"));
   private final Map<String, BlobHeartbeatRequest.Builder> liveBlobNodes = new TreeMap<>();
@@ -108,12 +109,7 @@ final class ScriptedCoordinator {
             defaults.repairDelay(),
             defaults.tailWindow());
     coordinator =
-        new Coordinator(
-            new NodeId("coordinator-0"),
-            loop,
-            cluster.createRandom(),
-            new InMemoryLog(loop, this::applyCommand),
-            options);
+        new Coordinator(new NodeId("coordinator-0"), loop, cluster.createRandom(), log, options);
     for (int i = 0; i < 4; i++) {
       String nodeId = "blob-" + i;
       liveBlobNodes.put(
@@ -163,6 +159,10 @@ final class ScriptedCoordinator {
 
   void runFor(Duration duration) {
     cluster.runFor(duration);
+  }
+
+  ScriptedLog getLog() {
+    return log;
   }
 
   EventLoop getLoop() {
@@ -274,12 +274,7 @@ final class ScriptedCoordinator {
   }
 
   BlobPlacement commitBlob(int bytes, boolean closed) {
-    AllocateBlobsRequest.Builder request =
-        AllocateBlobsRequest.newBuilder()
-            .setWriter(getWriterId("worker-0"))
-            .addConstraints(BlobConstraint.getDefaultInstance());
-    BlobPlacement blob =
-        call(Request.newBuilder().setAllocateBlobs(request)).getAllocateBlobs().getBlobs(0);
+    BlobPlacement blob = allocateBlob();
     blob.getReplicasList()
         .forEach(
             replica ->
@@ -306,6 +301,14 @@ final class ScriptedCoordinator {
     sendReport(report);
     sendReport(awaitBarrier("worker-1"));
     return blob;
+  }
+
+  BlobPlacement allocateBlob() {
+    AllocateBlobsRequest.Builder request =
+        AllocateBlobsRequest.newBuilder()
+            .setWriter(getWriterId("worker-0"))
+            .addConstraints(BlobConstraint.getDefaultInstance());
+    return call(Request.newBuilder().setAllocateBlobs(request)).getAllocateBlobs().getBlobs(0);
   }
 
   GetStatusResponse getStatus() {

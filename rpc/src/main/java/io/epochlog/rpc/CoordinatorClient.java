@@ -431,7 +431,11 @@ public final class CoordinatorClient implements AutoCloseable {
 
     private void failAtDeadline(NodeFailure last) {
       finish();
-      String waitReason = prober.describeWaitReasons();
+      // A group of one is never probed.
+      String waitReason =
+          coordinators.size() == 1
+              ? last.failure().getError().getWaitReason()
+              : prober.describeWaitReasons();
       String cause =
           waitReason.isEmpty()
               ? "last error, from %s: %s"

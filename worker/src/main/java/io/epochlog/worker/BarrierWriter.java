@@ -6,6 +6,7 @@ import io.epochlog.client.writer.WriterContext;
 import io.epochlog.client.writer.WriterPlan;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.WriterPositionTracker;
 import io.epochlog.rpc.proto.AddSplitsRequest;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.PhaseId;
@@ -68,6 +69,7 @@ final class BarrierWriter implements AutoCloseable {
   private final Listener listener;
   private final GuardedLoop loop;
   private final CutWriter cuts;
+  private final WriterPositionTracker position;
   private final EarlyFlushTimer earlyFlush;
   private final CutSchedule.Entry schedule;
   private final AtomicBoolean statusCheckScheduled = new AtomicBoolean();
@@ -86,6 +88,7 @@ final class BarrierWriter implements AutoCloseable {
 
     this.assignment = assignment;
     this.listener = listener;
+    position = new WriterPositionTracker(assignment);
     PhaseId phase = assignment.getStartPhase();
     session =
         new CoordinatorSession(context, WriterPlan.fromAssignment(assignment), new SessionDriver());
@@ -235,7 +238,10 @@ final class BarrierWriter implements AutoCloseable {
 
     @Override
     public void handleDurableCut(ReportPhaseRequest.Builder report) {
-      sendReport(report.setSaturated(saturated));
+      sendReport(
+          report
+              .setSaturated(saturated)
+              .setStartPosition(position.advancePosition(report.getCut())));
     }
 
     @Override

@@ -9,10 +9,13 @@ import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.worker.reader.stream.CutSchedule;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,6 +24,7 @@ import org.slf4j.LoggerFactory;
 /** Keeps the running writers equal to the assigned ones. Confined to the writers' loop. */
 final class WriterHost {
   private static final Logger LOG = LoggerFactory.getLogger(WriterHost.class);
+  private static final int MAX_CLOSED_PHASE_COUNT = 10_000;
 
   private final NodeRuntime runtime;
   private final WriterContext context;
@@ -31,7 +35,13 @@ final class WriterHost {
   private final MemoryPool sourceMemory;
   private final MemoryPool pollMemory;
 
-  /** A fenced writer stays here while it is assigned, so that its generation never starts twice. */
+  /**
+   * The start phases of the most recently closed writers. A second start would repeat rows. The
+   * highest generation is no substitute, because restored coordinators continue with lower ones.
+   */
+  private final SequencedSet<PhaseId> closedPhases = new LinkedHashSet<>();
+
+  /** A fenced writer stays here while it is assigned. */
   private Map<String, JobWriter> writersByLogId = new TreeMap<>();
 
   WriterHost(
@@ -59,10 +69,14 @@ final class WriterHost {
       JobWriter previous = previousWriters.remove(logId);
       boolean current =
           previous != null && getGeneration(previous.getAssignment()) >= getGeneration(assignment);
-      writersByLogId.put(logId, current ? previous : replaceWriter(previous, assignment));
+      if (!current && !closedPhases.contains(assignment.getStartPhase())) {
+        writersByLogId.put(logId, replaceWriter(previous, assignment));
+      } else if (previous != null) {
+        writersByLogId.put(logId, previous);
+      }
     }
     for (JobWriter removed : previousWriters.values()) {
-      removed.close();
+      closeWriter(removed);
       removed.getResources().closeAccounts();
     }
   }
@@ -71,7 +85,7 @@ final class WriterHost {
     JobSpec job = assignment.getJob();
     CreatedSource reusable = previous == null ? null : previous.findReusableSource(assignment);
     if (previous != null) {
-      previous.close();
+      closeWriter(previous);
     }
     String logId = assignment.getStartPhase().getLogId();
     JobResources resources =
@@ -92,6 +106,14 @@ final class WriterHost {
         VnodeRanges.fromMessage(assignment.getVnodes()),
         getGeneration(assignment));
     return writer;
+  }
+
+  private void closeWriter(JobWriter writer) {
+    writer.close();
+    closedPhases.add(writer.getAssignment().getStartPhase());
+    if (closedPhases.size() > MAX_CLOSED_PHASE_COUNT) {
+      closedPhases.removeFirst();
+    }
   }
 
   private static long getGeneration(WriterAssignment assignment) {

@@ -7,6 +7,7 @@ import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.WriterAssignment;
+import io.epochlog.rpc.proto.WriterPosition;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -167,6 +168,35 @@ class WorkerTest {
     assertThat(source.pollCount).isEqualTo(pollCount);
     assertThat(source.openReaderCount).isZero();
     assertThat(fixture.node.getLiveBufferCount()).isZero();
+  }
+
+  @Test
+  void neverRestartsGenerationThatAStaleAnswerHasWithdrawn() {
+    fixture.startGeneration(2, 2);
+    fixture.coordinator.assignWriters();
+    fixture.runForMillis(10);
+
+    fixture.startGeneration(2, 2);
+    assertThat(source.openReaderCount).isZero();
+
+    // Restored coordinators continue with lower generations.
+    fixture.startGeneration(1, 2);
+    assertThat(source.openReaderCount).isEqualTo(2);
+  }
+
+  @Test
+  void startsEachCutWhereThePreviousOneEnded() {
+    source.rowsPerSplit = 5;
+    fixture.startGeneration(1, 2);
+    fixture.runForMillis(500);
+    assertThat(fixture.completeCheckpoint().getStartPosition().getRowCount()).isZero();
+    WriterPosition continued = fixture.completeCheckpoint().getStartPosition();
+
+    fixture.startGeneration(2, 2);
+
+    assertThat(continued.getRowCount()).isEqualTo(20);
+    assertThat(continued.getOffsetHashSum()).isNotZero();
+    assertThat(fixture.completeCheckpoint().getStartPosition()).isEqualTo(continued);
   }
 
   @Test

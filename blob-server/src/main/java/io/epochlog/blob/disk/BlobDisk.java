@@ -1,6 +1,7 @@
 package io.epochlog.blob.disk;
 
 import io.epochlog.core.id.BlobId;
+import io.epochlog.rpc.proto.CheckpointMark;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -89,4 +90,10 @@ public interface BlobDisk {
 
   /** Stores the identity of the coordinator's state durably. */
   void storeMetadataId(String metadataId) throws IOException;
+
+  /** Returns the stored mark, unless there is none or it is damaged. */
+  Optional<CheckpointMark> loadCheckpointMark() throws IOException;
+
+  /** Replaces the stored mark durably. */
+  void storeCheckpointMark(CheckpointMark mark) throws IOException;
 }

@@ -4,10 +4,12 @@ import com.google.common.primitives.Longs;
 import io.epochlog.blob.disk.BlobDisk.Extent;
 import io.epochlog.blob.disk.BlobDisk.StoredBlob;
 import io.epochlog.blob.disk.BlobDisk.Writer;
+import io.epochlog.core.frame.CorruptDataException;
 import io.epochlog.core.id.BlobId;
 import io.epochlog.core.storage.DataDirectory;
 import io.epochlog.core.storage.DurableFiles;
 import io.epochlog.core.storage.RedundantFile;
+import io.epochlog.rpc.proto.CheckpointMark;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -43,6 +45,7 @@ public final class FileBlobDisk implements BlobDisk {
   private final Path blobDirectory;
   private final FileStore fileStore;
   private final RedundantFile metadataIdFile;
+  private final Path checkpointMarkFile;
   private final FileAccess access;
   private final MaintenancePause deletionPause = new MaintenancePause(System.nanoTime());
   private volatile @Nullable IOException directorySyncFailure;
@@ -56,6 +59,7 @@ public final class FileBlobDisk implements BlobDisk {
     diskId = directory.getDiskId();
     blobDirectory = directory.getPath().resolve("blobs");
     metadataIdFile = new RedundantFile(directory.getPath().resolve("metadata-id"));
+    checkpointMarkFile = directory.getPath().resolve("checkpoint-mark");
     DurableFiles.createDirectories(blobDirectory);
     fileStore = Files.getFileStore(blobDirectory);
     access = directIo ? selectAccess(blobDirectory) : new BufferedFileAccess();
@@ -178,6 +182,31 @@ public final class FileBlobDisk implements BlobDisk {
   @Override
   public void storeMetadataId(String metadataId) throws IOException {
     metadataIdFile.writeValues(List.of(metadataId));
+  }
+
+  @Override
+  public Optional<CheckpointMark> loadCheckpointMark() throws IOException {
+    try {
+      List<String> values = DurableFiles.readValues(checkpointMarkFile);
+      return Optional.of(
+          CheckpointMark.newBuilder()
+              .setLogId(values.get(0))
+              .setEpoch(Long.parseLong(values.get(1)))
+              .setAcceptedLossCount(Long.parseLong(values.get(2)))
+              .build());
+    } catch (NoSuchFileException | CorruptDataException unusable) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public void storeCheckpointMark(CheckpointMark mark) throws IOException {
+    DurableFiles.writeValues(
+        checkpointMarkFile,
+        List.of(
+            mark.getLogId(),
+            Long.toString(mark.getEpoch()),
+            Long.toString(mark.getAcceptedLossCount())));
   }
 
   private Writer createFile(Path file) throws IOException {

@@ -62,7 +62,10 @@ public final class BlobClient {
     Request request =
         Request.newBuilder()
             .setAppendBlob(
-                AppendBlobRequest.newBuilder().setBlobId(blobId.value()).setOffset(offset))
+                AppendBlobRequest.newBuilder()
+                    .setBlobId(blobId.value())
+                    .setOffset(offset)
+                    .setNodeId(replica.getNodeId()))
             .build();
     return endpoint
         .call(replica.getAddress(), request, frames, timeout)
@@ -122,7 +125,10 @@ public final class BlobClient {
     Request request =
         Request.newBuilder()
             .setCheckReplica(
-                CheckReplicaRequest.newBuilder().setBlobId(blobId.value()).setLength(length))
+                CheckReplicaRequest.newBuilder()
+                    .setBlobId(blobId.value())
+                    .setLength(length)
+                    .setNodeId(replica.getNodeId()))
             .build();
     return endpoint
         .call(replica.getAddress(), request, timeout)

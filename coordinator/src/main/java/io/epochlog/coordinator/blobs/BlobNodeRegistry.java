@@ -35,6 +35,7 @@ import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What the blob nodes hold and how much room they have. {@link NodeHealth} says which work. */
 public final class BlobNodeRegistry {
@@ -46,6 +47,7 @@ public final class BlobNodeRegistry {
 
   private final Term term;
   private final BlobNodeEvidence evidence;
+  private final MetadataGuard guard;
   private final CommandQueue commands;
   private final NavigableMap<String, BlobNodeSession> sessions = new TreeMap<>();
   private final Set<String> upNodeIds = new HashSet<>();
@@ -58,10 +60,10 @@ public final class BlobNodeRegistry {
   private DiskSpace space = new DiskSpace(0, 0, 0, 0, 0, 0);
   private boolean spaceKnown;
   private boolean allowsReducedSpread;
-  private String metadataError = "";
 
   /** Creates a registry that has heard from no node. */
-  BlobNodeRegistry(Term term, BlobNodeEvidence evidence) {
+  BlobNodeRegistry(Term term, BlobNodeEvidence evidence, MetadataGuard guard) {
+    this.guard = guard;
     this.evidence = evidence;
     this.term = term;
     commands = new CommandQueue(term);
@@ -77,20 +79,13 @@ public final class BlobNodeRegistry {
         "the coordinator is initializing its metadata");
     BlobHeartbeatResponse.Builder response =
         BlobHeartbeatResponse.newBuilder().setMetadataId(state.getMetadataId());
-    if (!heartbeat.getMetadataId().isEmpty()
-        && !heartbeat.getMetadataId().equals(state.getMetadataId())) {
-      recordMetadataError(
-          nodeId
-              + " holds blobs of metadata "
-              + heartbeat.getMetadataId()
-              + ", not "
-              + state.getMetadataId());
+    if (!guard.checkMetadataId(heartbeat)) {
       return response;
     }
     BlobNodeSession session = sessions.get(nodeId);
     if (session == null
         || session.getLastHeartbeat().getIncarnation() != heartbeat.getIncarnation()) {
-      session = new BlobNodeSession(heartbeat, term.getActiveNanos(), new InventoryToken(term));
+      session = createSession(heartbeat, term.getActiveNanos());
       sessions.put(nodeId, session);
       evidence.recordRestart(nodeId);
     }
@@ -99,14 +94,9 @@ public final class BlobNodeRegistry {
       registerNode(heartbeat);
       term.getHealth().recordDiskTime(nodeId, Duration.ofNanos(heartbeat.getDiskMicros() * 1_000));
     }
-    if (!state.getBlobs().isAllocated(session.getHighestBlobId())) {
-      recordMetadataError(
-          nodeId
-              + " holds blob "
-              + session.getHighestBlobId()
-              + ", which is newer than the metadata");
-    }
-    if (metadataError.isEmpty()) {
+    guard.checkDisk(nodeId, session.getHighestBlobId(), heartbeat.getCheckpointMark());
+    guard.findMark().ifPresent(response::setCheckpointMark);
+    if (!guard.hasError()) {
       response.addAllDeleteBlobIds(session.getDeletions());
     }
     return response
@@ -116,7 +106,7 @@ public final class BlobNodeRegistry {
 
   /**
    * Records a node's answer to a writer's ping, in place of its overdue heartbeat. It must come
-   * from the known disk and process, because the node's replicas are then presumed to be complete.
+   * from the known disk and process, because the replicas that it acknowledges count as complete.
    */
   void recordRelayedStatus(BlobHeartbeatRequest status) {
     String nodeId = status.getNode().getNodeId();
@@ -128,19 +118,31 @@ public final class BlobNodeRegistry {
             .allMatch(newest -> term.getState().getBlobs().isAllocated(newest.getBlobId()))) {
       return;
     }
-    BlobNodeSession session =
-        sessions.computeIfAbsent(
-            nodeId, _ -> new BlobNodeSession(status, 0, new InventoryToken(term)));
+    BlobNodeSession session = sessions.computeIfAbsent(nodeId, _ -> createSession(status, 0));
     if (session.getLastHeartbeat().getIncarnation() == status.getIncarnation()) {
       session.recordRelayedStatus(status);
+      guard.checkDisk(nodeId, status.getHighestBlobId(), status.getCheckpointMark());
       term.getHealth().recordHeartbeat(nodeId);
     }
   }
 
+  private BlobNodeSession createSession(BlobHeartbeatRequest first, long activeNanos) {
+    return new BlobNodeSession(
+        first, activeNanos, new InventoryToken(term), term.getState().getBlobs());
+  }
+
+  @Nullable BlobNodeSession findSession(String nodeId) {
+    return sessions.get(nodeId);
+  }
+
   boolean isHeartbeatOverdue(String nodeId) {
+    return hasSentNoHeartbeatFor(nodeId, MAX_HEARTBEAT_GAP);
+  }
+
+  /** Unlike {@link #hasBeenSilentFor}, does not count the statuses that writers relay. */
+  boolean hasSentNoHeartbeatFor(String nodeId, Duration duration) {
     BlobNodeSession session = sessions.get(nodeId);
-    return term.hasElapsed(
-        session == null ? 0 : session.getLastHeartbeatActiveNanos(), MAX_HEARTBEAT_GAP);
+    return term.hasElapsed(session == null ? 0 : session.getLastHeartbeatActiveNanos(), duration);
   }
 
   /** Returns whether a node is up only by the account of writers, so that it gets no commands. */
@@ -190,7 +192,7 @@ public final class BlobNodeRegistry {
             .toList();
     space = measureSpace(known);
     spaceKnown =
-        metadataError.isEmpty()
+        !guard.hasError()
             && (allHadTimeToReport || known.size() == term.getState().getBlobNodes().size())
             && PlacementTargets.canHoldBlob(working, getMinDomainCount());
     while (!growthActiveNanos.isEmpty()
@@ -207,7 +209,7 @@ public final class BlobNodeRegistry {
                 node ->
                     getHeartbeat(node).getDiskError().isEmpty()
                         && node.freeBytes() > 0
-                        && metadataError.isEmpty())
+                        && !guard.hasError())
             .toList();
     List<StorageNode> preferred = writable.stream().filter(this::acceptsReplicas).toList();
     List<StorageNode> healthy =
@@ -300,8 +302,8 @@ public final class BlobNodeRegistry {
     return getHeartbeat(node).getDiskError().isEmpty() || getHeartbeat(node).getDiskFull();
   }
 
-  /** Notes that all replicas of these blobs have just acknowledged more bytes. */
-  public void recordGrowth(List<BlobExtent> extents) {
+  /** Notes that the committed lengths of these blobs may now exceed the reported ones. */
+  void recordGrowth(List<BlobExtent> extents) {
     extents.forEach(extent -> growthActiveNanos.putLast(extent.getBlobId(), term.getActiveNanos()));
   }
 
@@ -325,8 +327,8 @@ public final class BlobNodeRegistry {
 
   /** Returns why no blob can be placed, or an empty string if one can. */
   public String getPlacementError() {
-    if (!metadataError.isEmpty() || canPlaceBlobs()) {
-      return metadataError;
+    if (guard.hasError() || canPlaceBlobs()) {
+      return guard.getError();
     }
     return (areDisksFull() ? "disk full: " : "")
         + "%d blob nodes in %d failure domains are needed, but only %s are up and have free space"
@@ -421,6 +423,13 @@ public final class BlobNodeRegistry {
     return isUp(nodeId) && getSession(nodeId).hasInventory();
   }
 
+  /** Returns whether a new leader has the inventory of each node that sends it heartbeats. */
+  boolean haveInventoriesArrived() {
+    return term.hasElapsed(0, MAX_INVENTORY_LAG)
+        || term.getState().getBlobNodes().keySet().stream()
+            .allMatch(nodeId -> hasInventory(nodeId) || isHeartbeatOverdue(nodeId));
+  }
+
   /** Returns whether a node's inventory also reflects every deletion by an earlier leader. */
   boolean hasCurrentInventory(String nodeId) {
     return hasInventory(nodeId) && getSession(nodeId).getToken().isEchoed();
@@ -459,7 +468,7 @@ public final class BlobNodeRegistry {
   /** A replica that acknowledged the last append counts until a later heartbeat contradicts it. */
   boolean hasCompleteReplica(String nodeId, BlobRecord blob) {
     if (getReportedLength(nodeId, blob.getBlobId()) >= blob.getCommittedLength()
-        || isRelayed(nodeId)) {
+        || (isRelayed(nodeId) && getSession(nodeId).holdsAcknowledgedBytes(blob.getBlobId()))) {
       return true;
     }
     Long grownActiveNanos = growthActiveNanos.get(blob.getBlobId());
@@ -563,18 +572,6 @@ public final class BlobNodeRegistry {
       commands
           .submitCommand(Command.newBuilder().setRegisterBlobNode(node))
           .whenComplete((_, _) -> registeringNodeIds.remove(nodeId));
-    }
-  }
-
-  /**
-   * Metadata that is older than the disks would reuse blob ids, so nothing is placed or deleted.
-   */
-  private void recordMetadataError(String cause) {
-    if (metadataError.isEmpty()) {
-      metadataError =
-          cause
-              + "; restore the coordinators' data directories, or stop that node and empty its data directory, then restart the leader";
-      term.recordEvent(metadataError);
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** What one run of a blob node has told the leader. */
 final class BlobNodeSession {
@@ -35,6 +36,12 @@ final class BlobNodeSession {
   /** Surplus replicas that the node may have been told to delete, so nothing relies on them. */
   private final SortedSet<Long> evictedBlobIds = new TreeSet<>();
 
+  /** Whether the last reported change of a replica was a growth, until its length is final. */
+  private final Map<Long, Boolean> growthByBlobId = new HashMap<>();
+
+  /** No earlier run of the node has had a replica of a blob with this id or a higher one. */
+  private final long firstNewBlobId;
+
   private BlobHeartbeatRequest lastHeartbeat;
   private long lastHeartbeatActiveNanos;
   private long inventoryActiveNanos;
@@ -42,11 +49,14 @@ final class BlobNodeSession {
   private long copyProgressActiveNanos;
   private long highestBlobId;
   private boolean hasInventory;
+  private boolean hasHadInventory;
 
   /** Whether writers have relayed the node's status since its last complete inventory. */
   private boolean relayed;
 
-  BlobNodeSession(BlobHeartbeatRequest first, long activeNanos, InventoryToken token) {
+  BlobNodeSession(
+      BlobHeartbeatRequest first, long activeNanos, InventoryToken token, BlobTable blobs) {
+    firstNewBlobId = blobs.getNextBlobId();
     this.token = token;
     lastHeartbeat =
         first.toBuilder()
@@ -61,6 +71,7 @@ final class BlobNodeSession {
     if (heartbeat.getHeartbeatNumber() <= lastHeartbeat.getHeartbeatNumber()) {
       return false;
     }
+    highestBlobId = Math.max(highestBlobId, heartbeat.getHighestBlobId());
     token.recordEcho(heartbeat.getInventoryToken());
     inventoryActiveNanos = lastHeartbeatActiveNanos;
     lastHeartbeatActiveNanos = activeNanos;
@@ -71,11 +82,15 @@ final class BlobNodeSession {
     // A gap may hide changes that another leader acknowledged.
     hasInventory &= heartbeat.getHeartbeatNumber() == lastHeartbeat.getHeartbeatNumber() + 1;
     lastHeartbeat = heartbeat.toBuilder().clearReplicas().build();
+    if (hasHadInventory) {
+      heartbeat.getReplicasList().forEach(this::recordChange);
+    }
     if (heartbeat.getFullInventory()) {
       lengths.clear();
       deletedBlobIds.clear();
       surplusBlobIds.clear();
       hasInventory = true;
+      hasHadInventory = true;
     }
     for (ReplicaLength replica : heartbeat.getReplicasList()) {
       if (replica.getLength() < 0) {
@@ -92,8 +107,29 @@ final class BlobNodeSession {
     evictedBlobIds.retainAll(lengths.keySet());
     if (heartbeat.getHeartbeatNumber() % HEARTBEATS_PER_SCAN == 0) {
       findDeletions(blobs);
+      growthByBlobId.keySet().removeIf(blobId -> isFinal(blobs.findBlob(blobId)));
     }
     return true;
+  }
+
+  private void recordChange(ReplicaLength replica) {
+    long previousLength = lengths.getOrDefault(replica.getBlobId(), 0L);
+    if (replica.getLength() != previousLength) {
+      growthByBlobId.put(replica.getBlobId(), replica.getLength() > previousLength);
+    }
+  }
+
+  private boolean isFinal(@Nullable BlobRecord blob) {
+    return blob == null
+        || (blob.getClosed() && getLength(blob.getBlobId()) >= blob.getCommittedLength());
+  }
+
+  /**
+   * Returns whether the replica of a blob holds every acknowledged byte, even beyond its reported
+   * length. A node extends no replica that is damaged or from an earlier run.
+   */
+  boolean holdsAcknowledgedBytes(long blobId) {
+    return growthByBlobId.getOrDefault(blobId, blobId >= firstNewBlobId);
   }
 
   /** Updates the node's space and errors, and not its inventory. */

@@ -209,7 +209,7 @@ final class BlobRepairer {
     for (String nodeId : blob.getNodeIdsList()) {
       boolean complete = nodes.hasCompleteReplica(nodeId, blob);
       boolean lost =
-          !complete && (nodes.hasInventory(nodeId) || nodes.hasBeenSilentFor(nodeId, delay));
+          !complete && (nodes.hasInventory(nodeId) || nodes.hasSentNoHeartbeatFor(nodeId, delay));
       if (lost || term.getState().isDraining(nodeId)) {
         // A third replica in a second domain is better than none, but a drain lowers no spread.
         int minDomainCount =

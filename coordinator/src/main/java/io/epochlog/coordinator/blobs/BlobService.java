@@ -8,6 +8,7 @@ import io.epochlog.coordinator.proto.AllocateBlobs;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.CommandResult;
 import io.epochlog.coordinator.proto.ReplicaSet;
+import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.rpc.proto.AllocateBlobsRequest;
@@ -24,15 +25,18 @@ import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.VnodeRangeMessage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Allocates, repairs, moves and reclaims blobs. */
 public final class BlobService {
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(200);
+  private static final Duration FIRST_SWEEP_TIMEOUT = Duration.ofSeconds(6);
   private static final int MAX_BLOBS_PER_REQUEST = 16;
 
   private final Term term;
+  private final MetadataGuard guard;
   private final BlobNodeRegistry nodes;
   private final BlobNodeObservers observers;
   private final BlobPlacer placer;
@@ -44,6 +48,7 @@ public final class BlobService {
   private final BlobReclaimer reclaimer;
   private final DiskController disks;
   private long lastMaintenanceActiveNanos;
+  private boolean haveInventoriesArrived;
 
   /** Creates the service for one term. */
   public BlobService(Term term, CommandQueue backgroundCommands) {
@@ -51,7 +56,8 @@ public final class BlobService {
     BlobNodeEvidence evidence =
         new BlobNodeEvidence(
             term.getHealth(), term::getActiveNanos, () -> term.getState().getBlobNodes().keySet());
-    nodes = new BlobNodeRegistry(term, evidence);
+    guard = new MetadataGuard(term);
+    nodes = new BlobNodeRegistry(term, evidence, guard);
     observers = new BlobNodeObservers(term, nodes, evidence);
     placer = new BlobPlacer(term.getRandom(), term.getState().getBlobs());
     degraded = new DegradedBlobs(term, nodes);
@@ -74,6 +80,11 @@ public final class BlobService {
   /** Checks the nodes, and now and then the blobs. Called on each tick. */
   public void advanceState() {
     nodes.updateNodes();
+    guard.advanceState();
+    haveInventoriesArrived = haveInventoriesArrived || nodes.haveInventoriesArrived();
+    if (!haveInventoriesArrived) {
+      return;
+    }
     if (term.hasElapsed(lastMaintenanceActiveNanos, MAINTENANCE_INTERVAL)) {
       lastMaintenanceActiveNanos = term.getActiveNanos();
       degraded.sweepBlobs();
@@ -82,7 +93,33 @@ public final class BlobService {
       balancer.startMoves();
       orphans.findOrphans(nodes.getUnusableNodeIds());
       reclaimer.reclaimBlobs();
+    } else if (!degraded.hasSweptAllBlobs()) {
+      degraded.sweepBlobs();
     }
+  }
+
+  /** Returns whether {@link #describeBlobs} should wait for a new leader's first sweep. */
+  public boolean isFirstSweepPending() {
+    return !degraded.hasSweptAllBlobs() && !term.hasElapsed(0, FIRST_SWEEP_TIMEOUT);
+  }
+
+  /** Tells the blob nodes, in their next heartbeats, that {@code log} has a new checkpoint. */
+  public void recordCheckpoint(LogState log) {
+    guard.recordCheckpoint(log);
+  }
+
+  /**
+   * Returns whether an open blob of {@code log} lacks a replica or has one on an unusable node, and
+   * its writer could continue in another blob.
+   */
+  public boolean hasDegradedOpenBlob(LogState log) {
+    return nodes.canPlaceBlobs()
+        && term.getState().getBlobs().listOpenBlobs(log).stream()
+            .anyMatch(
+                blob ->
+                    degraded.lacksReplica(blob.getBlobId())
+                        || !Collections.disjoint(
+                            blob.getNodeIdsList(), nodes.getUnusableNodeIds()));
   }
 
   /** Answers a blob node with its deletions and repairs. */

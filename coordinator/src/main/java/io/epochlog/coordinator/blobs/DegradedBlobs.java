@@ -46,6 +46,7 @@ final class DegradedBlobs {
   private Map<String, Long> abortedBytesByLogId = Map.of();
   private Map<String, Long> sweptAbortedBytes = new HashMap<>();
   private long lastSweptBlobId;
+  private boolean hasSweptAllBlobs;
 
   DegradedBlobs(Term term, BlobNodeRegistry nodes) {
     this.term = term;
@@ -66,12 +67,17 @@ final class DegradedBlobs {
     }
     if (sweptCount < maxCount) {
       lastSweptBlobId = 0;
+      hasSweptAllBlobs = true;
       abortedBytesByLogId = sweptAbortedBytes;
       sweptAbortedBytes = new HashMap<>();
       List<Long> deletedIds =
           defects.keySet().stream().filter(blobId -> blobs.findBlob(blobId) == null).toList();
       deletedIds.forEach(this::classifyBlob);
     }
+  }
+
+  boolean hasSweptAllBlobs() {
+    return hasSweptAllBlobs;
   }
 
   /** Updates and returns the defect of one blob. */
@@ -95,6 +101,10 @@ final class DegradedBlobs {
   /** Returns whether a blob lacks a replica, or has one that must leave its node. */
   boolean needsNewReplica(long blobId) {
     return defects.getOrDefault(blobId, Defect.REDUCED_SPREAD) != Defect.REDUCED_SPREAD;
+  }
+
+  boolean lacksReplica(long blobId) {
+    return defects.getOrDefault(blobId, Defect.REDUCED_SPREAD).lacksReplica();
   }
 
   int countBlobs(Defect defect) {

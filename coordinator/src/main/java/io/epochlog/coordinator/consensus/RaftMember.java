@@ -64,6 +64,7 @@ final class RaftMember implements GroupJoiner.Member {
   private @Nullable RaftServer server;
   private volatile RaftServer.@Nullable Division division;
   private volatile boolean caughtUp;
+  private volatile boolean lossAccepted;
 
   RaftMember(
       MemberContext context,
@@ -119,6 +120,7 @@ final class RaftMember implements GroupJoiner.Member {
       DurableFiles.syncDirectory(directory.getForceJoinFile().resolveSibling("."));
     }
     if (join.forced()) {
+      lossAccepted = true;
       LOG.warn("Forced join: any commit beyond entry {} is lost", join.minimumEntry().getIndex());
       directory.getCommitMarker().lowerTo(join.minimumEntry());
     }
@@ -140,6 +142,14 @@ final class RaftMember implements GroupJoiner.Member {
       division = server.getDivision(group.getGroupId());
     }
     updateCaughtUp();
+  }
+
+  /** Returns whether the join was forced, or the operator has created the file for that since. */
+  boolean isLossAccepted() {
+    if (!lossAccepted && directory.getForceJoinFile().toFile().delete()) {
+      lossAccepted = true;
+    }
+    return lossAccepted;
   }
 
   private void updateCaughtUp() {

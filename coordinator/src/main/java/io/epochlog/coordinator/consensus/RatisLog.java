@@ -200,6 +200,11 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
     return joiner.findWaitReason();
   }
 
+  @Override
+  public boolean isLossAccepted() {
+    return member.isLossAccepted();
+  }
+
   /** Returns the handler of the server, which passes other requests to {@code coordinator}. */
   public RequestHandler routeRequests(RequestHandler coordinator) {
     RequestHandler observed = monitor.observeRequests(coordinator);

@@ -30,6 +30,14 @@ public interface ReplicatedLog {
     return Optional.empty();
   }
 
+  /**
+   * Returns whether the operator has accepted a loss of commits since this member started. Called
+   * only while a loss is evident.
+   */
+  default boolean isLossAccepted() {
+    return false;
+  }
+
   /** Returns why the previous leader passed its leadership on, if it was degraded. */
   default Optional<String> describeMove() {
     return Optional.empty();

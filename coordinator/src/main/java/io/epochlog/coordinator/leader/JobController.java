@@ -69,6 +69,7 @@ final class JobController implements DiskController.Job {
     locator = logLocator;
     Runnable listener =
         () -> {
+          blobs.recordCheckpoint(log);
           logLocator.announceCheckpoint();
           sinksById.values().forEach(entry -> entry.readers().advanceCommits());
         };

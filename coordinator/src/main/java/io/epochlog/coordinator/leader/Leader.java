@@ -375,10 +375,10 @@ public final class Leader {
 
   /** A new leader would otherwise list the live nodes that have not found it yet as down. */
   private CompletableFuture<Void> waitForFirstHeartbeats() {
-    if (term.hasElapsed(0, FIRST_HEARTBEAT_TIMEOUT)
-        || (term.getState().getWorkers().keySet().stream().allMatch(cluster.getWorkers()::isUp)
-            && term.getState().getBlobNodes().keySet().stream()
-                .allMatch(cluster.getBlobs().getNodes()::isUp))) {
+    if (!cluster.getBlobs().isFirstSweepPending()
+        && (term.hasElapsed(0, FIRST_HEARTBEAT_TIMEOUT)
+            || term.getState().getWorkers().keySet().stream()
+                .allMatch(cluster.getWorkers()::isUp))) {
       return completedFuture(null);
     }
     if (term.isStopped()) {

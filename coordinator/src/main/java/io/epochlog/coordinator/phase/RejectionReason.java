@@ -9,6 +9,8 @@ public enum RejectionReason {
   WRONG_EPOCH,
   /** The rows were staged for another attempt to commit the same epoch. */
   WRONG_TASK,
+  /** The cut does not start where its writer's previous cut ended. */
+  WRONG_POSITION,
   NO_ACTORS,
   UNPLANNED_ACTOR,
   WRONG_WORKER,

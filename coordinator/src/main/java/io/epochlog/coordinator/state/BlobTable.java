@@ -45,9 +45,13 @@ public final class BlobTable {
   private final Multiset<String> openReplicaCounts = HashMultiset.create();
   private final RangeSet<Long> deletedIds = TreeRangeSet.create();
   private long nextBlobId;
+  private String lossEvidence;
+  private long acceptedLossCount;
 
   BlobTable(SnapshotHeader stored) {
     nextBlobId = Math.max(1, stored.getNextBlobId());
+    lossEvidence = stored.getMetadataLoss();
+    acceptedLossCount = stored.getAcceptedLossCount();
     for (int i = 0; i < stored.getDeletedBlobIdRangesCount(); i += 2) {
       deletedIds.add(
           Range.closedOpen(stored.getDeletedBlobIdRanges(i), stored.getDeletedBlobIdRanges(i + 1)));
@@ -56,6 +60,7 @@ public final class BlobTable {
 
   void writeTo(SnapshotHeader.Builder header) {
     header.setNextBlobId(nextBlobId).setBlobCount(blobs.size());
+    header.setMetadataLoss(lossEvidence).setAcceptedLossCount(acceptedLossCount);
     for (Range<Long> range : deletedIds.asRanges()) {
       header
           .addDeletedBlobIdRanges(range.lowerEndpoint())
@@ -98,6 +103,33 @@ public final class BlobTable {
   /** Returns whether a command has allocated {@code blobId}. */
   public boolean isAllocated(long blobId) {
     return blobId < nextBlobId;
+  }
+
+  public long getNextBlobId() {
+    return nextBlobId;
+  }
+
+  /** Returns how a leader found this table older than the disks, or an empty string. */
+  public String getLossEvidence() {
+    return lossEvidence;
+  }
+
+  public long getAcceptedLossCount() {
+    return acceptedLossCount;
+  }
+
+  void recordLoss(String evidence) {
+    lossEvidence = evidence;
+  }
+
+  /** Gives up the blobs that lost commands have allocated, all below {@code newNextBlobId}. */
+  void acceptLoss(long newNextBlobId) {
+    if (newNextBlobId > nextBlobId) {
+      deletedIds.add(Range.closedOpen(nextBlobId, newNextBlobId));
+      nextBlobId = newNextBlobId;
+    }
+    lossEvidence = "";
+    acceptedLossCount++;
   }
 
   /** Returns the number of blobs that have a replica on a node. */

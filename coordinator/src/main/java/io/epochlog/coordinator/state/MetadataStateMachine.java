@@ -155,6 +155,8 @@ public final class MetadataStateMachine {
       case ALLOCATE_BLOBS -> result.addAllBlobIds(allocateBlobs(command.getAllocateBlobs()));
       case DELETE_BLOBS -> deleteBlobs(command.getDeleteBlobs());
       case REPLACE_REPLICA -> replaceReplica(command.getReplaceReplica());
+      case RECORD_METADATA_LOSS -> state.getBlobs().recordLoss(command.getRecordMetadataLoss());
+      case ACCEPT_METADATA_LOSS -> state.getBlobs().acceptLoss(command.getAcceptMetadataLoss());
       case OPEN_WRITER -> openWriter(command.getOpenWriter(), result);
       case STAGE_CUT ->
           getExternalLog(command.getStageCut().getPhase().getLogId())

@@ -45,6 +45,7 @@ public final class Term {
   private long lastTickNanos;
   private long activeNanos;
   private final Multiset<String> assignmentChangesByNodeId = HashMultiset.create();
+  private final long firstAssignmentVersion;
   private long assignmentVersion;
   private Runnable assignmentListener = () -> {};
   private boolean stopped;
@@ -66,6 +67,7 @@ public final class Term {
     lastTickNanos = loop.getNanoTime();
     // A random origin keeps a worker from mistaking another term's version for this one's.
     assignmentVersion = random.nextLong(1, Long.MAX_VALUE / 2);
+    firstAssignmentVersion = assignmentVersion;
   }
 
   /** Creates the failure of a request that this term can no longer answer. */
@@ -147,6 +149,12 @@ public final class Term {
   /** Returns a value that changes whenever the assignments of worker {@code nodeId} do. */
   public long getAssignmentVersion(String nodeId) {
     return assignmentVersion + assignmentChangesByNodeId.count(nodeId);
+  }
+
+  /** Returns whether worker {@code nodeId} has {@code version} from another leader. */
+  public boolean isVersionOfOtherTerm(String nodeId, long version) {
+    return version != 0
+        && (version < firstAssignmentVersion || version > getAssignmentVersion(nodeId));
   }
 
   /** Makes only the workers {@code nodeIds} fetch their assignments again. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochlog.coordinator.blobs.BlobNodeRegistry;
 import io.epochlog.coordinator.blobs.BlobService;
+import io.epochlog.coordinator.blobs.ExtentVerifier;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.CommandResult;
 import io.epochlog.coordinator.proto.CommitCuts;
@@ -184,8 +185,11 @@ public final class ExternalController {
         "the cuts that job %s has staged without a commit fill %d MiB of the coordinator's heap; make the engine's checkpoints complete, restore the last one and open a new writer",
         log.getSpec().getName(),
         MAX_ATTEMPT_HEAP_BYTES >> 20);
-    blobNodes.recordGrowth(report.getCut().getExtentsList());
-    return runCommand(Command.newBuilder().setStageCut(report.toBuilder().clearUploadMicros()));
+    Command.Builder stage =
+        Command.newBuilder().setStageCut(report.toBuilder().clearUploadMicros());
+    return new ExtentVerifier(term, blobNodes)
+        .verifyExtents(report.getCut().getExtentsList())
+        .thenCompose(_ -> runCommand(stage));
   }
 
   /** Ends an attempt and keeps its staged cuts. */

@@ -3,9 +3,9 @@ package io.epochlog.coordinator.write;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import io.epochlog.coordinator.blobs.BlobNodeRegistry;
 import io.epochlog.coordinator.blobs.BlobService;
 import io.epochlog.coordinator.blobs.DiskController;
+import io.epochlog.coordinator.blobs.ExtentVerifier;
 import io.epochlog.coordinator.phase.RejectionReason;
 import io.epochlog.coordinator.phase.ReportResult;
 import io.epochlog.coordinator.plan.Planner;
@@ -48,10 +48,14 @@ import org.jspecify.annotations.Nullable;
  * barriers that generation has seen.
  */
 public final class WriterController {
+  /** The least time between a checkpoint and a barrier that only closes degraded blobs. */
+  private static final Duration EARLY_BARRIER_INTERVAL = Duration.ofSeconds(2);
+
   private final Term term;
   private final LogState log;
   private final WorkerRegistry workers;
-  private final BlobNodeRegistry blobNodes;
+  private final BlobService blobs;
+  private final ExtentVerifier extents;
   private final DiskController disks;
   private final Runnable onCheckpoint;
   private final CommandQueue commands;
@@ -78,7 +82,8 @@ public final class WriterController {
     this.term = term;
     this.log = log;
     this.workers = workers;
-    blobNodes = blobs.getNodes();
+    this.blobs = blobs;
+    extents = new ExtentVerifier(term, blobs.getNodes());
     disks = blobs.getDisks();
     this.onCheckpoint = onCheckpoint;
     commands = term.getSharedCommands();
@@ -90,7 +95,7 @@ public final class WriterController {
     schedule = new BarrierSchedule(term.getLoop(), log);
     loads = new VnodeLoadMeter(term, log);
     timer = new CheckpointTimer(term.getLoop(), log);
-    failureDetector = new WriterFailureDetector(term, log, workers, blobNodes);
+    failureDetector = new WriterFailureDetector(term, log, workers, blobs.getNodes());
   }
 
   /**
@@ -113,6 +118,9 @@ public final class WriterController {
       changeState(new WriterState.Running(current));
     }
     switch (state) {
+      case WriterState.Idle _
+          when workers.getAvailableWorkers().isEmpty() && blobs.hasDegradedOpenBlob(log) ->
+          closeOpenBlobs();
       case WriterState.Idle _ -> startGeneration(PhaseKind.RECOVERY);
       case WriterState.Starting _ when needsRescale() -> startGeneration(PhaseKind.RESCALE);
       case WriterState.Running(WriterGeneration current) -> issueBarrierWhenDue(current);
@@ -160,6 +168,13 @@ public final class WriterController {
     }
     ReportResult result = current.recordReport(report);
     if (result instanceof ReportResult.Accepted) {
+      if (!current.tryAdvancePosition(report)) {
+        abortGeneration(
+            "the cut of %s does not start at the rows and offsets of the last checkpoint"
+                .formatted(report.getWorker().getNodeId()));
+        advanceState();
+        return new ReportResult.Rejected(RejectionReason.WRONG_POSITION);
+      }
       startDeadline();
       failureDetector.recordReport(report);
       timer.recordReport(report.getWorker().getNodeId());
@@ -328,13 +343,7 @@ public final class WriterController {
     long number = log.getWriters().getGeneration().value() + 1;
     changeState(new WriterState.Planned());
     awaitCommand(
-        commands.submitBatched(
-            Command.newBuilder()
-                .setStartGeneration(
-                    StartGeneration.newBuilder()
-                        .setLogId(log.getId().toString())
-                        .setGeneration(number)
-                        .setPlan(plan))),
+        submitGeneration(plan.build()),
         () -> {
           if (log.getWriters().getGeneration().value() != number) {
             abortGeneration("a change of the job replaced the generation");
@@ -357,13 +366,32 @@ public final class WriterController {
         });
   }
 
+  /** Without a worker, a generation that never runs closes the blobs of its predecessor. */
+  private void closeOpenBlobs() {
+    changeState(new WriterState.Planned());
+    awaitCommand(submitGeneration(log.getWriters().getPlan()), this::dropGeneration);
+  }
+
+  private CompletableFuture<CommandResult> submitGeneration(Plan plan) {
+    return commands.submitBatched(
+        Command.newBuilder()
+            .setStartGeneration(
+                StartGeneration.newBuilder()
+                    .setLogId(log.getId().toString())
+                    .setGeneration(log.getWriters().getGeneration().value() + 1)
+                    .setPlan(plan)));
+  }
+
   /** A rescale and the end of the input do not wait for the rest of the interval. */
   private void issueBarrierWhenDue(WriterGeneration current) {
     schedule.startIfNew();
 
     int writerCount = current.getSessions().getWriterCount();
     long waitNanos = schedule.getNanosUntilAnnouncement(writerCount);
-    if (current.needsFinalBarrier() || waitNanos <= 0 || needsRescale()) {
+    if (current.needsFinalBarrier()
+        || waitNanos <= 0
+        || needsRescale()
+        || needsEarlyBarrier(current)) {
       long cutNanos = schedule.chooseCutNanos(writerCount);
       schedule.recordBarrier(cutNanos);
       timer.recordBarrier(cutNanos);
@@ -383,13 +411,20 @@ public final class WriterController {
     }
   }
 
+  /** Only a cut closes a blob, and only a closed blob is repaired or moved. */
+  private boolean needsEarlyBarrier(WriterGeneration current) {
+    return term.getLoop().getNanoTime() - current.getBarrierCutNanos()
+            > EARLY_BARRIER_INTERVAL.toNanos()
+        && blobs.hasDegradedOpenBlob(log);
+  }
+
   private void commitCheckpoint(WriterGeneration current) {
-    // Before the commit, so that no sweep sees the new lengths without knowing that they are new.
-    current
-        .getReports()
-        .forEach(report -> blobNodes.recordGrowth(report.getCut().getExtentsList()));
     changeState(new WriterState.Committing(current));
-    awaitCommand(current.submitCommit(commands, schedule), () -> completeCheckpoint(current));
+    awaitCommand(
+        extents
+            .verifyExtents(current.listExtents())
+            .thenCompose(_ -> current.submitCommit(commands, schedule)),
+        () -> completeCheckpoint(current));
   }
 
   private void completeCheckpoint(WriterGeneration current) {

@@ -12,10 +12,12 @@ import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.PhaseReports;
 import io.epochlog.coordinator.term.Term;
+import io.epochlog.rpc.proto.BlobExtent;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.VnodeCounts;
+import io.epochlog.rpc.proto.WriterPosition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -135,8 +137,22 @@ final class WriterGeneration {
     return result;
   }
 
-  List<ReportPhaseRequest> getReports() {
-    return reports;
+  /**
+   * Advances the position of a writer whose cut was just accepted. A generation ends at the first
+   * accepted cut that does not commit, so that position is always the last checkpoint's.
+   *
+   * @return false if the cut starts elsewhere. Workers of earlier releases name no start.
+   */
+  boolean tryAdvancePosition(ReportPhaseRequest report) {
+    WriterPosition expected =
+        requireNonNull(sessions.findWriter(report.getWorker()))
+            .position()
+            .advancePosition(report.getCut());
+    return !report.hasStartPosition() || report.getStartPosition().equals(expected);
+  }
+
+  List<BlobExtent> listExtents() {
+    return reports.stream().flatMap(report -> report.getCut().getExtentsList().stream()).toList();
   }
 
   /** Replicates the open checkpoint, whose reports are complete. */

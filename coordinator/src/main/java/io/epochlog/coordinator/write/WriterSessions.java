@@ -10,6 +10,7 @@ import io.epochlog.coordinator.state.SinkState;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.WriterPositionTracker;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.SplitState;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /** The writers of one generation: their assignments, their sessions and their unfinished splits. */
 final class WriterSessions {
   /** One worker's writer. */
-  record Writer(WriterAssignment assignment, WriterSession session) {}
+  record Writer(
+      WriterAssignment assignment, WriterSession session, WriterPositionTracker position) {}
 
   private final Term term;
   private final Map<String, Writer> writersByNodeId = new LinkedHashMap<>();
@@ -67,7 +69,9 @@ final class WriterSessions {
               .build();
       WriterSession session =
           new WriterSession(id, assignment.getSplitsCount(), term.getActiveNanos());
-      writersByNodeId.put(worker.getNodeId(), new Writer(assignment.build(), session));
+      WriterAssignment built = assignment.build();
+      writersByNodeId.put(
+          worker.getNodeId(), new Writer(built, session, new WriterPositionTracker(built)));
     }
   }
 

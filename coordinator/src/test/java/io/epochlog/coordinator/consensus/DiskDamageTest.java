@@ -2,7 +2,9 @@ package io.epochlog.coordinator.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableSortedMap;
 import io.epochlog.core.frame.CorruptDataException;
+import io.epochlog.core.id.NodeId;
 import io.epochlog.rpc.proto.RaftRequest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -65,6 +67,38 @@ class DiskDamageTest extends RaftClusterTestBase {
     cluster.waitForConvergence();
   }
 
+  /**
+   * After a failed fsync, Linux serves the new bytes from clean pages until it evicts them. Zeroing
+   * the file's inode after a restart stands for that eviction.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"log_inprogress", "snapshot."})
+  void reliesOnNoByteThatAnEarlierProcessWrote(String filePrefix) throws IOException {
+    startCluster(
+        1, filePrefix.startsWith("log_") ? RaftCluster.OPTIONS : RaftCluster.SNAPSHOT_OPTIONS);
+    cluster.commitValues(30);
+    RaftCluster.createWait()
+        .until(
+            () ->
+                !cluster.findFiles(0, filePrefix).isEmpty()
+                    && cluster.findFiles(0, "snapshot.tmp").isEmpty());
+    cluster.stopAll();
+    Path file = cluster.findFiles(0, filePrefix).getFirst();
+    Path cachedInode = Files.createLink(root.resolve("cached-inode"), file);
+    Membership membership =
+        new Membership(new NodeId("c0"), ImmutableSortedMap.of(new NodeId("c0"), ""));
+    MemberState restarted;
+    try (RaftDirectory directory = new RaftDirectory(membership, cluster.getDirectory(0))) {
+      restarted = directory.getInitialState();
+    }
+
+    Files.write(cachedInode, new byte[(int) Files.size(cachedInode)]);
+
+    try (RaftDirectory directory = new RaftDirectory(membership, cluster.getDirectory(0))) {
+      assertThat(directory.getInitialState().lastEntry()).isEqualTo(restarted.lastEntry());
+    }
+  }
+
   @Test
   void refillsTwoCorruptMembersFromThird() throws IOException {
     startCluster(3);
@@ -92,8 +126,20 @@ class DiskDamageTest extends RaftClusterTestBase {
     for (int index = 0; index < memberCount; index++) {
       Files.createFile(cluster.getDirectory(index).resolve("force-join"));
     }
-    ListStateMachine state = cluster.getMember(cluster.waitForLeader()).state();
-    assertThat(state.getValues()).contains("value-1").doesNotContain("value-2");
+    RaftCluster.Member leader = cluster.getMember(cluster.waitForLeader());
+    assertThat(leader.state().getValues()).contains("value-1").doesNotContain("value-2");
+    assertThat(leader.log().isLossAccepted()).isTrue();
+  }
+
+  @Test
+  void acceptsALossWhileLeadingOnlyOnceTheOperatorCreatesTheFile() throws IOException {
+    int leader = startCluster(1);
+    assertThat(cluster.getMember(leader).log().isLossAccepted()).isFalse();
+
+    Path file = Files.createFile(cluster.getDirectory(leader).resolve("force-join"));
+
+    assertThat(cluster.getMember(leader).log().isLossAccepted()).isTrue();
+    assertThat(file).doesNotExist();
   }
 
   @ParameterizedTest

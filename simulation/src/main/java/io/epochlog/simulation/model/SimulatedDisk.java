@@ -6,6 +6,7 @@ import io.epochlog.blob.disk.BlobDisk.StoredBlob;
 import io.epochlog.blob.disk.BlobDisk.Writer;
 import io.epochlog.blob.disk.DiskFullException;
 import io.epochlog.core.id.BlobId;
+import io.epochlog.rpc.proto.CheckpointMark;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -44,6 +45,7 @@ public final class SimulatedDisk implements BlobDisk {
   private final Set<Long> deletedBlobIds = new HashSet<>();
   private SortedMap<Long, SimulatedFile> backup = new TreeMap<>();
   private @Nullable String metadataId;
+  private Optional<CheckpointMark> checkpointMark = Optional.empty();
   private int formatCount;
   private int powerLossCount;
   private long busyUntilNanos;
@@ -133,6 +135,7 @@ public final class SimulatedDisk implements BlobDisk {
   public void wipeDisk() {
     formatCount++;
     metadataId = null;
+    checkpointMark = Optional.empty();
     backup = new TreeMap<>();
     restoreBackup();
   }
@@ -252,6 +255,16 @@ public final class SimulatedDisk implements BlobDisk {
   @Override
   public Optional<String> loadMetadataId() {
     return Optional.ofNullable(metadataId);
+  }
+
+  @Override
+  public Optional<CheckpointMark> loadCheckpointMark() {
+    return checkpointMark;
+  }
+
+  @Override
+  public void storeCheckpointMark(CheckpointMark mark) {
+    checkpointMark = Optional.of(mark);
   }
 
   @Override

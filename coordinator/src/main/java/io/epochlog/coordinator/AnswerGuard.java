@@ -1,0 +1,72 @@
+package io.epochlog.coordinator;
+
+import io.epochlog.coordinator.term.Term;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.LaneState;
+import io.epochlog.rpc.proto.ReportLaneResponse;
+import io.epochlog.rpc.proto.ReportLanesRequest;
+import io.epochlog.rpc.proto.ReportLanesResponse;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Holds each answer that could undo a later leader's until a majority has confirmed this one. A
+ * deposed leader answers {@code NOT_LEADER} instead, and the caller asks its successor. The answers
+ * of a steady checkpoint need no confirmation.
+ */
+final class AnswerGuard {
+  private static final Set<ErrorCode> RETRIED_CODES =
+      EnumSet.of(ErrorCode.NOT_LEADER, ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED);
+
+  private final Term term;
+
+  AnswerGuard(Term term) {
+    this.term = term;
+  }
+
+  /** Completes like {@code answer}, or with {@code NOT_LEADER}. */
+  CompletableFuture<Response> guardAnswer(Request request, CompletableFuture<Response> answer) {
+    return answer
+        .handle(
+            (response, failure) -> {
+              boolean needsConfirmation =
+                  failure == null
+                      ? mayUndoLaterAnswer(request, response)
+                      : !RETRIED_CODES.contains(RpcException.convertFailure(failure).getCode());
+              return needsConfirmation
+                  ? term.readLinearizably(() -> answer).thenCompose(Function.identity())
+                  : answer;
+            })
+        .thenCompose(Function.identity());
+  }
+
+  private boolean mayUndoLaterAnswer(Request request, Response response) {
+    return switch (request.getBodyCase()) {
+      case POLL_ASSIGNMENTS ->
+          term.isVersionOfOtherTerm(
+              request.getPollAssignments().getWorker().getNodeId(),
+              request.getPollAssignments().getVersion());
+      case REPORT_PHASE -> !response.getReportPhase().getRejectionReason().isEmpty();
+      case REPORT_SPLITS -> !request.getReportSplits().hasMeasurement();
+      case REPORT_LANES -> fencesOrResumesLane(request.getReportLanes(), response.getReportLanes());
+      default -> false;
+    };
+  }
+
+  private static boolean fencesOrResumesLane(
+      ReportLanesRequest request, ReportLanesResponse response) {
+    for (int index = 0; index < response.getLanesCount(); index++) {
+      ReportLaneResponse lane = response.getLanes(index);
+      if (lane.getFenced()
+          || (request.getLanes(index).getState() == LaneState.LANE_PAUSED && !lane.getPaused())) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,154 @@
+package io.epochlog.coordinator.blobs;
+
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.state.BlobTable;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.term.CommandQueue;
+import io.epochlog.coordinator.term.Term;
+import io.epochlog.rpc.proto.BlobHeartbeatRequest;
+import io.epochlog.rpc.proto.CheckpointMark;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Notices metadata that is older than the disks of the blob nodes, or foreign to them. It would
+ * reuse blob ids and take blobs with saved rows for empty, so nothing is then placed or deleted.
+ *
+ * <p>A loss is replicated, so that it outlasts the term and the node that showed it. It ends when
+ * the coordinators' current directories are restored, or when the operator accepts it.
+ */
+final class MetadataGuard {
+  /** Covers the ids that only nodes which are down hold, and those that no node holds yet. */
+  private static final long SKIPPED_BLOB_ID_COUNT = 1_000_000;
+
+  private final Term term;
+  private final BlobTable blobs;
+  private final CommandQueue commands;
+  private final Set<String> checkedNodeIds = new HashSet<>();
+  private Optional<CheckpointMark> mark = Optional.empty();
+
+  /** This leader gives a node no id from here on before it has checked that node. */
+  private long firstOwnBlobId;
+
+  private long highestBlobId;
+  private String lossEvidence;
+  private String foreignDiskError = "";
+  private boolean commandInFlight;
+
+  MetadataGuard(Term term) {
+    this.term = term;
+    blobs = term.getState().getBlobs();
+    commands = new CommandQueue(term);
+    firstOwnBlobId = blobs.getNextBlobId();
+    lossEvidence = blobs.getLossEvidence();
+  }
+
+  /** Returns whether the node's disk is new or belongs to this metadata. */
+  boolean checkMetadataId(BlobHeartbeatRequest heartbeat) {
+    String expectedId = term.getState().getMetadataId();
+    if (heartbeat.getMetadataId().isEmpty() || heartbeat.getMetadataId().equals(expectedId)) {
+      return true;
+    }
+    if (foreignDiskError.isEmpty()) {
+      foreignDiskError =
+          ("%s holds blobs of metadata %s, not %s; restore the coordinators' data directories. If"
+                  + " the node has the data_directory of another cluster, correct that and restart"
+                  + " the leader. Keep its blobs, which may hold saved rows")
+              .formatted(heartbeat.getNode().getNodeId(), heartbeat.getMetadataId(), expectedId);
+      term.recordEvent(foreignDiskError);
+    }
+    return false;
+  }
+
+  /** Compares the metadata with a node's highest blob id and its last checkpoint mark. */
+  void checkDisk(String nodeId, long nodeHighestBlobId, CheckpointMark nodeMark) {
+    highestBlobId = Math.max(highestBlobId, nodeHighestBlobId);
+    long blobIdLimit = checkedNodeIds.add(nodeId) ? firstOwnBlobId : blobs.getNextBlobId();
+    LogState log = term.getState().findLog(nodeMark.getLogId());
+    if (nodeHighestBlobId >= blobIdLimit) {
+      recordLoss(nodeId + " holds blob " + nodeHighestBlobId);
+    } else if (nodeMark.getAcceptedLossCount() > blobs.getAcceptedLossCount()
+        || (nodeMark.getAcceptedLossCount() == blobs.getAcceptedLossCount()
+            && log != null
+            && nodeMark.getEpoch() > log.getCommittedEpoch().value())) {
+      recordLoss(
+          "%s knows of checkpoint %d of job %s"
+              .formatted(
+                  nodeId,
+                  nodeMark.getEpoch(),
+                  log == null ? nodeMark.getLogId() : log.getSpec().getName()));
+    }
+  }
+
+  /** Makes the last checkpoint of {@code log} the mark that the nodes keep. */
+  void recordCheckpoint(LogState log) {
+    mark =
+        Optional.of(
+            CheckpointMark.newBuilder()
+                .setLogId(log.getId().toString())
+                .setEpoch(log.getCommittedEpoch().value())
+                .setAcceptedLossCount(blobs.getAcceptedLossCount())
+                .build());
+  }
+
+  /** Returns no mark during an error, because the nodes' own marks are the evidence. */
+  Optional<CheckpointMark> findMark() {
+    return mark.filter(_ -> !hasError());
+  }
+
+  /** Replicates a loss, or its acceptance. */
+  void advanceState() {
+    if (lossEvidence.isEmpty() || commandInFlight) {
+      return;
+    }
+    if (term.getLog().isLossAccepted()) {
+      long nextBlobId = Math.max(highestBlobId, blobs.getNextBlobId()) + SKIPPED_BLOB_ID_COUNT;
+      submitCommand(Command.newBuilder().setAcceptMetadataLoss(nextBlobId), this::clearLoss);
+    } else if (blobs.getLossEvidence().isEmpty()) {
+      submitCommand(Command.newBuilder().setRecordMetadataLoss(lossEvidence), () -> {});
+    }
+  }
+
+  boolean hasError() {
+    return !foreignDiskError.isEmpty() || !lossEvidence.isEmpty();
+  }
+
+  /** Returns why nothing is placed or deleted, or an empty string. */
+  String getError() {
+    return lossEvidence.isEmpty()
+        ? foreignDiskError
+        : lossEvidence
+            + "; the coordinators have lost checkpoints. Keep the blob nodes' disks, and restore the"
+            + " coordinators' current data directories. If those are gone, continue from the last"
+            + " checkpoint that remains by creating the file force-join in the leader's data"
+            + " directory (docs/coordinator.md)";
+  }
+
+  private void recordLoss(String observation) {
+    if (lossEvidence.isEmpty()) {
+      lossEvidence = observation + ", which is newer than the metadata";
+      term.recordEvent(getError());
+    }
+  }
+
+  private void clearLoss() {
+    lossEvidence = "";
+    firstOwnBlobId = blobs.getNextBlobId();
+    term.recordEvent(
+        "force-join has accepted the loss; the jobs continue from their last remaining checkpoints");
+  }
+
+  private void submitCommand(Command.Builder command, Runnable onApplied) {
+    commandInFlight = true;
+    commands
+        .submitCommand(command)
+        .whenComplete(
+            (_, failure) -> {
+              commandInFlight = false;
+              if (failure == null) {
+                onApplied.run();
+              }
+            });
+  }
+}

@@ -1,0 +1,164 @@
+package io.epochlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.rpc.proto.BlobHeartbeatRequest;
+import io.epochlog.rpc.proto.BlobPlacement;
+import io.epochlog.rpc.proto.CheckpointMark;
+import io.epochlog.rpc.proto.ReportBlobNodesRequest;
+import io.epochlog.rpc.proto.Request;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Leaders whose metadata, or whose knowledge of the disks, is behind the blob nodes. */
+class MetadataLossTest {
+  private static final List<String> NODE_IDS = List.of("blob-0", "blob-1", "blob-2", "blob-3");
+
+  private final ScriptedCoordinator coordinator = new ScriptedCoordinator(job -> job);
+  private final BlobPlacement savedBlob = coordinator.commitBlob(100);
+  private final String holderId = savedBlob.getReplicas(0).getNodeId();
+
+  @Test
+  void continuesWithTheRemainingRowsOnceTheLossIsAccepted() {
+    coordinator.getHeartbeat(holderId).addReplicasBuilder().setBlobId(999).setLength(100);
+    coordinator.runFor(Duration.ofSeconds(1));
+    assertThat(coordinator.getJob().getLastError())
+        .contains("holds blob 999", "force-join")
+        .doesNotContain("empty");
+
+    coordinator.getLog().acceptLoss();
+    coordinator.runFor(Duration.ofSeconds(1));
+
+    assertThat(coordinator.getJob().getLastError()).isEmpty();
+    assertThat(coordinator.getBlobReply(holderId).getDeleteBlobIdsList()).containsExactly(999L);
+    assertThat(coordinator.allocateBlob().getBlobId()).isGreaterThan(999);
+  }
+
+  @Test
+  void remembersTheLossAfterTheTermAndWithoutTheNode() throws IOException {
+    coordinator.getHeartbeat(holderId).addReplicasBuilder().setBlobId(999).setLength(100);
+    coordinator.runFor(Duration.ofSeconds(1));
+
+    coordinator.stopNode(holderId);
+    coordinator.restartFromSnapshot();
+    coordinator.runFor(Duration.ofSeconds(2));
+
+    assertThat(coordinator.getJob().getLastError()).contains("holds blob 999");
+  }
+
+  @Test
+  void keepsAStandbyBlobThatALostCheckpointHasFilled() {
+    BlobPlacement standby = coordinator.allocateBlob();
+    String nodeId = standby.getReplicas(0).getNodeId();
+    coordinator.runFor(Duration.ofMillis(200));
+    CheckpointMark mark = coordinator.getBlobReply(nodeId).getCheckpointMark();
+    assertThat(mark.getEpoch()).isEqualTo(1);
+
+    BlobHeartbeatRequest.Builder heartbeat = coordinator.getHeartbeat(nodeId);
+    heartbeat.addReplicasBuilder().setBlobId(standby.getBlobId()).setLength(100);
+    heartbeat.setCheckpointMark(mark.toBuilder().setEpoch(2));
+    coordinator.restartLeadership();
+    coordinator.runFor(Duration.ofSeconds(3));
+
+    assertThat(coordinator.getBlobReply(nodeId).getDeleteBlobIdsList()).isEmpty();
+    assertThat(coordinator.getJob().getLastError()).contains("checkpoint 2 of job job");
+
+    coordinator.getLog().acceptLoss();
+    coordinator.runFor(Duration.ofSeconds(1));
+    assertThat(coordinator.getJob().getLastError()).isEmpty();
+  }
+
+  @Test
+  void noticesANewerBlobBeforeTheInventoryArrives() {
+    coordinator.getHeartbeat(holderId).setFullInventory(false).setHighestBlobId(999);
+    coordinator.restartLeadership();
+    coordinator.runFor(Duration.ofMillis(200));
+
+    assertThat(coordinator.getBlobReply(holderId).getSendFullInventory()).isTrue();
+    assertThat(coordinator.getState().getBlobs().getLossEvidence()).contains("holds blob 999");
+  }
+
+  @Test
+  void newLeaderRepairsNothingBeforeTheLastInventory() {
+    coordinator.getHeartbeat(holderId).setIncarnation(2).clearReplicas();
+    BlobHeartbeatRequest.Builder late =
+        coordinator.getHeartbeat(savedBlob.getReplicas(1).getNodeId()).setFullInventory(false);
+    coordinator.restartLeadership();
+    coordinator.runFor(Duration.ofSeconds(1));
+    assertThat(coordinator.getBlobReply(holderId).getRepairsList()).isEmpty();
+
+    late.setFullInventory(true);
+    coordinator.runFor(Duration.ofMillis(500));
+    assertThat(coordinator.getBlobReply(holderId).getRepairsList()).hasSize(1);
+  }
+
+  @Test
+  void firstStatusOfANewLeaderWaitsForTheInventories() {
+    List<BlobHeartbeatRequest.Builder> heartbeats =
+        NODE_IDS.stream().map(coordinator::getHeartbeat).toList();
+    List<BlobHeartbeatRequest> complete =
+        heartbeats.stream().map(BlobHeartbeatRequest.Builder::build).toList();
+    heartbeats.forEach(heartbeat -> heartbeat.setFullInventory(false).clearReplicas());
+    coordinator
+        .getLoop()
+        .schedule(
+            Duration.ofMillis(900),
+            () -> {
+              for (int index = 0; index < heartbeats.size(); index++) {
+                heartbeats
+                    .get(index)
+                    .setFullInventory(true)
+                    .addAllReplicas(complete.get(index).getReplicasList());
+              }
+            });
+    coordinator.restartLeadership();
+    coordinator.runFor(Duration.ofMillis(400));
+
+    assertThat(coordinator.getStatus().getUnavailableBlobs()).isZero();
+  }
+
+  @Test
+  void firstStatusOfANewLeaderShowsAMissingReplica() {
+    coordinator.getHeartbeat(holderId).setIncarnation(2).clearReplicas();
+    coordinator.restartLeadership();
+
+    assertThat(coordinator.getStatus().getUnderReplicatedBlobs()).isEqualTo(1);
+  }
+
+  @Test
+  void repairsTheReplicaOfARelayedNodeThatHasShownNoInventory() {
+    BlobHeartbeatRequest.Builder status = coordinator.getHeartbeat(holderId);
+    coordinator.stopNode(holderId);
+    coordinator.restartLeadership();
+
+    relayStatus(status.setIncarnation(2).clearReplicas().build());
+
+    assertThat(coordinator.getStatus().getUnderReplicatedBlobs()).isEqualTo(1);
+    assertThat(NODE_IDS).anyMatch(nodeId -> coordinator.getBlobReply(nodeId).getRepairsCount() > 0);
+  }
+
+  @Test
+  void countsTheReplicaThatARelayedNodeHasReported() {
+    coordinator.runFor(Duration.ofMillis(200));
+    BlobHeartbeatRequest.Builder status = coordinator.getHeartbeat(holderId);
+    coordinator.stopNode(holderId);
+
+    relayStatus(status.clearReplicas().build());
+
+    assertThat(coordinator.getStatus().getUnderReplicatedBlobs()).isZero();
+  }
+
+  private void relayStatus(BlobHeartbeatRequest status) {
+    for (int count = 0; count < 24; count++) {
+      coordinator.call(
+          Request.newBuilder()
+              .setReportBlobNodes(
+                  ReportBlobNodesRequest.newBuilder()
+                      .setWorker(ScriptedCoordinator.getWorker("worker-0"))
+                      .addNodeStatuses(status)));
+      coordinator.runFor(Duration.ofMillis(500));
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package io.epochlog.coordinator;
+
+import io.epochlog.coordinator.consensus.ReplicatedLog;
+import io.epochlog.coordinator.term.Term;
+import io.epochlog.core.id.NodeId;
+import io.epochlog.rpc.proto.NodeStatus;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** A local log whose member a test can depose without its knowledge. */
+final class ScriptedLog implements ReplicatedLog {
+  private final InMemoryLog local;
+  private boolean deposed;
+  private boolean lossAccepted;
+
+  ScriptedLog(InMemoryLog local) {
+    this.local = local;
+  }
+
+  void acceptLoss() {
+    lossAccepted = true;
+  }
+
+  @Override
+  public boolean isLossAccepted() {
+    return lossAccepted;
+  }
+
+  void deposeLeader() {
+    deposed = true;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> appendCommand(byte[] command) {
+    return deposed ? new CompletableFuture<>() : local.appendCommand(command);
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmLeadership() {
+    return deposed
+        ? CompletableFuture.failedFuture(Term.createNotLeaderError())
+        : local.confirmLeadership();
+  }
+
+  @Override
+  public Optional<NodeId> findLeader() {
+    return local.findLeader();
+  }
+
+  @Override
+  public List<NodeStatus> getMemberStatuses() {
+    return local.getMemberStatuses();
+  }
+}

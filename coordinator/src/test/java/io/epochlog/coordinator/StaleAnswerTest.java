@@ -1,0 +1,157 @@
+package io.epochlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.epochlog.rpc.LaneMessages;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.LaneId;
+import io.epochlog.rpc.proto.LaneState;
+import io.epochlog.rpc.proto.OffsetList;
+import io.epochlog.rpc.proto.PollAssignmentsRequest;
+import io.epochlog.rpc.proto.PollLogRequest;
+import io.epochlog.rpc.proto.PollWriterRequest;
+import io.epochlog.rpc.proto.ReportLaneRequest;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.ReportSplitsRequest;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.WriterPosition;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Answers of a leader that is deposed, or whose state has changed while it held the request. */
+class StaleAnswerTest {
+  private final ScriptedCoordinator coordinator = new ScriptedCoordinator(job -> job);
+  private final LaneId lane =
+      ScriptedCoordinator.getLaneId(
+          "worker-0", coordinator.getAssignments("worker-0").getReaders(0));
+
+  @Test
+  void deposedLeaderReplacesNoAssignmentsOfAnotherTerm() {
+    PollAssignmentsRequest.Builder poll =
+        PollAssignmentsRequest.newBuilder()
+            .setWorker(ScriptedCoordinator.getWorker("worker-0"))
+            .setVersion(Long.MAX_VALUE);
+    Request.Builder request = Request.newBuilder().setPollAssignments(poll);
+    assertThat(coordinator.call(request).getPollAssignments().getWritersList()).hasSize(1);
+
+    assertRedirected(request);
+  }
+
+  @Test
+  void deposedLeaderRejectsNoReport() {
+    ReportPhaseRequest.Builder report = coordinator.awaitBarrier("worker-0");
+    report.getPhaseBuilder().setGeneration(2);
+
+    assertRedirected(Request.newBuilder().setReportPhase(report));
+  }
+
+  @Test
+  void deposedLeaderFencesNoWriterOfAnUnknownLog() {
+    PollWriterRequest.Builder poll = PollWriterRequest.newBuilder();
+    poll.getWriterBuilder().setLogId(new UUID(7, 7).toString());
+    Request.Builder request = Request.newBuilder().setPollWriter(poll);
+    assertFailure(coordinator.sendRequest(request), ErrorCode.FENCED);
+
+    assertRedirected(request);
+  }
+
+  @Test
+  void deposedLeaderResumesNoLane() {
+    assertRedirected(
+        LaneMessages.createReportRequest(
+            ReportLaneRequest.newBuilder().setLane(lane).setState(LaneState.LANE_PAUSED)));
+  }
+
+  @Test
+  void deposedLeaderGivesNoOffsets() {
+    assertRedirected(
+        Request.newBuilder()
+            .setReportSplits(
+                ReportSplitsRequest.newBuilder().setLogId(ScriptedCoordinator.LOG_ID)));
+  }
+
+  @Test
+  void heldPollOfARemovedSinkLearnsOfNoLaterEpoch() {
+    ReportPhaseRequest.Builder lastReport = coordinator.awaitBarrier("worker-1");
+    coordinator.sendReport(coordinator.awaitBarrier("worker-0"));
+    CompletableFuture<Response> poll =
+        coordinator.sendRequest(
+            Request.newBuilder().setPollLog(PollLogRequest.newBuilder().setLane(lane)));
+    Request.Builder addition = Request.newBuilder();
+    addition
+        .getAddSinkBuilder()
+        .setJobName("job")
+        .getSinkBuilder()
+        .setSinkId(new UUID(0, 3).toString())
+        .getSpecBuilder()
+        .setName("successor")
+        .setShardCount(1)
+        .setMaxConnections(1);
+    coordinator.call(addition);
+    Request.Builder removal = Request.newBuilder();
+    removal
+        .getRemoveSinkBuilder()
+        .setJobName("job")
+        .setSinkName("sink")
+        .setDiscardUndelivered(true);
+    coordinator.call(removal);
+
+    coordinator.sendReport(lastReport);
+
+    assertThat(coordinator.getJob().getCommittedEpoch()).isEqualTo(1);
+    assertFailure(poll, ErrorCode.FENCED);
+  }
+
+  @Test
+  void rollsBackACutThatDoesNotStartAtTheCommittedOffsets() {
+    ReportPhaseRequest.Builder first = coordinator.awaitBarrier("worker-0");
+    int splitIndex =
+        coordinator.getAssignments("worker-0").getWriters(0).getSplits(0).getSplitIndex();
+    first
+        .setStartPosition(WriterPosition.getDefaultInstance())
+        .getCutBuilder()
+        .setOffsets(
+            OffsetList.newBuilder()
+                .addSplitIndexes(splitIndex)
+                .addLengths(1)
+                .setData(ByteString.copyFromUtf8("7")));
+    coordinator.sendReport(first);
+    coordinator.sendReport(coordinator.awaitBarrier("worker-1"));
+
+    assertRollbackOfSecondInstance();
+  }
+
+  @Test
+  void rollsBackACutThatDoesNotFollowTheCommittedRows() {
+    coordinator.commitBlob(100);
+
+    assertRollbackOfSecondInstance();
+  }
+
+  /** A second instance of the writer starts at the position of the generation's assignment. */
+  private void assertRollbackOfSecondInstance() {
+    coordinator.sendReport(coordinator.awaitBarrier("worker-1"));
+    coordinator.sendReport(
+        coordinator.awaitBarrier("worker-0").setStartPosition(WriterPosition.getDefaultInstance()));
+
+    assertThat(coordinator.getJob().getCommittedEpoch()).isEqualTo(1);
+    assertThat(coordinator.getJob().getRollbackCount()).isEqualTo(1);
+  }
+
+  private void assertRedirected(Request.Builder request) {
+    coordinator.getLog().deposeLeader();
+    assertFailure(coordinator.sendRequest(request), ErrorCode.NOT_LEADER);
+  }
+
+  private void assertFailure(CompletableFuture<Response> response, ErrorCode expectedCode) {
+    coordinator.runFor(Duration.ofMillis(10));
+    assertThat(response).isCompletedExceptionally();
+    assertThat(RpcException.convertFailure(response.exceptionNow()).getCode())
+        .isEqualTo(expectedCode);
+  }
+}
