@@ -10,10 +10,12 @@ import io.epochlog.client.connector.CoordinatedConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TableProgress;
 import io.epochlog.core.id.Epoch;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.SinkDriver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -143,6 +145,24 @@ class TableHistoryTest {
     runSteps("append");
     fixture.loadTable().updateProperties().set(advice.group(1), advice.group(2)).commit();
     assertThat(fixture.openDriver(SCHEMA).getCommittedRowCount()).isEqualTo(3);
+  }
+
+  /** The metadata equals that after a rollback; see journal/bug-iceberg-open-limits.md. */
+  @Test
+  void continuesOnIntactTableWhoseHistoryAndFilesAreGone() throws Exception {
+    runSteps("append compact append expire deleteMetadataLog");
+    ExpectedFailure.assertFailsWith("cannot determine", () -> fixture.openDriver(SCHEMA));
+  }
+
+  @Test
+  void commitsAfterAWriterWhoseClockIsAnHourAhead() throws Exception {
+    Path file = Path.of(loadMetadata().metadataFileLocation());
+    long futureMillis = Instant.now().plusSeconds(3600).toEpochMilli();
+    Files.writeString(
+        file,
+        Files.readString(file).replaceFirst("(\"last-updated-ms\" *: *)\\d+", "$1" + futureMillis));
+    SinkDriver restarted = fixture.openDriver(SCHEMA).addRow(0, 4, "a");
+    ExpectedFailure.assertFailsWith("this worker's clock shows", restarted::commitRows);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.client.connector.MemoryDemand;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.SinkDriver;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -11,8 +12,13 @@ import java.util.Base64;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.expressions.Expressions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +85,35 @@ class WriterMemoryTest {
       assertThat(fixture.listDataFiles().stream().mapToLong(DataFile::recordCount).sum())
           .isEqualTo(1 + sampleRowCount * SAMPLE_COUNT);
     }
+  }
+
+  @Test
+  void staysWithinItsLimitOnATableWithManySnapshots() throws Exception {
+    try (TableFixture fixture = new TableFixture(directory)) {
+      addSnapshots(fixture, 30_000);
+      long limitBytes = fixture.createSink(TableFixture.SCHEMA).getMemoryDemand().minBytes();
+      long baselineBytes = measureHeap();
+      fixture.openDriver(TableFixture.SCHEMA).getConnection().setMemoryLimit(limitBytes);
+      long retainedBytes = measureHeap() - baselineBytes;
+      ExpectedFailure.assertFailsWith(
+          "heap of the connection",
+          () -> assertThat(retainedBytes).as("heap of the connection").isLessThan(limitBytes));
+    }
+  }
+
+  /** Adds copies of a real snapshot in one commit. */
+  private static void addSnapshots(TableFixture fixture, int snapshotCount) throws Exception {
+    fixture.openDriver(TableFixture.SCHEMA).addRow(0, 1, "a").commitRows();
+    TableOperations operations = ((HasTableOperations) fixture.loadTable()).operations();
+    TableMetadata base = operations.current();
+    String json = SnapshotParser.toJson(base.currentSnapshot());
+    TableMetadata.Builder metadata = TableMetadata.buildFrom(base);
+    for (int id = 2; id <= snapshotCount; id++) {
+      metadata.addSnapshot(
+          SnapshotParser.fromJson(
+              json.replaceAll("(\"(snapshot-id|sequence-number)\" *: *)\\d+", "$1" + id)));
+    }
+    operations.commit(base, metadata.build());
   }
 
   private Object[] createRow(int columnCount, int valueBytes) {
