@@ -13,8 +13,10 @@ import io.epochlog.core.id.Epoch;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.rpc.Backoff;
+import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.CommitStagedTask;
 import io.epochlog.rpc.proto.CommitTask;
+import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.LaneProgress;
 import io.epochlog.rpc.proto.PollCommitTaskRequest;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
@@ -81,6 +83,9 @@ final class CoordinatedCommitter implements Committer {
   /** The commit that the table has refused, which is not tried again. */
   private long fencedTaskId;
 
+  /** Why the coordinator's task or this lane's report does not get through. */
+  private @Nullable LaneFailure requestFailure;
+
   private long requestCount;
   private long taskStartNanos;
   private ScheduledTask timer = () -> {};
@@ -137,7 +142,9 @@ final class CoordinatedCommitter implements Committer {
 
   @Override
   public @Nullable LaneFailure getReadFailure() {
-    return state instanceof Streaming streaming ? streaming.stream().getReadFailure() : null;
+    return state instanceof Streaming streaming
+        ? streaming.stream().getReadFailure()
+        : requestFailure;
   }
 
   @Override
@@ -160,7 +167,11 @@ final class CoordinatedCommitter implements Committer {
     loop.handleOutcome(
         sendRequest(),
         response -> {
-          backoff.resetDelay();
+          // A report that has failed alternates with successful polls for its task.
+          if (!isStaged(response.getPollCommitTask())) {
+            requestFailure = null;
+            backoff.resetDelay();
+          }
           startTask(polling, response.getPollCommitTask());
           if (response.hasPollCommitTask()
               && response.getPollCommitTask().getTaskId() == 0
@@ -168,8 +179,31 @@ final class CoordinatedCommitter implements Committer {
             listener.handleSuccess();
           }
         },
-        _ ->
-            backoff.scheduleRetry(loop, () -> startTask(polling, CommitTask.getDefaultInstance())));
+        failure -> {
+          recordRequestFailure(RpcException.convertFailure(failure));
+          backoff.scheduleRetry(loop, () -> startTask(polling, CommitTask.getDefaultInstance()));
+        });
+  }
+
+  /**
+   * An oversized message has one of these codes. The others end with a change of leader or lane.
+   */
+  private void recordRequestFailure(RpcException failure) {
+    if (failure.getCode() == ErrorCode.INTERNAL
+        || failure.getCode() == ErrorCode.INVALID_ARGUMENT) {
+      requestFailure =
+          LaneFailure.createStopped(
+              "cannot exchange the descriptions of staged rows with the coordinator: "
+                  + failure.getMessage());
+    }
+  }
+
+  /** Returns whether {@code task} asks for the rows of {@link #lastStagedRows}. */
+  private boolean isStaged(CommitTask task) {
+    return task.hasStage()
+        && task.getTaskId() == lastStagedRows.getTaskId()
+        && task.getStage().getStart().getVnodes().getStart()
+            == lastStagedRows.getEnd().getVnodes().getStart();
   }
 
   /** A report that is lost or rejected makes the coordinator offer its task again. */
@@ -214,9 +248,7 @@ final class CoordinatedCommitter implements Committer {
 
   private void startStaging(SinkCaller sink, CommitTask task) {
     StageTask stage = task.getStage();
-    if (task.getTaskId() == lastStagedRows.getTaskId()
-        && stage.getStart().getVnodes().getStart()
-            == lastStagedRows.getEnd().getVnodes().getStart()) {
+    if (isStaged(task)) {
       unreportedTask = stage;
     } else if (stage.getStart().getEpochsCount() == 0) {
       recordStagedRows(task, stage.getStart(), new byte[0]);
@@ -227,7 +259,7 @@ final class CoordinatedCommitter implements Committer {
       state = new Streaming(sink, task, stream);
       if (!stage.getCountOnly() && !stream.isComplete()) {
         CompletableFuture<Boolean> preparation =
-            sink.callCoordinated(
+            sink.callStaging(
                 "request to prepare staging",
                 table -> {
                   table.prepareStaging();
@@ -292,7 +324,10 @@ final class CoordinatedCommitter implements Committer {
           }
           return table.stageRows();
         },
-        (task, description) -> recordStagedRows(task, end, description));
+        (task, description) -> {
+          streaming.sink().decayTimeouts();
+          recordStagedRows(task, end, description);
+        });
   }
 
   /**
@@ -306,7 +341,7 @@ final class CoordinatedCommitter implements Committer {
       BiConsumer<CommitTask, T> resultHandler) {
     state = new Calling(sink);
     loop.handleOutcome(
-        sink.callCoordinated(name, call),
+        task.hasStage() ? sink.callStaging(name, call) : sink.callCoordinated(name, call),
         result -> {
           resultHandler.accept(task, result);
           state = state instanceof Calling ? new Idle(sink) : state;

@@ -203,18 +203,30 @@ final class SinkCaller {
         .thenRun(this::recordCommit);
   }
 
+  <T> CompletableFuture<T> callCoordinated(String name, CoordinatedCall<T> call) {
+    return runTransactionTask(
+        name,
+        () ->
+            Objects.requireNonNull(
+                call.callSink((CoordinatedConnection) Objects.requireNonNull(connection))));
+  }
+
   /**
    * Such a call may take long in a healthy sink, so the status shows it only once it has timed out.
    */
-  <T> CompletableFuture<T> callCoordinated(String name, CoordinatedCall<T> call) {
-    CompletableFuture<T> result =
-        runTransactionTask(
-            name,
-            () ->
-                Objects.requireNonNull(
-                    call.callSink((CoordinatedConnection) Objects.requireNonNull(connection))));
+  <T> CompletableFuture<T> callStaging(String name, CoordinatedCall<T> call) {
+    CompletableFuture<T> result = callCoordinated(name, call);
     errorDelayNanos = timeoutNanos;
     return result;
+  }
+
+  /**
+   * Ends a transaction or a stage. A coordinated commit or read must not call this, because it can
+   * succeed between the attempts of a stage that needs the longer timeout.
+   */
+  void decayTimeouts() {
+    timeouts.recordCommit(slowestCallNanos);
+    slowestCallNanos = 0;
   }
 
   /** Rolls back an open transaction. No other task may be running. */
@@ -292,8 +304,7 @@ final class SinkCaller {
 
   private void recordCommit() {
     sinkNanos.addAndGet(getCallNanos());
-    timeouts.recordCommit(slowestCallNanos);
-    slowestCallNanos = 0;
+    decayTimeouts();
   }
 
   /** Called on the executor. */

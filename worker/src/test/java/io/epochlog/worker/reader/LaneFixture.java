@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.client.memory.MemoryBudget;
 import io.epochlog.core.id.Epoch;
@@ -28,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 
@@ -44,6 +46,10 @@ abstract class LaneFixture {
   final CutSchedule cuts = new CutSchedule();
   ReaderOptions options = ReaderOptions.DEFAULT;
   long commitIntervalMs;
+
+  /** If present, the lanes use it in place of their scripted sink. */
+  Optional<Sink> coordinatedSink = Optional.empty();
+
   ByteString claimedVnodes = ByteString.EMPTY;
 
   private final List<LaneController> readers = new ArrayList<>();
@@ -109,13 +115,16 @@ abstract class LaneFixture {
                     .setLogId(ScriptedLog.LOG_ID.toString())
                     .setSinkId(new UUID(2, sinks.indexOf(target)).toString())
                     .setGeneration(1))
-            .setSink(SinkSpec.newBuilder().setCommitIntervalMs(commitIntervalMs))
+            .setSink(
+                SinkSpec.newBuilder()
+                    .setCommitIntervalMs(commitIntervalMs)
+                    .setCoordinated(coordinatedSink.isPresent()))
             .setTruncation(truncation)
             .setClaimedVnodes(claimedVnodes)
             .addAllStartingSequences(Collections.nCopies(truncation.getEpochsCount(), 0L))
             .build();
     server.addLane(assignment);
-    LaneController reader = host.startLane(assignment, _ -> target);
+    LaneController reader = host.startLane(assignment, _ -> coordinatedSink.orElse(target));
     readers.add(reader);
     return reader;
   }

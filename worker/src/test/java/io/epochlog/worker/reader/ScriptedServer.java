@@ -9,6 +9,7 @@ import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.AcquireReadBudgetResponse;
 import io.epochlog.rpc.proto.ClaimReport;
 import io.epochlog.rpc.proto.ClaimVerdict;
+import io.epochlog.rpc.proto.CommitTask;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.PollLogResponse;
@@ -29,6 +30,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Serves a {@link ScriptedLog} as the coordinator and as its only blob node. */
 final class ScriptedServer {
@@ -48,6 +50,9 @@ final class ScriptedServer {
   boolean fencing;
   boolean reportsLengths;
   boolean recordingClaims = true;
+
+  /** Answers the polls for commit tasks and the reports of their phases. */
+  Function<Request, CommitTask> commitCoordinator = _ -> CommitTask.getDefaultInstance();
 
   ReportLaneRequest lastReport = ReportLaneRequest.getDefaultInstance();
   TruncationPoints truncation = TruncationPoints.getDefaultInstance();
@@ -86,7 +91,11 @@ final class ScriptedServer {
       case POLL_LOG -> {
         return pollLog(request.getPollLog().getAfterEpoch());
       }
-      case REPORT_PHASE -> phaseReportCount++;
+      case POLL_COMMIT_TASK -> response.setPollCommitTask(commitCoordinator.apply(request));
+      case REPORT_PHASE -> {
+        phaseReportCount++;
+        CommitTask _ = commitCoordinator.apply(request);
+      }
       case REPORT_LANES ->
           request
               .getReportLanes()
