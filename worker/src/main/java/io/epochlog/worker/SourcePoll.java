@@ -54,7 +54,9 @@ final class SourcePoll {
       reader.setInputListener(inputListener);
     }
     SourceReader current = reader;
-    fillBuffer(current, maxRowCount, singleCall);
+    // A source counts only value bytes, of which a null string has none.
+    long fittingRowCount = Math.ceilDiv(output.maxBytes(), output.rows().getMinBufferBytesPerRow());
+    fillBuffer(current, (int) Math.min(maxRowCount, fittingRowCount), singleCall);
     splits = applyOffsets(current.getOffsets());
     for (SplitError error : current.getErrors()) {
       String message = ConnectorFailures.truncateMessage(error.message());

@@ -271,7 +271,7 @@ public final class LogWriter implements AutoCloseable {
     int rowCount = group.getRowCount();
     if (rowCount >= nextMeasuredRowCount) {
       nextMeasuredRowCount = rowCount + Math.min(MAX_UNMEASURED_ROWS, rowCount / 8);
-      if (measureBytes(group) >= GROUP_BYTES) {
+      if (group.getBufferBytes() >= GROUP_BYTES) {
         flushGroup();
         flushBatchIfFull();
       }
@@ -279,14 +279,9 @@ public final class LogWriter implements AutoCloseable {
   }
 
   private void flushBatchIfFull() {
-    if (measureBytes(rows) >= writer.getBatchBytes()) {
+    if (rows.getBufferBytes() >= writer.getBatchBytes()) {
       flushRows(encoderThread);
     }
-  }
-
-  /** The extra byte keeps rows without value bytes from being free. */
-  private static long measureBytes(RowBatch batch) {
-    return batch.getValueBytes() + batch.getRowCount();
   }
 
   private void flushGroup() {

@@ -97,8 +97,7 @@ public final class ActorWriter {
       rows = buffer;
     }
     buffer = rows;
-    // The extra byte keeps rows without value bytes from being free.
-    long totalBytes = rows.getValueBytes() + rows.getRowCount();
+    long totalBytes = rows.getBufferBytes();
     writer.budget.settleReservation(pending.maxBytes(), totalBytes - bufferedBytes);
     bufferedBytes = totalBytes;
     if (rows.isEmpty() || bufferedBytes >= flushBytes / 2 || !retainBuffer(rows)) {

@@ -20,6 +20,9 @@ public final class RowBatch {
 
   private static final int METADATA_BYTES_PER_ROW = Byte.BYTES + Integer.BYTES + Long.BYTES;
 
+  /** How much more heap than its size limit the columns of a write buffer may take. */
+  private static final int MAX_MEMORY_PER_BUFFER_BYTE = 2;
+
   private final Schema schema;
   private final ColumnVector[] columns;
   private final ColumnVector[] variableWidthColumns;
@@ -205,6 +208,19 @@ public final class RowBatch {
   /** Returns the uncompressed size of one row's values. */
   public long getValueBytes(int row) {
     return fixedValueBytesPerRow + getVariableWidthBytes(row, row + 1);
+  }
+
+  /**
+   * Returns the size that counts toward the limit of a write buffer: that of the values, unless
+   * nulls and narrow values take far more heap. An extra byte keeps every row from being free.
+   */
+  public long getBufferBytes() {
+    return Math.max(getValueBytes(), (long) getMinBufferBytesPerRow() * rowCount) + rowCount;
+  }
+
+  /** Returns the least that one row's columns add to {@link #getBufferBytes}. */
+  public int getMinBufferBytesPerRow() {
+    return (fixedMemoryBytesPerRow - METADATA_BYTES_PER_ROW) / MAX_MEMORY_PER_BUFFER_BYTE;
   }
 
   /** Returns the heap bytes of one row, without its variable-width values. */

@@ -37,6 +37,22 @@ class RowBatchTest {
     return rows.getColumn(0).getObject(0);
   }
 
+  @Test
+  void countsTheHeapOfNullStringsTowardTheSizeOfABuffer() {
+    RowBatch rows =
+        new RowBatch(
+            new Schema(
+                IntStream.range(0, 1000)
+                    .mapToObj(index -> new Column("c" + index, ColumnType.STRING))
+                    .toList(),
+                List.of()));
+
+    rows.beginRow().endRow(Operation.INSERT, 0);
+
+    assertThat(rows.getValueBytes()).isZero();
+    assertThat(rows.getBufferBytes()).isEqualTo(2001);
+  }
+
   private static void assertRejected(String typeName, Consumer<RowBuilder> setter, String reason) {
     assertThatThrownBy(() -> storeValue(typeName, setter))
         .isInstanceOf(InvalidValueException.class)

@@ -101,7 +101,7 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
     if (rows != null
         && !opening.isDone()
         && rows.getRowCount() < MAX_EARLY_ROW_COUNT
-        && rows.getValueBytes() < MAX_EARLY_BYTES) {
+        && rows.getBufferBytes() < MAX_EARLY_BYTES) {
       RowBuilder row = rows.beginRow();
       mapper.setColumns(record, row);
       row.endRow(mapper.getOperation(record), vnode);
