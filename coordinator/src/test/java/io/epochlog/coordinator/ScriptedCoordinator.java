@@ -95,6 +95,23 @@ final class ScriptedCoordinator {
       UnaryOperator<JobSpec.Builder> customizeJob,
       UnaryOperator<SinkSpec.Builder> customizeSink,
       PollTimeouts pollTimeouts) {
+    this(
+        customizeJob,
+        customizeSink,
+        pollTimeouts,
+        CoordinatorOptions.DEFAULTS.metadataLimitBytes());
+  }
+
+  ScriptedCoordinator(UnaryOperator<JobSpec.Builder> customizeJob, long metadataLimitBytes) {
+    this(
+        customizeJob, sink -> sink, CoordinatorOptions.DEFAULTS.pollTimeouts(), metadataLimitBytes);
+  }
+
+  private ScriptedCoordinator(
+      UnaryOperator<JobSpec.Builder> customizeJob,
+      UnaryOperator<SinkSpec.Builder> customizeSink,
+      PollTimeouts pollTimeouts,
+      long metadataLimitBytes) {
     CoordinatorOptions defaults = CoordinatorOptions.DEFAULTS;
     CoordinatorOptions options =
         new CoordinatorOptions(
@@ -107,7 +124,8 @@ final class ScriptedCoordinator {
             defaults.phaseTimeout(),
             defaults.rebalanceDelay(),
             defaults.repairDelay(),
-            defaults.tailWindow());
+            defaults.tailWindow(),
+            metadataLimitBytes);
     coordinator =
         new Coordinator(new NodeId("coordinator-0"), loop, cluster.createRandom(), log, options);
     for (int i = 0; i < 4; i++) {

@@ -42,6 +42,18 @@ class ShortDisksTest {
     assertThat(coordinator.getJob().getRetainedBytes()).isLessThan(10L * BLOB_BYTES);
   }
 
+  @Test
+  void keepsALongRetentionUntilANewLeaderHasHeardFromEveryNodeWithReplicas() {
+    deliverBlobs(BLOB_COUNT);
+    LARGE_NODE_IDS.forEach(nodeId -> setSpace(nodeId, 75, 40));
+
+    coordinator.stopNode("blob-3");
+    coordinator.restartLeadership();
+    coordinator.runFor(Duration.ofMinutes(1));
+
+    assertThat(coordinator.getJob().getRetainedBytes()).isEqualTo((long) BLOB_COUNT * BLOB_BYTES);
+  }
+
   private void deliverBlobs(int blobCount) {
     coordinator.startDelivery();
     for (int index = 0; index < blobCount; index++) {

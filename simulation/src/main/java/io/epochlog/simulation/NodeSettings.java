@@ -67,7 +67,8 @@ record NodeSettings(CoordinatorOptions coordinator, BlobServerOptions blob, Work
         draws.drawMillis(2000, 10_000),
         defaults.rebalanceDelay(),
         draws.drawMillis(1500, 5000),
-        draws.drawMillis(200, 5000));
+        draws.drawMillis(200, 5000),
+        defaults.metadataLimitBytes());
   }
 
   private static BlobServerOptions drawBlobOptions(Draws draws) {

@@ -76,7 +76,8 @@ class StaleReportsIT {
           /* phaseTimeout= */ TIMEOUT,
           DEFAULTS.rebalanceDelay(),
           DEFAULTS.repairDelay(),
-          DEFAULTS.tailWindow());
+          DEFAULTS.tailWindow(),
+          DEFAULTS.metadataLimitBytes());
 
   @TempDir private Path directory;
   @AutoClose private AdminClient admin;

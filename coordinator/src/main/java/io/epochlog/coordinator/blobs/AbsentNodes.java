@@ -3,7 +3,9 @@ package io.epochlog.coordinator.blobs;
 import io.epochlog.coordinator.term.Term;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Tracks the blob nodes that are down or excluded. A release of retained rows cannot be undone and
@@ -16,6 +18,7 @@ final class AbsentNodes {
   private final Term term;
   private final BlobNodeRegistry nodes;
   private final Map<String, Long> absenceStartsActiveNanos = new HashMap<>();
+  private final Set<String> seenNodeIds = new HashSet<>();
 
   AbsentNodes(Term term, BlobNodeRegistry nodes) {
     this.term = term;
@@ -28,6 +31,7 @@ final class AbsentNodes {
     for (String nodeId : term.getState().getBlobNodes().keySet()) {
       if (nodes.isUp(nodeId) && !term.getHealth().isExcluded(nodeId)) {
         absenceStartsActiveNanos.remove(nodeId);
+        seenNodeIds.add(nodeId);
       } else {
         absenceStartsActiveNanos.putIfAbsent(nodeId, term.getActiveNanos());
       }
@@ -36,7 +40,8 @@ final class AbsentNodes {
 
   /**
    * Returns whether retention must wait for a node. It waits as long as repair does, and until
-   * {@link #RETURN_TIMEOUT} if the other nodes could hold less than half of {@code usedBytes}.
+   * {@link #RETURN_TIMEOUT} if the other nodes could hold less than half of {@code usedBytes}, or
+   * if the node has replicas and has not been usable in this term, as when the cluster starts.
    */
   boolean isReturnExpected(long usedBytes) {
     if (absenceStartsActiveNanos.isEmpty()) {
@@ -44,9 +49,18 @@ final class AbsentNodes {
     }
     long remainingBytes =
         DiskSpace.computeCapacityBytes(nodes.getTargets().nodes(), nodes.getMinDomainCount());
-    Duration timeout =
-        remainingBytes < usedBytes / 2 ? RETURN_TIMEOUT : term.getOptions().repairDelay();
-    return absenceStartsActiveNanos.values().stream()
-        .anyMatch(startActiveNanos -> !term.hasElapsed(startActiveNanos, timeout));
+    for (Map.Entry<String, Long> absence : absenceStartsActiveNanos.entrySet()) {
+      boolean mayBeStarting =
+          !seenNodeIds.contains(absence.getKey())
+              && term.getState().getBlobs().countReplicas(absence.getKey()) > 0;
+      Duration timeout =
+          mayBeStarting || remainingBytes < usedBytes / 2
+              ? RETURN_TIMEOUT
+              : term.getOptions().repairDelay();
+      if (!term.hasElapsed(absence.getValue(), timeout)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -5,9 +5,11 @@ import static io.epochlog.core.text.Quantities.formatByteSize;
 import io.epochlog.coordinator.blobs.DiskBudget.Allocation;
 import io.epochlog.coordinator.blobs.DiskBudget.Usage;
 import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.term.MetadataBudget;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobStatus;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,7 +26,27 @@ public final class DiskController {
     double getSavedBytesPerSecond();
 
     /** Releases about {@code byteCount} of the oldest bytes beyond the default retention. */
-    void shortenRetention(long byteCount);
+    void shortenRetention(long byteCount, Shortage shortage);
+  }
+
+  /** Why retention is shortened. */
+  public enum Shortage {
+    DISKS("disks are short", "add blob nodes"),
+    METADATA("the coordinators' memory is short", "give every coordinator a larger heap (-Xmx)");
+
+    private final String cause;
+    private final String remedy;
+
+    Shortage(String cause, String remedy) {
+      this.cause = cause;
+      this.remedy = remedy;
+    }
+
+    /** Returns the warning for a job with {@code retention}. */
+    public String describeShortening(Duration retention) {
+      return "%s, so committed rows are kept for less than the retention of %d s, but for at least 60 s, and an older backup may be unable to rewind; %s"
+          .formatted(cause, retention.toSeconds(), remedy);
+    }
   }
 
   /** Exceeds the time from a release of retained rows until heartbeats report the free space. */
@@ -41,7 +63,12 @@ public final class DiskController {
 
   private static final int MAX_LISTED_JOBS = 5;
 
-  private record Entry(LogState log, long storedBytes, Usage usage, Allocation allocation) {
+  private record Entry(
+      LogState log,
+      long storedBytes,
+      Usage usage,
+      Allocation allocation,
+      Optional<String> throttlingCause) {
     String getName() {
       return log.getSpec().getName();
     }
@@ -82,9 +109,12 @@ public final class DiskController {
     smallestNodeBytes =
         nodes.getTargets().nodes().stream().mapToLong(StorageNode::totalBytes).min().orElse(0);
     List<Long> releases = budget.listReleases();
+    MetadataBudget metadata = new MetadataBudget(term);
+    boolean isDeleting = usages.stream().anyMatch(usage -> usage.reclaimableBytes() > 0);
     spaceShort =
         releases.stream().anyMatch(byteCount -> byteCount > 0)
-            || usages.stream().anyMatch(usage -> usage.reclaimableBytes() > 0);
+            || isDeleting
+            || logs.stream().anyMatch(metadata::needsRelease);
     absentNodes.updateNodes();
     boolean mayRelease =
         measuredDeletions
@@ -94,9 +124,18 @@ public final class DiskController {
     for (int index = 0; index < logs.size(); index++) {
       LogState log = logs.get(index);
       entries.put(
-          log, new Entry(log, getStoredBytes(log), usages.get(index), budget.getAllocation(index)));
+          log,
+          new Entry(
+              log,
+              getStoredBytes(log),
+              usages.get(index),
+              budget.getAllocation(index),
+              metadata.findThrottlingCause(log)));
       if (releases.get(index) > 0 && mayRelease) {
-        jobs.apply(log).shortenRetention(releases.get(index));
+        jobs.apply(log).shortenRetention(releases.get(index), Shortage.DISKS);
+      } else if (measuredDeletions && !isDeleting && metadata.needsRelease(log)) {
+        // One byte releases the oldest mark, and the next waits until its blobs are deleted.
+        jobs.apply(log).shortenRetention(1, Shortage.METADATA);
       }
     }
   }
@@ -104,7 +143,7 @@ public final class DiskController {
   /** Returns how many more stored bytes the writers of {@code log} may commit or stage. */
   public long getAvailableBytes(LogState log) {
     Entry entry = entries.get(log);
-    if (entry == null) {
+    if (entry == null || entry.throttlingCause().isPresent()) {
       return 0;
     }
     long growthBytes = Math.max(0, getStoredBytes(log) - entry.storedBytes());
@@ -145,6 +184,7 @@ public final class DiskController {
     if (log.hasInputEnded() || !nodes.isSpaceKnown()) {
       return;
     }
+    entry.throttlingCause().ifPresent(status::addWarnings);
     long unusedBytes =
         allocation.limitBytes() - allocation.commitReserveBytes() - entry.usage().usedBytes();
     long effectiveBytes =

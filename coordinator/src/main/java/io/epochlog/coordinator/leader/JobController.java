@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochlog.coordinator.blobs.BlobService;
 import io.epochlog.coordinator.blobs.DiskController;
+import io.epochlog.coordinator.blobs.DiskController.Shortage;
 import io.epochlog.coordinator.phase.RejectionReason;
 import io.epochlog.coordinator.phase.ReportResult;
 import io.epochlog.coordinator.read.LogLocator;
@@ -51,6 +52,7 @@ final class JobController implements DiskController.Job {
   private final RateMeter savedBytes = new RateMeter();
   private final RateMeter backlogBytes = new RateMeter();
   private long rejectedReportCount;
+  private Shortage lastShortage = Shortage.DISKS;
   private OptionalLong lastShorteningActiveNanos = OptionalLong.empty();
 
   JobController(
@@ -134,10 +136,12 @@ final class JobController implements DiskController.Job {
    * on each tick.
    */
   @Override
-  public void shortenRetention(long bytes) {
+  public void shortenRetention(long bytes, Shortage shortage) {
     long targetReleasedBytes = log.getReleasedBytes() + Math.min(bytes, log.getRetainedBytes());
     for (SinkState sink : log.getSinks()) {
-      getSinkEntry(sink).readers().shortenRetention(targetReleasedBytes, this::recordShortening);
+      getSinkEntry(sink)
+          .readers()
+          .shortenRetention(targetReleasedBytes, () -> recordShortening(shortage));
     }
   }
 
@@ -146,12 +150,11 @@ final class JobController implements DiskController.Job {
     return lastShorteningActiveNanos.isEmpty()
             || term.hasElapsed(lastShorteningActiveNanos.getAsLong(), Retention.DEFAULT_DURATION)
         ? Optional.empty()
-        : Optional.of(
-            "disks are short, so committed rows are kept for less than the retention of %d s, but for at least 60 s, and an older backup may be unable to rewind; add blob nodes"
-                .formatted(Retention.getDuration(log.getSpec()).toSeconds()));
+        : Optional.of(lastShortage.describeShortening(Retention.getDuration(log.getSpec())));
   }
 
-  private void recordShortening() {
+  private void recordShortening(Shortage shortage) {
+    lastShortage = shortage;
     boolean isKnown = describeShortenedRetention().isPresent();
     lastShorteningActiveNanos = OptionalLong.of(term.getActiveNanos());
     if (!isKnown) {

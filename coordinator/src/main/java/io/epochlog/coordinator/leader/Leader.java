@@ -98,6 +98,7 @@ public final class Leader {
       return completedFuture(createEmptyResponse());
     }
     variableNames.checkRequest(request);
+    new MetadataGuard(term).checkRequest(request);
     Response.Builder response = Response.newBuilder();
     return switch (request.getBodyCase()) {
       case BLOB_HEARTBEAT ->

@@ -31,6 +31,10 @@ public final class CheckpointHistory {
     return records.size() == CAPACITY && records.firstKey() > epoch.value() + 1;
   }
 
+  int getRecordCount() {
+    return records.size();
+  }
+
   void addRecord(CheckpointRecord checkpoint) {
     records.put(checkpoint.getEpoch(), checkpoint);
     if (records.size() > CAPACITY) {

@@ -127,7 +127,8 @@ public final class ClusterState {
                     getLogs().stream().map(log -> log.getSpec().getName()).sorted().toList()));
   }
 
-  Optional<LogState> findJob(String name) {
+  /** Returns the log of the job named {@code name}, if there is one. */
+  public Optional<LogState> findJob(String name) {
     return getLogs().stream().filter(log -> log.getSpec().getName().equals(name)).findFirst();
   }
 

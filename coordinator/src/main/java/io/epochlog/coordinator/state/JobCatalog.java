@@ -1,5 +1,8 @@
 package io.epochlog.coordinator.state;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnknownFieldSet;
 import io.epochlog.coordinator.proto.SnapshotHeader;
 import io.epochlog.rpc.proto.FormerSinkMessage;
 import io.epochlog.rpc.proto.GetJobCatalogRequest;
@@ -29,8 +32,20 @@ final class JobCatalog {
   /** Each successor has fenced those before it. */
   private static final int MAX_FENCED_SINK_COUNT = 16;
 
+  /** The splits stay serialized, because parsed ones take over ten times the memory. */
+  private record DroppedJob(JobRecord withoutSplits, ByteString serialized) {
+    JobRecord parseRecord() {
+      try {
+        return JobRecord.parseFrom(serialized);
+      } catch (InvalidProtocolBufferException malformed) {
+        throw new IllegalStateException(
+            "the record of log " + withoutSplits.getLogId() + " is malformed", malformed);
+      }
+    }
+  }
+
   private final Map<String, List<TargetRecord>> formerTargetsByLogId = new TreeMap<>();
-  private final Deque<JobRecord> droppedJobs = new ArrayDeque<>();
+  private final Deque<DroppedJob> droppedJobs = new ArrayDeque<>();
   private long droppedJobBytes;
   private long version;
 
@@ -43,7 +58,15 @@ final class JobCatalog {
   }
 
   void writeTo(SnapshotHeader.Builder header) {
-    header.setCatalogVersion(version).addAllDroppedJobs(droppedJobs);
+    // As an unknown field, the serialized records are written without being parsed.
+    UnknownFieldSet.Field.Builder dropped = UnknownFieldSet.Field.newBuilder();
+    droppedJobs.forEach(job -> dropped.addLengthDelimited(job.serialized()));
+    header
+        .setCatalogVersion(version)
+        .mergeUnknownFields(
+            UnknownFieldSet.newBuilder()
+                .addField(SnapshotHeader.DROPPED_JOBS_FIELD_NUMBER, dropped.build())
+                .build());
     formerTargetsByLogId.forEach(
         (logId, targets) ->
             header.addFormerTargetsBuilder().setLogId(logId).addAllTargets(targets));
@@ -101,7 +124,13 @@ final class JobCatalog {
     String logId = request.getLogId();
     Stream<JobRecord> jobs =
         Stream.concat(
-            logs.stream().map(log -> describeJob(log, logId)), droppedJobs.reversed().stream());
+            logs.stream().map(log -> describeJob(log, logId)),
+            droppedJobs.reversed().stream()
+                .map(
+                    job ->
+                        job.withoutSplits().getLogId().equals(logId)
+                            ? job.parseRecord()
+                            : job.withoutSplits()));
     return GetJobCatalogResponse.newBuilder()
         .setVersion(version)
         .addAllJobs(
@@ -125,7 +154,8 @@ final class JobCatalog {
                         .stream()
                         .filter(target -> log.findSink(target.getSinkId()) == null));
     Stream<TargetRecord> dropped =
-        droppedJobs.reversed().stream().flatMap(job -> job.getTargetsList().reversed().stream());
+        droppedJobs.reversed().stream()
+            .flatMap(job -> job.withoutSplits().getTargetsList().reversed().stream());
     List<String> table = findTableName(sink);
     return Stream.of(removed, dropped)
         .flatMap(
@@ -200,10 +230,10 @@ final class JobCatalog {
   }
 
   private void addDroppedJob(JobRecord job) {
-    droppedJobs.add(job);
+    droppedJobs.add(new DroppedJob(job.toBuilder().clearSplits().build(), job.toByteString()));
     droppedJobBytes += job.getSerializedSize();
     while (droppedJobBytes > MAX_DROPPED_JOB_BYTES && droppedJobs.size() > 1) {
-      droppedJobBytes -= droppedJobs.remove().getSerializedSize();
+      droppedJobBytes -= droppedJobs.remove().serialized().size();
     }
   }
 }

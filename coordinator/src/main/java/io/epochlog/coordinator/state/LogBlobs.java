@@ -35,6 +35,10 @@ public final class LogBlobs {
 
   LogBlobs() {}
 
+  public int getBlobCount() {
+    return blobs.size();
+  }
+
   /** Returns the sum of the blobs' committed lengths, which include staged cuts. */
   public long getStoredBytes() {
     return storedBytes;

@@ -137,6 +137,10 @@ public final class Retention {
     return pending.length == 0;
   }
 
+  long getMarkBytes() {
+    return marks.stream().mapToLong(mark -> mark.getPoints().size()).sum();
+  }
+
   VnodePositions getReleased() {
     return released;
   }

@@ -1,5 +1,7 @@
 package io.epochlog.coordinator.state;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Parser;
 import io.epochlog.coordinator.consensus.ReplicatedStateMachine;
 import io.epochlog.coordinator.proto.BlobRecord;
@@ -16,16 +18,22 @@ final class SnapshotCodec {
 
   private SnapshotCodec() {}
 
-  /** Copies only references to the immutable blob records, so that a large backlog is cheap. */
+  /**
+   * Copies only references to the immutable blob records, so that a large backlog is cheap. Each
+   * log is serialized at once, because its parsed record is larger than its state.
+   */
   static ReplicatedStateMachine.Snapshot captureSnapshot(ClusterState state) {
     SnapshotHeader header = state.createHeader().setFormatVersion(FORMAT_VERSION).build();
-    List<LogRecord> logs = state.getLogs().stream().map(LogState::toRecord).toList();
+    List<ByteString> logs =
+        state.getLogs().stream().map(log -> log.toRecord().toByteString()).toList();
     List<BlobRecord> blobs = new ArrayList<>(state.getBlobs().getBlobsAfter(0));
     return output -> {
       header.writeDelimitedTo(output);
-      for (LogRecord log : logs) {
-        log.writeDelimitedTo(output);
+      CodedOutputStream logOutput = CodedOutputStream.newInstance(output);
+      for (ByteString log : logs) {
+        logOutput.writeBytesNoTag(log);
       }
+      logOutput.flush();
       for (BlobRecord blob : blobs) {
         blob.writeDelimitedTo(output);
       }

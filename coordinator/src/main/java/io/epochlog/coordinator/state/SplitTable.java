@@ -20,6 +20,7 @@ public final class SplitTable {
 
   private final VnodeRange allVnodes;
   private final int rangeCount;
+  private long contentBytes;
 
   SplitTable(VnodeRange allVnodes, int rangeCount, List<SplitState> stored) {
     this.allVnodes = allVnodes;
@@ -27,6 +28,7 @@ public final class SplitTable {
     for (SplitState split : stored) {
       ids.add(split.getSplitId());
       offsets.add(split.getOffset().toByteArray());
+      contentBytes += split.getSplitId().length() + split.getOffset().size();
     }
   }
 
@@ -59,6 +61,11 @@ public final class SplitTable {
     return ids.contains(id);
   }
 
+  /** Returns the length of all ids and offsets. */
+  long getContentBytes() {
+    return contentBytes;
+  }
+
   VnodeRange getVnodes(int splitIndex) {
     return allVnodes.getPart(splitIndex % rangeCount, rangeCount);
   }
@@ -67,6 +74,7 @@ public final class SplitTable {
     for (String id : newIds) {
       if (ids.add(id)) {
         offsets.add(new byte[0]);
+        contentBytes += id.length();
       }
     }
   }
@@ -76,6 +84,7 @@ public final class SplitTable {
     for (int i = 0; i < changed.getSplitIndexesCount(); i++) {
       int splitIndex = changed.getSplitIndexes(i);
       if (offsets.get(splitIndex).length != changed.getLengths(i)) {
+        contentBytes += changed.getLengths(i) - offsets.get(splitIndex).length;
         offsets.set(splitIndex, new byte[changed.getLengths(i)]);
       }
       data.get(offsets.get(splitIndex));

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
+import io.epochlog.coordinator.consensus.RaftOptions;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.CommandBatch;
 import io.epochlog.coordinator.proto.CommandResult;
@@ -125,13 +126,27 @@ public final class CommandQueue {
     }
     List<Submission> batch = new ArrayList<>();
     ByteString encoded = BATCH_HEADER;
-    while (encoded.size() < MAX_BATCH_BYTES && !waiting.isEmpty()) {
+    while (encoded.size() < MAX_BATCH_BYTES
+        && !waiting.isEmpty()
+        // A command that may exceed the log's limit must not fail others.
+        && (batch.isEmpty() || waiting.element().encoded().size() < MAX_BATCH_BYTES)) {
       Submission next = waiting.remove();
       batch.add(next);
       encoded = encoded.concat(encodeField(CommandBatch.COMMANDS_FIELD_NUMBER, next.encoded()));
     }
     byte[] entry = EntryCompression.compressBatch(encoded.toByteArray());
     flushRequested = !waiting.isEmpty();
+    if (entry.length > RaftOptions.MAX_COMMAND_BYTES) {
+      failLater(
+          batch.getFirst().result(),
+          createError(
+              ErrorCode.INVALID_ARGUMENT,
+              "the change takes %d bytes of the coordinators' log, and the limit is %d; divide the splits among several jobs",
+              entry.length,
+              RaftOptions.MAX_COMMAND_BYTES));
+      flushCommands();
+      return;
+    }
     inFlightCount++;
     CompletableFuture<byte[]> applied =
         term.isStopped()

@@ -3,7 +3,7 @@ package io.epochlog.coordinator.term;
 import java.time.Duration;
 
 /**
- * The leader's timeouts. None of them affects safety.
+ * The leader's timeouts and limits. None of them affects safety.
  *
  * @param tickInterval the period of timeout checks and of batched truncations
  * @param pollTimeouts how long the polls of workers and writers, and lanes' polls of the log, are
@@ -16,6 +16,7 @@ import java.time.Duration;
  * @param rebalanceDelay how long the set of workers must be stable before actors move to new ones
  * @param repairDelay how long a blob node may be down before its replicas are copied elsewhere
  * @param tailWindow the age up to which an epoch is read without budget
+ * @param metadataLimitBytes the heap that {@link MetadataBudget} divides
  */
 public record CoordinatorOptions(
     Duration tickInterval,
@@ -27,7 +28,11 @@ public record CoordinatorOptions(
     Duration phaseTimeout,
     Duration rebalanceDelay,
     Duration repairDelay,
-    Duration tailWindow) {
+    Duration tailWindow,
+    long metadataLimitBytes) {
+
+  /** The rest is for the Raft log, requests and the garbage collector. */
+  private static final double METADATA_HEAP_FRACTION = 0.55;
 
   /** With a 1 s checkpoint interval, these keep a checkpoint under 3 s when a worker fails. */
   public static final CoordinatorOptions DEFAULTS =
@@ -41,5 +46,6 @@ public record CoordinatorOptions(
           Duration.ofSeconds(10),
           Duration.ofSeconds(1),
           Duration.ofSeconds(10),
-          Duration.ofSeconds(10));
+          Duration.ofSeconds(10),
+          (long) (Runtime.getRuntime().maxMemory() * METADATA_HEAP_FRACTION));
 }

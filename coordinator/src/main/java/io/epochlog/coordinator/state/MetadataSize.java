@@ -1,0 +1,73 @@
+package io.epochlog.coordinator.state;
+
+import io.epochlog.rpc.proto.SubmitJobRequest;
+import java.util.List;
+
+/**
+ * Estimates the heap that the metadata takes on the leader, with its copy during a snapshot. See
+ * journal/bug-jobs-exhaust-coordinator-heap.md for the measurements.
+ */
+public final class MetadataSize {
+  /** A blob's record, and its replicas in the blob nodes' inventories. */
+  public static final int BYTES_PER_BLOB = 1250;
+
+  private static final int BYTES_PER_JOB = 32 << 10;
+  private static final int BYTES_PER_VNODE = 24;
+  private static final int BYTES_PER_SINK_VNODE = 96;
+  private static final int BYTES_PER_CHECKPOINT = 170;
+  private static final int BYTES_PER_SPLIT = 130;
+
+  /** The leader keeps each split of a running job in an assignment too. */
+  private static final int BYTES_PER_RUNNING_SPLIT = 450;
+
+  /** The state, its snapshot and an assignment each hold a split's id and offset. */
+  private static final int SPLIT_COPY_COUNT = 3;
+
+  private MetadataSize() {}
+
+  /** Returns the bytes of all jobs, without their blobs. */
+  public static long estimateJobBytes(ClusterState state) {
+    return state.getLogs().stream().mapToLong(MetadataSize::estimateJobBytes).sum();
+  }
+
+  /** Returns the bytes that {@code submission} adds. */
+  public static long estimateJobBytes(SubmitJobRequest submission) {
+    int vnodeCount = submission.getJob().getVnodeCount();
+    return BYTES_PER_JOB
+        + (long) vnodeCount * BYTES_PER_VNODE
+        + submission.getSinksCount() * estimateSinkBytes(vnodeCount)
+        + (long) CheckpointHistory.CAPACITY * BYTES_PER_CHECKPOINT
+        + estimateSplitBytes(submission.getSplitIdsList());
+  }
+
+  /** A job that runs will fill its history, so that counts from the start. */
+  private static long estimateJobBytes(LogState log) {
+    int vnodeCount = log.getSpec().getVnodeCount();
+    boolean running = !log.hasInputEnded();
+    long byteCount =
+        BYTES_PER_JOB
+            + (long) vnodeCount * BYTES_PER_VNODE
+            + (long) (running ? CheckpointHistory.CAPACITY : log.getHistory().getRecordCount())
+                * BYTES_PER_CHECKPOINT
+            + (long) log.getSplits().getSplitCount()
+                * (running ? BYTES_PER_RUNNING_SPLIT : BYTES_PER_SPLIT)
+            + log.getSplits().getContentBytes() * SPLIT_COPY_COUNT
+            + log.getAttempts().estimateHeapBytes();
+    for (SinkState sink : log.getSinks()) {
+      byteCount += estimateSinkBytes(vnodeCount) + 2 * sink.getRetention().getMarkBytes();
+    }
+    return byteCount;
+  }
+
+  /** Returns the bytes that a new sink adds. */
+  public static long estimateSinkBytes(int vnodeCount) {
+    return (long) vnodeCount * BYTES_PER_SINK_VNODE;
+  }
+
+  /** Returns the bytes that new splits add. */
+  public static long estimateSplitBytes(List<String> splitIds) {
+    return splitIds.stream()
+        .mapToLong(id -> BYTES_PER_RUNNING_SPLIT + (long) id.length() * SPLIT_COPY_COUNT)
+        .sum();
+  }
+}

@@ -1,0 +1,116 @@
+package io.epochlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochlog.coordinator.state.MetadataSize;
+import io.epochlog.rpc.proto.DropJobRequest;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.SubmitJobRequest;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Random;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class MetadataBudgetTest {
+  private static final long SMALL_LIMIT_BYTES = 2 << 20;
+
+  @Test
+  void refusesAJobBeyondTheLimitUntilAnotherIsDropped() {
+    ScriptedCoordinator coordinator = createCoordinator(12 << 20);
+    coordinator.call(createSubmission(coordinator, 1));
+
+    assertThatThrownBy(() -> coordinator.call(createSubmission(coordinator, 2)))
+        .hasMessageContainingAll("12.0 MiB for metadata: 2 jobs take", "drop finished jobs");
+
+    coordinator.call(createSubmission(coordinator, 1));
+    coordinator.call(Request.newBuilder().setDropJob(DropJobRequest.newBuilder().setJobName("j1")));
+    coordinator.call(createSubmission(coordinator, 2));
+    assertThat(coordinator.getState().getLogs()).hasSize(2);
+  }
+
+  @Test
+  void throttlesAJobWhoseBacklogFillsTheBlobTableUntilItIsDelivered() {
+    ScriptedCoordinator coordinator = createCoordinator(SMALL_LIMIT_BYTES);
+    int maxBlobCount = computeMaxBlobCount(coordinator);
+    for (int index = 0; index < maxBlobCount - 1; index++) {
+      coordinator.commitBlob(100);
+    }
+    assertThat(coordinator.getJob().getWarningsList()).isEmpty();
+
+    coordinator.commitBlob(100);
+    coordinator.commitBlob(100);
+    coordinator.runFor(Duration.ofMillis(100));
+    assertThat(coordinator.getJob().getWarningsList())
+        .anyMatch(warning -> warning.contains("it holds " + (maxBlobCount + 1) + " blobs"));
+    assertThat(coordinator.pollWriter("worker-0").getCreditLimitBytes()).isLessThan(1 << 20);
+
+    coordinator.startDelivery();
+    coordinator.runFor(Duration.ofSeconds(80));
+    assertThat(coordinator.pollWriter("worker-0").getCreditLimitBytes()).isGreaterThan(1 << 20);
+  }
+
+  @Test
+  void shortensALongRetentionBeforeItFillsTheBlobTable() {
+    ScriptedCoordinator coordinator = createCoordinator(SMALL_LIMIT_BYTES);
+    int maxBlobCount = computeMaxBlobCount(coordinator);
+    coordinator.startDelivery();
+
+    for (int index = 0; index < 2 * maxBlobCount; index++) {
+      coordinator.commitBlob(100);
+      assertThat(coordinator.getState().getBlobs().getBlobCount()).isLessThan(maxBlobCount);
+    }
+
+    assertThat(coordinator.getState().getBlobs().getBlobCount()).isGreaterThan(maxBlobCount / 2);
+    assertThat(coordinator.getJob().getWarningsList())
+        .singleElement()
+        .asString()
+        .contains("the coordinators' memory is short");
+  }
+
+  @Test
+  void refusesAChangeAboveTheLimitOfALogEntryWithItsSize() {
+    ScriptedCoordinator coordinator = createCoordinator(Long.MAX_VALUE / 2);
+    Request.Builder submission = createSubmission(coordinator, 1);
+    Random random = new Random(1);
+    byte[] name = new byte[1000];
+    for (int index = 0; index < 10_000; index++) {
+      random.nextBytes(name);
+      submission.getSubmitJobBuilder().addSplitIds(Base64.getEncoder().encodeToString(name));
+    }
+
+    assertThatThrownBy(() -> coordinator.call(submission))
+        .hasMessageContaining("of the coordinators' log, and the limit is 8388608");
+  }
+
+  private static int computeMaxBlobCount(ScriptedCoordinator coordinator) {
+    return Math.toIntExact(
+        (SMALL_LIMIT_BYTES - MetadataSize.estimateJobBytes(coordinator.getState()))
+            / MetadataSize.BYTES_PER_BLOB);
+  }
+
+  private static ScriptedCoordinator createCoordinator(long limitBytes) {
+    return new ScriptedCoordinator(
+        job -> job.setRetentionMs(Duration.ofHours(36).toMillis()), limitBytes);
+  }
+
+  private static Request.Builder createSubmission(ScriptedCoordinator coordinator, int number) {
+    SubmitJobRequest.Builder submission =
+        SubmitJobRequest.newBuilder()
+            .setLogId(new UUID(number, 1).toString())
+            .setJob(
+                coordinator.getJob().getSpec().toBuilder()
+                    .setName("j" + number)
+                    .setVnodeCount(32_768))
+            .addSplitIds("split");
+    submission
+        .addSinksBuilder()
+        .setSinkId(new UUID(number, 2).toString())
+        .getSpecBuilder()
+        .setName("sink")
+        .setShardCount(1)
+        .setMaxConnections(1);
+    return Request.newBuilder().setSubmitJob(submission);
+  }
+}
