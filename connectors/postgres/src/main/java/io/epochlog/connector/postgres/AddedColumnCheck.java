@@ -40,7 +40,8 @@ final class AddedColumnCheck {
       List<TableColumn> columns = TransactionPrologue.describeTable(connection, table);
       if (!columns.isEmpty()) {
         try {
-          checkTable(connection, options, table, new ColumnMatcher(options).matchColumns(columns));
+          checkTable(
+              connection, options, table, new ColumnMatcher(options).matchAfterAddition(columns));
           return;
         } catch (SinkException e) {
           throw new InvalidOptionException("table", "table " + table + ": " + e.getMessage());

@@ -13,6 +13,7 @@ import io.epochlog.connector.sql.SqlSession;
 import io.epochlog.connector.sql.SqlSinkOptions;
 import io.epochlog.connector.sql.Statements;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Arrays;
@@ -86,6 +87,11 @@ final class IncrementWriter implements RowWriter {
                 ALL_ROWS_FILTER,
                 ColumnMapping.joinNames(keyColumns));
     unreducedMerge = new Merge(_ -> buildIncrementSql(changesQuery, HAS_NEW_KEYS_SQL));
+    if (options.needsKeyTable(target.listInexactKeyColumns())) {
+      // The rollback of a faster merge would undo the key table's changes too.
+      directMerge = null;
+      unreducedMerge = null;
+    }
     // On the empty staging table, this fails the claim if a privilege is missing.
     Statements.executeSql(connection, generalMerge.changesSql());
   }
@@ -127,7 +133,7 @@ final class IncrementWriter implements RowWriter {
         return true;
       }
     } catch (SQLException e) {
-      if (!PostgresSession.hasRowErrorState(e)) {
+      if (!RowErrors.isRowError(e)) {
         throw e;
       }
     }
@@ -142,10 +148,9 @@ final class IncrementWriter implements RowWriter {
     String sql = hasRetractions ? merge.changesSql() : merge.insertionsSql();
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
-      boolean hasSkippedKeys =
-          statement.execute(sql + ";" + staging.takeClearSql())
-              && Statements.mapRows(statement.getResultSet(), row -> row.getBoolean(1)).getFirst();
-      return !hasSkippedKeys;
+      return !statement.execute(sql + ";" + staging.takeClearSql())
+          || Statements.mapRows(statement.getResultSet(), IncrementWriter::readIsApplied)
+              .getFirst();
     } catch (SQLException e) {
       if (OUT_OF_RANGE_STATE.equals(e.getSQLState())) {
         // The server names no column.
@@ -156,6 +161,13 @@ final class IncrementWriter implements RowWriter {
       }
       throw e;
     }
+  }
+
+  private static boolean readIsApplied(ResultSet result) throws SQLException {
+    if (result.getBoolean(2)) {
+      throw KeyedTarget.createRepeatedKeyError();
+    }
+    return !result.getBoolean(1);
   }
 
   /**
@@ -176,20 +188,23 @@ final class IncrementWriter implements RowWriter {
   /**
    * Updates the existing keys first, because an insert would check the table's constraints against
    * the delta. The conflict clause covers a key that another reader inserts meanwhile. The join is
-   * FULL because that rules out a nested loop, which takes quadratic time. The result is whether a
-   * trigger has skipped a key, or {@code deltaQuery} has repeated one.
+   * FULL because that rules out a nested loop, which takes quadratic time. The results are whether
+   * a trigger has skipped a key or {@code deltaQuery} has repeated one, and whether child tables
+   * repeat one.
    */
   private String buildIncrementSql(String deltaQuery, String insertCondition) {
     String keyNames = ColumnMapping.joinNames(keyColumns);
     return """
         WITH epochlog_change AS (%2$s),
         epochlog_updated AS (UPDATE %1$s target SET %4$s FROM epochlog_change WHERE %5$s RETURNING %6$s),
-        epochlog_inserted AS (INSERT INTO %1$s AS target (%7$s) SELECT epochlog_change.*
+        epochlog_inserted AS (INSERT INTO %1$s AS target (%7$s) SELECT %11$s
           FROM epochlog_change FULL JOIN epochlog_updated target ON %5$s
           WHERE (%6$s) IS NULL AND %10$s ORDER BY %9$s
           ON CONFLICT (%3$s) DO UPDATE SET %8$s RETURNING 1)
         SELECT (SELECT count(*) FROM epochlog_change)
-          > (SELECT count(*) FROM epochlog_updated) + (SELECT count(*) FROM epochlog_inserted)
+          > (SELECT count(*) FROM epochlog_updated) + (SELECT count(*) FROM epochlog_inserted),
+          CASE WHEN (SELECT relhassubclass AND relkind = 'r' FROM pg_class WHERE oid = %12$s)
+            THEN EXISTS (SELECT FROM epochlog_updated GROUP BY %13$s HAVING count(*) > 1) END
         """
         .formatted(
             target.name(),
@@ -201,7 +216,21 @@ final class IncrementWriter implements RowWriter {
             ColumnMapping.joinNames(columns),
             buildAssignments("excluded"),
             ColumnMapping.joinColumns(keyColumns, "epochlog_change.%s", ", "),
-            insertCondition);
+            insertCondition,
+            columns.stream()
+                .map(
+                    column ->
+                        (options.startsAtZero(column)
+                                ? "coalesce(epochlog_change.%s, 0)"
+                                : "epochlog_change.%s")
+                            .formatted(column.getSqlName()))
+                .collect(joining(", ")),
+            TransactionPrologue.buildRegclass(target.name()),
+            keyColumns.stream()
+                .map(
+                    column ->
+                        column.getSqlName() + target.key().getCollateClause(column.target().name()))
+                .collect(joining(", ")));
   }
 
   private String buildDeltaQuery(boolean hasRetractions) {

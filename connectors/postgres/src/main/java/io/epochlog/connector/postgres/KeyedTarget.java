@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.connector.sql.ColumnMapping;
+import io.epochlog.connector.sql.RejectedRowException;
 import io.epochlog.connector.sql.SqlSession;
 import io.epochlog.connector.sql.SqlSinkOptions;
 import io.epochlog.connector.sql.Statements;
@@ -43,6 +44,11 @@ record KeyedTarget(
         PostgresType.readTargetTypes(connection, name, columns),
         keyColumns,
         UniqueKey.readKey(connection, name, ColumnMapping.listTargetNames(keyColumns)));
+  }
+
+  static RejectedRowException createRepeatedKeyError() {
+    return RejectedRowException.createForValidRow(
+        "a child table has its key too; keep one of those rows, or detach the child with ALTER TABLE ... NO INHERIT");
   }
 
   PostgresType getType(ColumnMapping column) {

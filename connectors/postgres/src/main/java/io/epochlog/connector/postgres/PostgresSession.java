@@ -8,7 +8,6 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.connector.sql.BoundStatement;
 import io.epochlog.connector.sql.ColumnMapping;
-import io.epochlog.connector.sql.NewestRowWriter;
 import io.epochlog.connector.sql.ProgressStore;
 import io.epochlog.connector.sql.RejectedRowException;
 import io.epochlog.connector.sql.RowWriter;
@@ -36,6 +35,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
 import org.postgresql.PGProperty;
 import org.postgresql.util.PSQLException;
 import org.slf4j.Logger;
@@ -52,14 +52,8 @@ final class PostgresSession implements SqlSession {
   /** A prepared statement is missing or exists already, as in another client's session. */
   private static final Set<String> STATEMENT_NAME_STATES = Set.of("26000", "42P05");
 
-  /**
-   * Keys that collide, bad data, constraint and check-option violations, oversized values, trigger
-   * exceptions.
-   */
-  private static final Pattern ROW_ERROR_STATES = Pattern.compile("(21|22|23|44)...|54000|P0001");
-
   /** Missing objects and privileges, and unsupported features. */
-  private static final Pattern TABLE_ERROR_STATES = Pattern.compile("(42|3F|0A|54|P0)...|55000");
+  private static final Pattern TABLE_ERROR_STATES = Pattern.compile("(42|3F|0A|54)...|55000");
 
   /** Notices are off: the driver reads none during a COPY, so they would block the server. */
   private static final String CONFIGURE_SESSION_SQL =
@@ -214,8 +208,8 @@ final class PostgresSession implements SqlSession {
     }
     guard.addKeyTable();
     TableCatalog catalog = new TableCatalog(this, opened, sqlOptions);
-    return new NewestRowWriter(
-        writer, new PostgresKeyTable(target, catalog, tables.getKeyTable()), sqlOptions);
+    return new PostgresKeyTable(target, catalog, tables.getKeyTable())
+        .createOrderingWriter(writer, sqlOptions);
   }
 
   @Override
@@ -293,16 +287,24 @@ final class PostgresSession implements SqlSession {
 
   @Override
   public boolean isRowError(SQLException error) {
-    return hasRowErrorState(error);
+    return RowErrors.isRowError(error);
+  }
+
+  @Override
+  public Violation classifyViolation(SQLException error) throws SQLException {
+    return RowErrors.classifyViolation(requireNonNull(connection), options.sql().mode(), error);
+  }
+
+  @Override
+  public boolean storesUnicode() throws SQLException {
+    String encoding =
+        requireNonNull(connection).unwrap(PGConnection.class).getParameterStatus("server_encoding");
+    return "UTF8".equals(encoding) || "SQL_ASCII".equals(encoding);
   }
 
   @Override
   public boolean isStatementTimeout(SQLException error) {
     return CANCELED_STATE.equals(error.getSQLState());
-  }
-
-  static boolean hasRowErrorState(SQLException error) {
-    return ROW_ERROR_STATES.matcher(String.valueOf(error.getSQLState())).matches();
   }
 
   @Override

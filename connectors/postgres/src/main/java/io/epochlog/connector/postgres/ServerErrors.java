@@ -61,13 +61,21 @@ final class ServerErrors {
 
   private ServerErrors() {}
 
+  /** Returns whether no function or trigger has raised {@code error}. */
+  static boolean isFromStatement(ServerErrorMessage error) {
+    return COPY_CONTEXT_PATTERN
+        .matcher(requireNonNullElse(error.getWhere(), ""))
+        .replaceFirst("")
+        .isEmpty();
+  }
+
   static String describeWithoutValues(ServerErrorMessage error) {
     String state = String.valueOf(error.getSQLState());
     Matcher copyContext = COPY_CONTEXT_PATTERN.matcher(requireNonNullElse(error.getWhere(), ""));
     String copyColumn = copyContext.find() ? copyContext.group(1) : null;
     String innerContext = copyContext.replaceFirst("");
     // RAISE chooses its own state and fields, and dynamic SQL can name objects after values.
-    boolean isFromStatement = innerContext.isEmpty();
+    boolean isFromStatement = isFromStatement(error);
     if (isFromStatement && OPERATIONAL_STATES.matcher(state).matches()) {
       return String.valueOf(error.getMessage());
     }

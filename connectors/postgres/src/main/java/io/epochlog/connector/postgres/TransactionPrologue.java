@@ -92,7 +92,8 @@ final class TransactionPrologue {
 
   private static String buildDescribeSql(TableName table) {
     return """
-        SELECT attname, format_type(atttypid, atttypmod), attgenerated <> '' FROM pg_attribute
+        SELECT attname, format_type(atttypid, atttypmod), attgenerated <> '', attnotnull, attidentity = 'a'
+        FROM pg_attribute
         WHERE attrelid = %s AND attnum > 0 AND NOT attisdropped ORDER BY attnum
         """
         .formatted(buildRegclass(table));
@@ -104,7 +105,12 @@ final class TransactionPrologue {
   }
 
   private static TableColumn readColumn(ResultSet row) throws SQLException {
-    return new TableColumn(row.getString(1), row.getString(2), row.getBoolean(3));
+    return new TableColumn(
+        row.getString(1),
+        row.getString(2),
+        row.getBoolean(3),
+        row.getBoolean(4),
+        row.getBoolean(5));
   }
 
   /**

@@ -12,8 +12,10 @@ import io.epochlog.connector.sql.SqlSinkOptions;
 import io.epochlog.connector.sql.Statements;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Stages rows, deletes each retracted key, and upserts each key's last row. A key that is inserted
@@ -28,6 +30,7 @@ final class UpsertWriter implements RowWriter {
   private final StagingTable staging;
   private final String deleteSql;
   private final String insertSql;
+  private final String updateFirstSql;
 
   UpsertWriter(KeyedTarget target, SqlSinkOptions options, TableGuard guard)
       throws SQLException, SinkException {
@@ -40,24 +43,40 @@ final class UpsertWriter implements RowWriter {
     deleteSql =
         "DELETE FROM %s target USING %s epochlog_change WHERE %s"
             .formatted(target.name(), staging.getName(), buildDeleteCondition());
-    insertSql = buildInsertSql();
+    insertSql = buildInsertSql(buildLastRowsQuery());
+    updateFirstSql = buildUpdateFirstSql();
     // On the empty staging table, this fails the claim if a privilege is missing.
     Statements.executeSql(connection, deleteSql + ";" + insertSql);
   }
 
   @Override
   public void writeRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
+    writeRows(rows, rowIndexes, insertSql);
+  }
+
+  /**
+   * ON CONFLICT checks the row that it would insert, with defaults in the other columns, before it
+   * finds the key.
+   */
+  @Override
+  public Optional<RowWriter> findFallback(SQLException error) {
+    return RowErrors.isValueError(error)
+        ? Optional.of((rows, rowIndexes) -> writeRows(rows, rowIndexes, updateFirstSql))
+        : Optional.empty();
+  }
+
+  private void writeRows(RowBuffer rows, int[] rowIndexes, String upsertSql) throws SQLException {
     staging.stageRows(rows, rowIndexes);
     boolean deletes = Arrays.stream(rowIndexes).anyMatch(rows::isRetraction);
     if (guard.maySkipRows() && options.verifiesWrites()) {
       if (deletes) {
         deleteAndVerify();
       }
-      insertAndVerify();
+      insertAndVerify(upsertSql);
       Statements.executeSql(connection, staging.takeClearSql());
     } else {
       Statements.executeSql(
-          connection, (deletes ? deleteSql + ";" : "") + insertSql + ";" + staging.takeClearSql());
+          connection, (deletes ? deleteSql + ";" : "") + upsertSql + ";" + staging.takeClearSql());
     }
   }
 
@@ -80,15 +99,22 @@ final class UpsertWriter implements RowWriter {
   }
 
   /** A trigger may change the values of a row, and may skip an update that changes nothing. */
-  private void insertAndVerify() throws SQLException {
-    int writtenCount = Statements.executeUpdate(connection, insertSql);
+  private void insertAndVerify(String upsertSql) throws SQLException {
+    int writtenCount;
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      writtenCount =
+          statement.execute(upsertSql)
+              ? Statements.mapRows(statement.getResultSet(), row -> row.getInt(1)).getFirst()
+              : statement.getUpdateCount();
+    }
     List<ColumnMapping> logValues =
         target.listValueColumns().stream()
             .filter(column -> column.bufferIndex() < options.schema().getColumnCount())
             .toList();
     String sql =
         """
-        SELECT FROM (%s) epochlog_change, LATERAL (
+        SELECT bool_or(stored.row_count > 1) FROM (%s) epochlog_change, LATERAL (
           SELECT count(*) AS row_count, bool_and(ROW(%s)::text = ROW(%s)::text OR NOT (%s)) AS is_current
           FROM %s target WHERE %s) stored
         HAVING bool_or(stored.row_count <> 1) OR (count(*) > %d AND NOT bool_and(stored.is_current))
@@ -101,9 +127,11 @@ final class UpsertWriter implements RowWriter {
                 target.name(),
                 target.key().buildMatch(),
                 writtenCount);
-    if (hasRows(sql)) {
-      throw RejectedRowException.createUnapplied(
-          "a trigger has skipped it or changed its key, or a child table has its key too");
+    List<Boolean> repeatsKey = Statements.queryRows(connection, sql, row -> row.getBoolean(1));
+    if (!repeatsKey.isEmpty()) {
+      throw repeatsKey.getFirst()
+          ? KeyedTarget.createRepeatedKeyError()
+          : RejectedRowException.createUnapplied("a trigger has skipped it or changed its key");
     }
   }
 
@@ -118,7 +146,30 @@ final class UpsertWriter implements RowWriter {
             IS_RETRACTION, target.key().buildMatch(), buildVersionCondition("epochlog_change"));
   }
 
-  private String buildInsertSql() {
+  /** Updates the existing keys, inserts only the others, and selects the number of written rows. */
+  private String buildUpdateFirstSql() {
+    String match = target.key().buildMatch();
+    String updateSql =
+        target.listValueColumns().isEmpty()
+            ? "SELECT WHERE false"
+            : "UPDATE %s target SET %s FROM epochlog_change WHERE %s AND %s RETURNING 1"
+                .formatted(
+                    target.name(),
+                    ColumnMapping.joinColumns(
+                        target.listValueColumns(), "%1$s = epochlog_change.%1$s", ", "),
+                    match,
+                    buildVersionCondition("epochlog_change"));
+    String newRowsQuery =
+        "SELECT * FROM epochlog_change WHERE NOT EXISTS (SELECT FROM %s target WHERE %s)"
+            .formatted(target.name(), match);
+    return """
+        WITH epochlog_change AS (%s), epochlog_updated AS (%s), epochlog_inserted AS (%s RETURNING 1)
+        SELECT (SELECT count(*) FROM epochlog_updated) + (SELECT count(*) FROM epochlog_inserted)
+        """
+        .formatted(buildLastRowsQuery(), updateSql, buildInsertSql(newRowsQuery));
+  }
+
+  private String buildInsertSql(String rowsQuery) {
     List<ColumnMapping> valueColumns = target.listValueColumns();
     String action =
         valueColumns.isEmpty()
@@ -131,7 +182,7 @@ final class UpsertWriter implements RowWriter {
         .formatted(
             target.name(),
             ColumnMapping.joinNames(target.columns()),
-            buildLastRowsQuery(),
+            rowsQuery,
             ColumnMapping.joinNames(target.keyColumns()),
             action);
   }

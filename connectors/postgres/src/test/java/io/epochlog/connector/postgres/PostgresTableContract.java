@@ -11,7 +11,7 @@ import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.PostgresServer;
 import io.epochlog.testing.SinkDriver;
-import io.epochlog.testing.SqlSuccessionContract;
+import io.epochlog.testing.SqlValidRowContract;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The tests of table definitions with which PostgreSQL merges, skips, loses or quotes rows. */
-abstract class PostgresTableContract extends SqlSuccessionContract {
+abstract class PostgresTableContract extends SqlValidRowContract {
   @Override
   protected String createSuccessorProgressName() throws SQLException {
     executeSql("CREATE SCHEMA IF NOT EXISTS extensions");

@@ -26,6 +26,13 @@ public record ColumnMapping(int bufferIndex, Column source, TableColumn target) 
         "column %s (%s) cannot hold %s".formatted(getSqlName(), target.typeName(), description));
   }
 
+  /** Returns why a column that is added to the schema cannot be NOT NULL, with the remedy. */
+  String describeAddedNotNull() {
+    return ("column %1$s is NOT NULL, but the rows that were saved before it was added to the schema have null in it;"
+            + " remove NOT NULL from it. Once those rows are delivered, CHECK (%1$s IS NOT NULL) can take its place")
+        .formatted(getSqlName());
+  }
+
   /** Returns the unquoted target names of {@code columns}. */
   public static List<String> listTargetNames(List<ColumnMapping> columns) {
     return columns.stream().map(column -> column.target().name()).toList();

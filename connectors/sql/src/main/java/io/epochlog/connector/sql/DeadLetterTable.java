@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ final class DeadLetterTable {
   private final TableName table;
   private final SinkClaim claim;
   private final ProgressStore progress;
+  private final boolean storesUnicode;
   private boolean isReadable;
 
   /**
@@ -35,7 +37,13 @@ final class DeadLetterTable {
    */
   private @Nullable Map<Integer, long[]> storedSequences;
 
-  DeadLetterTable(Connection connection, TableName table, SinkClaim claim, ProgressStore progress) {
+  DeadLetterTable(
+      Connection connection,
+      TableName table,
+      SinkClaim claim,
+      ProgressStore progress,
+      boolean storesUnicode) {
+    this.storesUnicode = storesUnicode;
     this.connection = connection;
     this.table = table;
     this.claim = claim;
@@ -93,8 +101,8 @@ final class DeadLetterTable {
           rows.getVnode(row),
           rows.getSequence(row),
           RowBuffer.getOperationName(rows.getOperation(row)),
-          reason.replace('\0', ' '),
-          JSON_MAPPER.writeValueAsString(values));
+          escapeText(reason.replace('\0', ' ')),
+          escapeText(JSON_MAPPER.writeValueAsString(values)));
       if (statement.executeUpdate() != 1) {
         throw new SinkException(
             SinkException.Kind.REJECTED,
@@ -103,6 +111,15 @@ final class DeadLetterTable {
             null);
       }
     }
+  }
+
+  /** A character that the database's encoding lacks may be why the row was rejected. */
+  private String escapeText(String text) {
+    return storesUnicode
+        ? text
+        : text.chars()
+            .mapToObj(unit -> unit < 0x80 ? Character.toString(unit) : "\\u%04x".formatted(unit))
+            .collect(Collectors.joining());
   }
 
   private boolean hasLetter(int vnode, long sequence) throws SQLException {

@@ -1,5 +1,7 @@
 package io.epochlog.connector.sql;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.SinkException;
 import java.sql.ResultSet;
@@ -9,8 +11,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Stores a {@link KeyHistory} for each key, in a table that compares keys as the target table does.
- * All calls belong to the transaction that writes the rows.
+ * Stores a history for each key, in a table that compares keys as the target table does. All calls
+ * belong to the transaction that writes the rows.
  */
 public interface KeyTable {
   /**
@@ -24,6 +26,23 @@ public interface KeyTable {
     public static Entry readEntry(ResultSet row) throws SQLException {
       return new Entry(row.getString(1), ByteString.copyFrom(row.getBytes(2)));
     }
+  }
+
+  /** Returns a writer that orders each key's rows before it passes them to {@code writer}. */
+  default RowWriter createOrderingWriter(RowWriter writer, SqlSinkOptions options) {
+    return options.mode() == WriteMode.UPSERT
+        ? new NewestRowWriter(writer, this, options)
+        : new LatestValueWriter(writer, this, options);
+  }
+
+  /** Histories take far more memory than rows, so a large write reads them in these parts. */
+  static List<int[]> splitRows(int[] rowIndexes) {
+    int maxPartCount = 32;
+    int minPartRowCount = 1024;
+    return Lists.transform(
+        Lists.partition(
+            Ints.asList(rowIndexes), Math.max(minPartRowCount, rowIndexes.length / maxPartCount)),
+        Ints::toArray);
   }
 
   /** Returns the names of the key columns, which do not depend on those in the target table. */

@@ -6,11 +6,11 @@ import io.epochlog.connector.sql.KeyChange.Order;
 import io.epochlog.core.row.ColumnVector;
 import java.math.BigDecimal;
 import java.sql.SQLException;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,20 +18,14 @@ import org.jspecify.annotations.Nullable;
  * where one table key has rows in several vnodes, which lanes apply in any order: with a version
  * column, and if the table treats different keys of the log as equal.
  */
-public final class NewestRowWriter implements RowWriter {
-  /** Histories take far more memory than rows, so a large write reads them in parts. */
-  private static final int MAX_PART_COUNT = 32;
-
-  private static final int MIN_PART_ROW_COUNT = 1024;
-
+final class NewestRowWriter implements RowWriter {
   private final RowWriter upserts;
   private final KeyTable keyTable;
   private final SqlSinkOptions options;
 
   private record KeyInVnode(KeyHistory history, int vnode) {}
 
-  /** Creates a writer that passes rows to {@code upserts}. */
-  public NewestRowWriter(RowWriter upserts, KeyTable keyTable, SqlSinkOptions options) {
+  NewestRowWriter(RowWriter upserts, KeyTable keyTable, SqlSinkOptions options) {
     this.upserts = upserts;
     this.keyTable = keyTable;
     this.options = options;
@@ -41,14 +35,19 @@ public final class NewestRowWriter implements RowWriter {
   public void writeRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
     keyTable.lockKeys(rows, rowIndexes);
     BitSet newerRows = new BitSet();
-    int partRowCount = Math.max(MIN_PART_ROW_COUNT, rowIndexes.length / MAX_PART_COUNT);
-    for (int start = 0; start < rowIndexes.length; start += partRowCount) {
-      int end = Math.min(start + partRowCount, rowIndexes.length);
-      selectNewerRows(rows, Arrays.copyOfRange(rowIndexes, start, end), newerRows);
+    for (int[] part : KeyTable.splitRows(rowIndexes)) {
+      selectNewerRows(rows, part, newerRows);
     }
     if (!newerRows.isEmpty()) {
       upserts.writeRows(rows, newerRows.stream().toArray());
     }
+  }
+
+  @Override
+  public Optional<RowWriter> findFallback(SQLException error) {
+    return upserts
+        .findFallback(error)
+        .map(fallback -> new NewestRowWriter(fallback, keyTable, options));
   }
 
   /** A row of unknown order is rejected only if no later row decides the key's result. */
@@ -122,14 +121,14 @@ public final class NewestRowWriter implements RowWriter {
   }
 
   private RejectedRowException createUnorderedError() {
-    return new RejectedRowException(
+    return RejectedRowException.createForValidRow(
         options.keyOrder().hasVersion()
             ? ("its key has a row in one vnode and a delete whose %s is null in another, so their"
                     + " order is unknown (unordered_rows: by_position lets the later epoch win)")
                 .formatted(describeVersionColumn())
             : ("its epoch has another value of the key %s that the table's unique index treats as"
                     + " equal, and the log does not order different keys (give the index a type and"
-                    + " collation that compare exactly, or set version_column)")
+                    + " collation that compare exactly, or set version_column or unordered_rows: by_position)")
                 .formatted(options.schema().key()));
   }
 }

@@ -5,6 +5,7 @@ import io.epochlog.core.id.Epoch;
 import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.RowBatch;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 
 /** Serializes single rows and keys. The bytes never outlast a transaction. */
 final class RowCodec {
@@ -33,17 +34,28 @@ final class RowCodec {
 
   /** Returns the row with its operation and log position. */
   static byte[] encodeRow(RowBuffer buffer, int row) {
+    return encodeRow(buffer, row, new BitSet());
+  }
+
+  /** Returns the row with null in each of {@code omittedColumns}. */
+  static byte[] encodeRow(RowBuffer buffer, int row, BitSet omittedColumns) {
     RowBatch rows = buffer.getRows();
     int columnCount = rows.getSchema().getColumnCount();
     int byteCount = Long.BYTES + Integer.BYTES + Long.BYTES + Byte.BYTES;
     for (int index = 0; index < columnCount; index++) {
-      byteCount += Integer.BYTES + getValueLength(rows.getColumn(index), row);
+      byteCount +=
+          Integer.BYTES
+              + (omittedColumns.get(index) ? 0 : getValueLength(rows.getColumn(index), row));
     }
     ByteBuffer output = ByteBuffer.allocate(byteCount);
     output.putLong(buffer.getEpoch(row)).putInt(rows.getVnode(row)).putLong(rows.getSequence(row));
     output.put(rows.getOperationCodes()[row]);
     for (int index = 0; index < columnCount; index++) {
-      putValue(rows.getColumn(index), row, output);
+      if (omittedColumns.get(index)) {
+        output.putInt(NULL_LENGTH);
+      } else {
+        putValue(rows.getColumn(index), row, output);
+      }
     }
     return output.array();
   }

@@ -9,6 +9,7 @@ import io.epochlog.core.schema.ColumnType;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 
 /** One connection to a database, with everything that differs between databases. */
 public interface SqlSession {
@@ -21,6 +22,15 @@ public interface SqlSession {
    * @param progressRowCount the number of rows that the progress update changed
    */
   record TransactionStart(int progressRowCount, List<TableColumn> columns) {}
+
+  /** The kinds of row error that a valid row can cause. */
+  enum Violation {
+    /** A constraint that relates rows of different keys, and so depends on their order. */
+    CROSS_KEY,
+    NOT_NULL,
+    ROW_SECURITY,
+    OTHER
+  }
 
   /** Returns the database's location for messages. It holds no secret. */
   String getLocation();
@@ -106,6 +116,21 @@ public interface SqlSession {
 
   /** Returns whether the values of a row caused {@code error}, so that a retry cannot succeed. */
   boolean isRowError(SQLException error);
+
+  /** Classifies a row error, after its statement has been rolled back. */
+  Violation classifyViolation(SQLException error) throws SQLException;
+
+  /**
+   * Is present if a row error may end the whole transaction, so that rows are written one by one.
+   */
+  default Optional<RolledBackRows> findRolledBackRows() {
+    return Optional.empty();
+  }
+
+  /** Returns whether the database's encoding has every character. */
+  default boolean storesUnicode() throws SQLException {
+    return true;
+  }
 
   /** Returns whether the database has canceled a statement, which may succeed with fewer rows. */
   default boolean isStatementTimeout(SQLException error) {

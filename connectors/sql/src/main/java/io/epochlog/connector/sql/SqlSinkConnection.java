@@ -162,6 +162,7 @@ public final class SqlSinkConnection implements SinkConnection {
   @Override
   public boolean requiresEveryRow() {
     return session.hasCrossKeyConstraint()
+        || session.findRolledBackRows().isPresent()
         || (session.mergesKeys() && options.hasLatestValueColumn());
   }
 
@@ -242,18 +243,30 @@ public final class SqlSinkConnection implements SinkConnection {
     DeadLetterTable deadLetters = null;
     if (options.deadLetterTable() != null) {
       deadLetterTable = catalog.resolveName(options.deadLetterTable());
-      deadLetters = new DeadLetterTable(opened, deadLetterTable, claim, store);
+      deadLetters =
+          new DeadLetterTable(opened, deadLetterTable, claim, store, session.storesUnicode());
       catalog.createTableIfMissing(deadLetterTable, deadLetters.getCreateTableSql());
       deadLetters.checkReadAccess();
     }
     boolean hasCommittedRows = history.isPresent() && history.get().hasCommittedRows();
     SinkTables tables =
         new SinkTables(claim.sinkId(), table, progressTable, deadLetterTable, hasCommittedRows);
-    target = new TargetTable(session, opened, options, tables, deadLetters);
+    target =
+        new TargetTable(
+            session,
+            opened,
+            options,
+            tables,
+            deadLetters,
+            history
+                .map(ProgressStore.History::initialColumnCount)
+                .orElse(options.schema().getColumnCount()));
     if (options.mode() == WriteMode.UPSERT) {
       updatePairer =
           new UpdatePairer(
-              target, new HeldRowTable(opened, options.schema()), session.mergesKeys());
+              target,
+              new HeldRowTable(opened, options.schema()),
+              session.mergesKeys() || session.findRolledBackRows().isPresent());
     }
     return store;
   }

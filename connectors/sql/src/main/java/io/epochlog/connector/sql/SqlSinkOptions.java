@@ -86,7 +86,7 @@ public record SqlSinkOptions(
   }
 
   /**
-   * Returns whether the rows must pass a {@link NewestRowWriter}.
+   * Returns whether the rows must pass {@link KeyTable#createOrderingWriter}.
    *
    * @param inexactKeyColumns the key columns in which the table treats different values as equal
    * @throws SinkException if such values could reach different shards
@@ -102,7 +102,9 @@ public record SqlSinkOptions(
               .formatted(table, inexactKeyColumns.getFirst().getSqlName()),
           null);
     }
-    return mode == WriteMode.UPSERT && (mergesKeys || keyOrder.hasVersion());
+    return mode == WriteMode.UPSERT
+        ? mergesKeys || keyOrder.hasVersion()
+        : mergesKeys && hasLatestValueColumn();
   }
 
   /**
@@ -115,9 +117,21 @@ public record SqlSinkOptions(
 
   /** Returns whether mode increment keeps the latest value of any column. */
   boolean hasLatestValueColumn() {
-    return mode == WriteMode.INCREMENT
-        && IntStream.range(0, schema.getColumnCount())
-            .anyMatch(index -> !isKey(index) && !isSummed(index));
+    return mode == WriteMode.INCREMENT && streamLatestValueIndexes().findAny().isPresent();
+  }
+
+  IntStream streamLatestValueIndexes() {
+    return IntStream.range(0, schema.getColumnCount())
+        .filter(index -> !isKey(index) && !isSummed(index));
+  }
+
+  /** Returns whether a sum without any value is stored as 0, because its column takes no null. */
+  public boolean startsAtZero(ColumnMapping column) {
+    return column.target().isNotNull() && isSummed(column.bufferIndex());
+  }
+
+  boolean refusesNull(ColumnMapping column) {
+    return column.target().isNotNull() && !startsAtZero(column);
   }
 
   /** Throws if the schema has more than {@code maxColumnCount} columns. */

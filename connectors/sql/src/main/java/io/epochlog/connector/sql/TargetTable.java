@@ -1,8 +1,9 @@
 package io.epochlog.connector.sql;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import io.epochlog.client.connector.SinkException;
-import io.epochlog.core.row.RowBatch;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -25,6 +26,8 @@ final class TargetTable {
   private final TableName table;
   private final List<TableColumn> tableColumns;
   private final RowWriter writer;
+  private final RejectionPolicy policy;
+  private final Optional<RolledBackRows> rolledBackRows;
   private final boolean acceptsRetractions;
   private final @Nullable DeadLetterTable deadLetters;
   private final StatementLimit statementLimit = new StatementLimit();
@@ -35,7 +38,8 @@ final class TargetTable {
       Connection connection,
       SqlSinkOptions options,
       SinkTables tables,
-      @Nullable DeadLetterTable deadLetters)
+      @Nullable DeadLetterTable deadLetters,
+      int initialColumnCount)
       throws SQLException, SinkException {
     this.session = session;
     this.connection = connection;
@@ -45,6 +49,8 @@ final class TargetTable {
     List<ColumnMapping> columns =
         new TableCatalog(session, connection, options).matchColumns(table, tableColumns);
     writer = session.createRowWriter(tables, columns);
+    policy = new RejectionPolicy(session, options, table, columns, initialColumnCount);
+    rolledBackRows = session.findRolledBackRows();
     int operationIndex = options.schema().getColumnCount() + RowBuffer.OPERATION_INDEX;
     acceptsRetractions =
         options.mode() != WriteMode.APPEND || columns.getLast().bufferIndex() == operationIndex;
@@ -69,7 +75,7 @@ final class TargetTable {
     int rowCount = rows.getRows().getRowCount();
     for (int row = 0; !acceptsRetractions && row < rowCount; row++) {
       if (rows.isRetraction(row)) {
-        throw createRejection(
+        throw policy.createRejection(
             rows,
             row,
             "mode append cannot apply a delete or an update; use mode upsert, or add a text column"
@@ -91,7 +97,10 @@ final class TargetTable {
   }
 
   /** Writes combined changes, and returns false as soon as the table refuses one. */
-  boolean writeChanges(RowBuffer changes) throws SQLException {
+  boolean writeChanges(RowBuffer changes) throws SQLException, SinkException {
+    if (rolledBackRows.isPresent()) {
+      return false;
+    }
     int[] rowIndexes = IntStream.range(0, changes.getRows().getRowCount()).toArray();
     for (int start = 0; start < rowIndexes.length; ) {
       Write write = writePrefix(changes, rowIndexes, start);
@@ -104,7 +113,11 @@ final class TargetTable {
   }
 
   /** Attempts as many rows from {@code start} as the database takes within its timeout. */
-  private Write writePrefix(RowBuffer rows, int[] rowIndexes, int start) throws SQLException {
+  private Write writePrefix(RowBuffer rows, int[] rowIndexes, int start)
+      throws SQLException, SinkException {
+    if (rolledBackRows.isPresent()) {
+      return writeSingleRow(rows, rowIndexes[start], rolledBackRows.get());
+    }
     while (true) {
       int rowCount = Math.min(rowIndexes.length - start, statementLimit.getMaxRowCount());
       int[] prefix = Arrays.copyOfRange(rowIndexes, start, start + rowCount);
@@ -112,6 +125,29 @@ final class TargetTable {
       if (error == null || !session.isStatementTimeout(error)) {
         return new Write(prefix, error);
       }
+    }
+  }
+
+  /** Writes to a table whose refusal of a row may end the transaction. */
+  private Write writeSingleRow(RowBuffer rows, int row, RolledBackRows known)
+      throws SQLException, SinkException {
+    int[] rowIndexes = {row};
+    Optional<SQLException> knownError = known.findError(rows, row);
+    try {
+      return new Write(
+          rowIndexes,
+          knownError.isPresent() ? knownError.get() : tryWriteRows(rows, rowIndexes).orElse(null));
+    } catch (SQLException error) {
+      if (!session.isRowError(error)) {
+        throw error;
+      }
+      String reason = policy.explainDeadLetter(rows, row, error, deadLetters != null);
+      known.addRow(rows, row, error);
+      throw new SinkException(
+          SinkException.Kind.RETRYABLE,
+          "table %s has rolled back the transaction, which is repeated with a dead letter: %s"
+              .formatted(table, reason),
+          null);
     }
   }
 
@@ -123,15 +159,11 @@ final class TargetTable {
       writeRows(rows, Arrays.copyOfRange(rowIndexes, middle, rowIndexes.length));
       return;
     }
-    String reason = String.valueOf(session.translateError(error).getMessage());
-    if (deadLetters == null) {
-      throw createRejection(
-          rows, rowIndexes[0], reason + "; change the table, or set dead_letter_table");
-    }
+    String reason = policy.explainDeadLetter(rows, rowIndexes[0], error, deadLetters != null);
     // The database's own message may quote the row, so it is stored only beside that row.
     String detail = String.valueOf(Throwables.getRootCause(error).getMessage());
-    deadLetters.insertRow(
-        rows, rowIndexes[0], reason.contains(detail) ? reason : reason + ": " + detail);
+    requireNonNull(deadLetters)
+        .insertRow(rows, rowIndexes[0], reason.contains(detail) ? reason : reason + ": " + detail);
     retainChanges();
   }
 
@@ -142,6 +174,13 @@ final class TargetTable {
 
   /** Writes all rows, or none and returns the refusal of a row or the statement's timeout. */
   Optional<SQLException> tryWriteRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
+    Optional<SQLException> error = tryWriteRows(writer, rows, rowIndexes);
+    Optional<RowWriter> fallback = error.flatMap(writer::findFallback);
+    return fallback.isPresent() ? tryWriteRows(fallback.get(), rows, rowIndexes) : error;
+  }
+
+  private Optional<SQLException> tryWriteRows(RowWriter rowWriter, RowBuffer rows, int[] rowIndexes)
+      throws SQLException {
     if (rowIndexes.length == 0) {
       return Optional.empty();
     }
@@ -152,7 +191,7 @@ final class TargetTable {
     }
     long startNanos = System.nanoTime();
     try {
-      writer.writeRows(rows, rowIndexes);
+      rowWriter.writeRows(rows, rowIndexes);
       statementLimit.recordSuccess(rowIndexes.length, System.nanoTime() - startNanos);
       retainChanges();
       return Optional.empty();
@@ -170,15 +209,5 @@ final class TargetTable {
       }
       return Optional.of(e);
     }
-  }
-
-  private SinkException createRejection(RowBuffer buffer, int row, String reason) {
-    RowBatch rows = buffer.getRows();
-    return new SinkException(
-        SinkException.Kind.REJECTED,
-        "table %s rejects the row of epoch %d, vnode %d, sequence %d: %s"
-            .formatted(
-                table, buffer.getEpoch(row), rows.getVnode(row), rows.getSequence(row), reason),
-        null);
   }
 }

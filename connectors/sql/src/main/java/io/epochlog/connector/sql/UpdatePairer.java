@@ -24,8 +24,8 @@ final class UpdatePairer {
   private final TargetTable target;
   private final HeldRowTable heldRows;
 
-  /** Whether any row may have the table key of an open row, so that none may pass it. */
-  private final boolean mergesKeys;
+  /** Whether no row may pass an open one: it may have its table key, or a refusal may be final. */
+  private final boolean keepsOrder;
 
   /** The number of the next buffer. Those from {@link #firstHeldNumber} may have held rows. */
   private int bufferNumber;
@@ -35,8 +35,8 @@ final class UpdatePairer {
   /** The last buffer with held rows that no later row may pass. */
   private int lastBlockingNumber = -1;
 
-  UpdatePairer(TargetTable target, HeldRowTable heldRows, boolean mergesKeys) {
-    this.mergesKeys = mergesKeys;
+  UpdatePairer(TargetTable target, HeldRowTable heldRows, boolean keepsOrder) {
+    this.keepsOrder = keepsOrder;
     this.target = target;
     this.heldRows = heldRows;
   }
@@ -114,7 +114,7 @@ final class UpdatePairer {
     BitSet closedRows = (BitSet) remainingRows.clone();
     openRowsByKey.values().forEach(closedRows::clear);
     int[] heldIndexes = Ints.toArray(openRowsByKey.values());
-    if (mergesKeys
+    if (keepsOrder
         || lastBlockingNumber >= firstHeldNumber
         || target.tryWriteRows(buffer, closedRows.stream().toArray()).isPresent()) {
       heldIndexes = remainingRows.stream().toArray();

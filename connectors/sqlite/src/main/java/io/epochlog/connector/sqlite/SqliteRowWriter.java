@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
+import com.google.common.primitives.Ints;
 import io.epochlog.connector.sql.ColumnMapping;
 import io.epochlog.connector.sql.KeyOrderOptions;
 import io.epochlog.connector.sql.RejectedRowException;
@@ -13,6 +14,7 @@ import io.epochlog.connector.sql.RowWriter;
 import io.epochlog.connector.sql.SqlSinkOptions;
 import io.epochlog.connector.sql.TableName;
 import io.epochlog.connector.sql.WriteMode;
+import io.epochlog.core.schema.ColumnType;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -20,6 +22,7 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
@@ -37,12 +40,18 @@ final class SqliteRowWriter implements RowWriter {
   private final SqliteValues[] converters;
   private final ExactAddFunction addFunction;
   private final int rowIdIndex;
+  private final int[] floatKeyIndexes;
   private final int groupRowCount;
   private final String groupSql;
   private final String insertSql;
   private final @Nullable String updateSql;
   private final @Nullable String deleteSql;
   private final @Nullable String lookupSql;
+
+  /**
+   * Whether the current row's key is bound as {@link SqliteValues#convertLegacyFloat} returns it.
+   */
+  private boolean bindsLegacyKey;
 
   SqliteRowWriter(
       Connection connection, SqliteTable table, List<ColumnMapping> columns, SqlSinkOptions options)
@@ -57,6 +66,14 @@ final class SqliteRowWriter implements RowWriter {
     org.sqlite.Function.create(connection, ExactAddFunction.NAME, addFunction);
     rowIdIndex =
         Iterables.indexOf(columns, column -> column.target().name().equals(table.rowIdColumn()));
+    floatKeyIndexes =
+        keyColumns.stream()
+            .filter(
+                column ->
+                    options.mode() != WriteMode.APPEND
+                        && column.source().type().kind() == ColumnType.Kind.FLOAT32)
+            .mapToInt(columns::indexOf)
+            .toArray();
     groupRowCount = Math.max(1, APPEND_PARAMETER_COUNT / converters.length);
     String tuple = "(" + String.join(", ", Collections.nCopies(converters.length, "?")) + ")";
     groupSql = buildInsertSql(String.join(", ", Collections.nCopies(groupRowCount, tuple)));
@@ -64,7 +81,7 @@ final class SqliteRowWriter implements RowWriter {
     updateSql = options.mode() == WriteMode.INCREMENT ? buildUpdateSql() : null;
     boolean upserts = options.mode() == WriteMode.UPSERT;
     deleteSql = upserts ? "DELETE FROM " + table.name() + buildKeyFilter() : null;
-    lookupSql = upserts ? buildLookupSql() : null;
+    lookupSql = options.mode() == WriteMode.APPEND ? null : buildLookupSql();
     prepareStatements();
   }
 
@@ -83,10 +100,32 @@ final class SqliteRowWriter implements RowWriter {
 
   @Override
   public void writeRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
+    writeRows(rows, rowIndexes, updateSql);
+  }
+
+  /**
+   * An upsert checks the row that it would insert, with defaults in the other columns, before it
+   * finds the key.
+   */
+  @Override
+  public Optional<RowWriter> findFallback(SQLException error) {
+    boolean mayConcernDefaults =
+        error instanceof SQLiteException failure
+            ? failure.getResultCode() == SQLiteErrorCode.SQLITE_CONSTRAINT_CHECK
+                || failure.getResultCode() == SQLiteErrorCode.SQLITE_CONSTRAINT_NOTNULL
+            : error.getCause() instanceof SQLiteException;
+    return options.mode() == WriteMode.UPSERT && mayConcernDefaults
+        ? Optional.of((rows, rowIndexes) -> writeRows(rows, rowIndexes, buildUpdateSql()))
+        : Optional.empty();
+  }
+
+  /** Inserts a row only if {@code firstSql} is null or changes nothing. */
+  private void writeRows(RowBuffer rows, int[] rowIndexes, @Nullable String firstSql)
+      throws SQLException {
     try {
       int start = options.mode() == WriteMode.APPEND ? appendGroups(rows, rowIndexes) : 0;
       for (int index = start; index < rowIndexes.length; index++) {
-        writeRow(rows, rowIndexes[index]);
+        writeRow(rows, rowIndexes[index], firstSql);
       }
     } catch (SQLException e) {
       statements.closeStatements();
@@ -95,7 +134,8 @@ final class SqliteRowWriter implements RowWriter {
     statements.clearParameters();
   }
 
-  private void writeRow(RowBuffer rows, int row) throws SQLException {
+  private void writeRow(RowBuffer rows, int row, @Nullable String firstSql) throws SQLException {
+    selectKeyForm(rows, row);
     if (options.keyOrder().hasVersion() && hasNewerStoredVersion(rows, row)) {
       return;
     }
@@ -103,11 +143,28 @@ final class SqliteRowWriter implements RowWriter {
       if (executeUpdate(bindRow(deleteSql, rows, row)) == 0 && table.hasTriggers()) {
         verifyApplied(!hasKey(rows, row));
       }
-    } else if (updateSql == null || executeUpdate(bindRow(updateSql, rows, row)) == 0) {
+    } else if (firstSql == null || executeUpdate(bindRow(firstSql, rows, row)) == 0) {
       // An upsert of only key columns changes nothing if its key exists.
       boolean hasOnlyKey = deleteSql != null && columns.size() == keyColumns.size();
       verifyApplied(
           executeUpdate(bindRow(insertSql, rows, row)) == 1 || (hasOnlyKey && hasKey(rows, row)));
+    }
+  }
+
+  /** Keeps using the row that release 0.1.0 has stored for a large float32 key. */
+  private void selectKeyForm(RowBuffer rows, int row) throws SQLException {
+    bindsLegacyKey = false;
+    if (floatKeyIndexes.length == 0
+        || Arrays.stream(floatKeyIndexes)
+            .noneMatch(index -> converters[index].hasLegacyFloat(rows, row))) {
+      return;
+    }
+    boolean hasCurrentKey = hasKey(rows, row);
+    bindsLegacyKey = true;
+    bindsLegacyKey = hasKey(rows, row);
+    if (bindsLegacyKey && hasCurrentKey) {
+      throw RejectedRowException.createForValidRow(
+          "the table has two rows for its float32 key: the shortest decimal form, which release 0.1.0 stored, and the exact value; merge them into either");
     }
   }
 
@@ -161,7 +218,10 @@ final class SqliteRowWriter implements RowWriter {
   }
 
   private @Nullable Object convertValue(int column, RowBuffer rows, int row) throws SQLException {
-    Object value = converters[column].convertValue(rows, row);
+    Object value =
+        bindsLegacyKey && Ints.contains(floatKeyIndexes, column)
+            ? converters[column].convertLegacyFloat(rows, row)
+            : converters[column].convertValue(rows, row);
     if (value == null && column == rowIdIndex && (deleteSql == null || !rows.isRetraction(row))) {
       throw converters[column].createError("null, which SQLite replaces with a new rowid");
     }
@@ -191,7 +251,9 @@ final class SqliteRowWriter implements RowWriter {
   /** In both keyed modes, the conflict clause makes SQLite demand a unique index on the key. */
   private String buildInsertSql() {
     String values =
-        columns.stream().map(column -> buildNewValue(column, "NULL")).collect(joining(", "));
+        columns.stream()
+            .map(column -> buildNewValue(column, options.startsAtZero(column) ? "0" : "NULL"))
+            .collect(joining(", "));
     String sql = buildInsertSql("(" + values + ")");
     if (options.mode() == WriteMode.APPEND) {
       return sql;
@@ -225,7 +287,8 @@ final class SqliteRowWriter implements RowWriter {
   private String buildUpdateSql() {
     String assignments =
         columns.stream()
-            .filter(column -> !keyColumns.contains(column))
+            // An upsert of only key columns assigns those.
+            .filter(column -> !keyColumns.contains(column) || columns.size() == keyColumns.size())
             .map(column -> column.getSqlName() + " = " + buildNewValue(column, column.getSqlName()))
             .collect(joining(", "));
     return "UPDATE %s %s SET %s%s"

@@ -8,8 +8,9 @@ import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.connector.sql.BoundStatement;
 import io.epochlog.connector.sql.ColumnMapping;
 import io.epochlog.connector.sql.DatabaseFile;
-import io.epochlog.connector.sql.NewestRowWriter;
 import io.epochlog.connector.sql.ProgressStore;
+import io.epochlog.connector.sql.RolledBackRows;
+import io.epochlog.connector.sql.RowBuffer;
 import io.epochlog.connector.sql.RowWriter;
 import io.epochlog.connector.sql.SinkTables;
 import io.epochlog.connector.sql.SqlSession;
@@ -30,6 +31,7 @@ import java.sql.SQLDataException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -48,6 +50,7 @@ final class SqliteSession implements SqlSession {
   private final SqlSinkOptions options;
   private final Duration lockTimeout;
   private final boolean marksTables;
+  private final RolledBackRows rolledBackRows;
   private volatile boolean aborted;
   private volatile @Nullable Connection connection;
   private @Nullable DatabaseFile openedFile;
@@ -60,7 +63,13 @@ final class SqliteSession implements SqlSession {
   private List<TableColumn> targetColumns = List.of();
   private long describedSchemaVersion = Long.MIN_VALUE;
 
-  SqliteSession(Path file, SqlSinkOptions options, Duration lockTimeout, boolean marksTables) {
+  SqliteSession(
+      Path file,
+      SqlSinkOptions options,
+      Duration lockTimeout,
+      boolean marksTables,
+      RolledBackRows rolledBackRows) {
+    this.rolledBackRows = rolledBackRows;
     this.marksTables = marksTables;
     this.file = file;
     this.options = options;
@@ -172,9 +181,17 @@ final class SqliteSession implements SqlSession {
         options.mode() == WriteMode.APPEND
             ? rowWriter
             : orderKeys(rowWriter, tables, options.listKeyColumns(columns));
-    return (rows, rowIndexes) -> {
-      checkNotAborted();
-      writer.writeRows(rows, rowIndexes);
+    return new RowWriter() {
+      @Override
+      public void writeRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
+        checkNotAborted();
+        writer.writeRows(rows, rowIndexes);
+      }
+
+      @Override
+      public Optional<RowWriter> findFallback(SQLException error) {
+        return writer.findFallback(error);
+      }
     };
   }
 
@@ -194,10 +211,8 @@ final class SqliteSession implements SqlSession {
     }
     Connection opened = requireNonNull(connection);
     TableCatalog catalog = new TableCatalog(this, opened, options);
-    return new NewestRowWriter(
-        writer,
-        new SqliteKeyTable(opened, catalog, tables.getKeyTable(), keyColumns, collations),
-        options);
+    return new SqliteKeyTable(opened, catalog, tables.getKeyTable(), keyColumns, collations)
+        .createOrderingWriter(writer, options);
   }
 
   @Override
@@ -253,6 +268,7 @@ final class SqliteSession implements SqlSession {
   public void prepareCommit() throws SQLException {
     requireNonNull(markers).renewMarkers();
     describedSchemaVersion = readSchemaVersion();
+    rolledBackRows.clearRows();
   }
 
   private long readSchemaVersion() throws SQLException {
@@ -282,6 +298,38 @@ final class SqliteSession implements SqlSession {
           case SQLITE_CONSTRAINT, SQLITE_MISMATCH, SQLITE_TOOBIG -> true;
           default -> false;
         };
+  }
+
+  /**
+   * SQLite does not say which foreign key has failed, and reports RESTRICT as a trigger's error.
+   */
+  @Override
+  public Violation classifyViolation(SQLException error) throws SQLException {
+    if (!(error instanceof SQLiteException failure)) {
+      return Violation.OTHER;
+    }
+    boolean isCrossKey =
+        switch (failure.getResultCode()) {
+          case SQLITE_CONSTRAINT_UNIQUE, SQLITE_CONSTRAINT_PRIMARYKEY ->
+              hasCrossKeyConstraint && options.mode() != WriteMode.APPEND;
+          case SQLITE_CONSTRAINT_FOREIGNKEY, SQLITE_CONSTRAINT_TRIGGER ->
+              String.valueOf(failure.getMessage()).contains("FOREIGN KEY constraint failed")
+                  && requireNonNull(targetTable).referencesItself(requireNonNull(connection));
+          default -> false;
+        };
+    if (isCrossKey) {
+      return Violation.CROSS_KEY;
+    }
+    return failure.getResultCode() == SQLiteErrorCode.SQLITE_CONSTRAINT_NOTNULL
+        ? Violation.NOT_NULL
+        : Violation.OTHER;
+  }
+
+  @Override
+  public Optional<RolledBackRows> findRolledBackRows() {
+    return targetTable != null && targetTable.mayRollBack()
+        ? Optional.of(rolledBackRows)
+        : Optional.empty();
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.SinkFactory;
 import io.epochlog.connector.sql.ColumnMatcher;
 import io.epochlog.connector.sql.CommittedSinks;
+import io.epochlog.connector.sql.RolledBackRows;
 import io.epochlog.connector.sql.SqlSink;
 import io.epochlog.connector.sql.SqlSinkConnection;
 import io.epochlog.connector.sql.SqlSinkOptions;
@@ -62,7 +63,8 @@ public final class SqliteSinkFactory implements SinkFactory {
         files,
         sqlOptions,
         options.getDuration("lock_timeout", DEFAULT_LOCK_TIMEOUT),
-        options.getBoolean("table_markers", true));
+        options.getBoolean("table_markers", true),
+        new RolledBackRows());
   }
 
   @Override
@@ -113,7 +115,11 @@ public final class SqliteSinkFactory implements SinkFactory {
   }
 
   private record SqliteSink(
-      List<Path> files, SqlSinkOptions options, Duration lockTimeout, boolean marksTables)
+      List<Path> files,
+      SqlSinkOptions options,
+      Duration lockTimeout,
+      boolean marksTables,
+      RolledBackRows rolledBackRows)
       implements SqlSink {
     @Override
     public SqlSinkOptions getSqlOptions() {
@@ -131,7 +137,7 @@ public final class SqliteSinkFactory implements SinkFactory {
       for (Path file : files) {
         try (Connection connection = openExistingFile(file)) {
           new ColumnMatcher(options)
-              .matchColumns(SqliteTable.readColumns(connection, options.table()));
+              .matchAfterAddition(SqliteTable.readColumns(connection, options.table()));
         } catch (SinkException e) {
           throw new InvalidOptionException("table", file + ": " + e.getMessage());
         } catch (SQLException e) {
@@ -209,7 +215,8 @@ public final class SqliteSinkFactory implements SinkFactory {
     @Override
     public SinkConnection createConnection(SinkClaim claim) {
       SqliteSession session =
-          new SqliteSession(files.get(claim.shardIndex()), options, lockTimeout, marksTables);
+          new SqliteSession(
+              files.get(claim.shardIndex()), options, lockTimeout, marksTables, rolledBackRows);
       return new SqlSinkConnection(session, options, claim);
     }
   }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The parts of a table's definition, other than its columns, that decide what a write does.
  *
  * @param discardsOnConflict whether a constraint may have ON CONFLICT IGNORE or REPLACE
+ * @param mayRollBack whether a constraint or a trigger may end the transaction
  * @param rowIdColumn the INTEGER PRIMARY KEY, which replaces null with a new number
  * @param uniqueIndexes for each unique index, the collation of each column by name
  */
@@ -30,6 +31,7 @@ record SqliteTable(
     TableName name,
     boolean hasTriggers,
     boolean discardsOnConflict,
+    boolean mayRollBack,
     @Nullable String rowIdColumn,
     List<Map<String, String>> uniqueIndexes) {
   static final String BINARY_COLLATION = "BINARY";
@@ -37,6 +39,8 @@ record SqliteTable(
   /** Comments may separate the keywords. A false match only makes conflicts in triggers errors. */
   private static final Pattern DISCARDING_CLAUSE_PATTERN =
       Pattern.compile("(?is)\\bCONFLICT\\b.*\\b(IGNORE|REPLACE)\\b");
+
+  private static final Pattern ROLLBACK_PATTERN = Pattern.compile("(?i)\\bROLLBACK\\b");
 
   private static final String INDEXES_SQL =
       """
@@ -58,10 +62,16 @@ record SqliteTable(
         // In a STRICT table, ANY has no affinity, like a column without a type.
         """
         SELECT name, CASE WHEN type = 'ANY' THEN
-            iif((SELECT strict FROM pragma_table_list(?1)), '', type) ELSE type END, hidden > 1
+            iif((SELECT strict FROM pragma_table_list(?1)), '', type) ELSE type END, hidden > 1, "notnull"
         FROM pragma_table_xinfo(?1) WHERE hidden <> 1 ORDER BY cid
         """,
-        row -> new TableColumn(row.getString(1), row.getString(2), row.getBoolean(3)),
+        row ->
+            new TableColumn(
+                row.getString(1),
+                row.getString(2),
+                row.getBoolean(3),
+                row.getBoolean(4),
+                /* isAlwaysIdentity= */ false),
         table.name());
   }
 
@@ -75,11 +85,21 @@ record SqliteTable(
                 .computeIfAbsent(row.getString(1), _ -> new HashMap<>())
                 .put(row.getString(2), row.getString(3)),
         table.name());
+    boolean hasTriggers = !readDefinitions(connection, table, "trigger").isEmpty();
+    List<String> definitions = readDefinitions(connection, table, "table");
+    // A trigger can reach any other table and its triggers.
+    List<String> reachableDefinitions =
+        hasTriggers
+            ? Statements.queryRows(
+                connection,
+                "SELECT sql FROM sqlite_schema WHERE sql LIKE '%rollback%'",
+                row -> row.getString(1))
+            : definitions;
     return new SqliteTable(
         table,
-        !readDefinitions(connection, table, "trigger").isEmpty(),
-        readDefinitions(connection, table, "table").stream()
-            .anyMatch(DISCARDING_CLAUSE_PATTERN.asPredicate()),
+        hasTriggers,
+        definitions.stream().anyMatch(DISCARDING_CLAUSE_PATTERN.asPredicate()),
+        reachableDefinitions.stream().anyMatch(ROLLBACK_PATTERN.asPredicate()),
         Statements.queryRows(connection, ROW_ID_SQL, row -> row.getString(1), table.name()).stream()
             .findFirst()
             .orElse(null),
@@ -126,6 +146,11 @@ record SqliteTable(
             names ->
                 !names.containsAll(keyNames)
                     && (names.contains("") || !Collections.disjoint(names, logNames)));
+  }
+
+  boolean referencesItself(Connection connection) throws SQLException {
+    String sql = "SELECT 1 FROM pragma_foreign_key_list(?1) WHERE \"table\" = ?1 COLLATE NOCASE";
+    return !Statements.queryRows(connection, sql, row -> row.getInt(1), name.name()).isEmpty();
   }
 
   private static List<String> readDefinitions(Connection connection, TableName table, String type)

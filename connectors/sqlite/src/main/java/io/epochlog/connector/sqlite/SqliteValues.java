@@ -95,6 +95,20 @@ final class SqliteValues {
     };
   }
 
+  /** Returns whether {@link #convertLegacyFloat} differs from {@link #convertValue}. */
+  boolean hasLegacyFloat(RowBuffer rows, int row) {
+    float value = rows.getColumn(column.bufferIndex()).getFloat(row);
+    return value == Math.rint(value) && Double.parseDouble(Float.toString(value)) != value;
+  }
+
+  /** Returns a float32 in its shortest decimal form, as release 0.1.0 stored even a large one. */
+  @Nullable Object convertLegacyFloat(RowBuffer rows, int row) throws SQLException {
+    ColumnVector values = rows.getColumn(column.bufferIndex());
+    return values.isNull(row)
+        ? null
+        : convertDouble(Double.parseDouble(Float.toString(values.getFloat(row))));
+  }
+
   private Object convertInteger(long value) throws SQLException {
     return affinity == Affinity.REAL
             && (value > MAX_EXACT_REAL_INTEGER || value < -MAX_EXACT_REAL_INTEGER)

@@ -37,6 +37,9 @@ final class StoredVersions {
             OffsetDateTime.parse(text.replace(' ', 'T'), TIMESTAMP_FORMAT)
                 .toInstant()
                 .isAfter(versions.getTimestamp(row));
+        // The table may hold a float's exact value or its shortest decimal form.
+        case FLOAT32 -> Float.parseFloat(text) > versions.getFloat(row);
+        case FLOAT64 -> Double.parseDouble(text) > versions.getDouble(row);
         default ->
             new BigDecimal(text).compareTo(new BigDecimal(String.valueOf(versions.getObject(row))))
                 > 0;

@@ -5,6 +5,7 @@ import static io.epochlog.client.connector.SinkException.Kind.RETRYABLE;
 import static io.epochlog.core.row.Operation.DELETE;
 import static io.epochlog.core.row.Operation.INSERT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -20,7 +21,7 @@ import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.SinkDriver;
-import io.epochlog.testing.SqlSuccessionContract;
+import io.epochlog.testing.SqlValidRowContract;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -42,6 +43,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,7 +52,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-final class SqliteSinkTest extends SqlSuccessionContract {
+final class SqliteSinkTest extends SqlValidRowContract {
   @TempDir Path directory;
 
   @Override
@@ -247,10 +249,57 @@ final class SqliteSinkTest extends SqlSuccessionContract {
   @Test
   void commitsNothingAfterTriggerRollsBackTheTransaction() throws Exception {
     executeSql("CREATE TABLE events (id bigint UNIQUE ON CONFLICT ROLLBACK, name text)");
-    SinkDriver driver = openDriver(SCHEMA, Map.of("dead_letter_table", "rejects"));
+    SinkDriver driver = openDriver(1);
     driver.addRow(0, 1, "a").writeRows().addRow(0, 1, "b").addRow(0, 2, "c");
-    assertFailure(REJECTED, driver::commitRows).contains("UNIQUE");
+    assertFailure(REJECTED, driver::commitRows).contains("UNIQUE", "sequence 1");
     assertThat(readIds()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"append", "upsert"})
+  void repeatsTransactionThatATriggerRollsBackWithDeadLetters(String mode) throws Exception {
+    executeSql("CREATE TABLE events (id bigint PRIMARY KEY, name text)");
+    executeSql(
+        "CREATE TRIGGER on_row BEFORE INSERT ON events WHEN NEW.id < 0 BEGIN SELECT RAISE(ROLLBACK, 'blocked'); END");
+    Sink sink = createSink(SCHEMA, createDeadLetterOptions(mode));
+    ThrowingCallable attempt =
+        () ->
+            openDriver(sink, SCHEMA, 1)
+                .addRow(0, 1, "a")
+                .writeRows()
+                .addRow(0, -1, "b")
+                .addRow(0, 2, "c")
+                .addRow(0, -2, "d")
+                .commitRows();
+    for (int badRowCount = 0; badRowCount < 2; badRowCount++) {
+      assertFailure(RETRYABLE, attempt).contains("rolled back");
+      assertThat(readIds()).isEmpty();
+    }
+    assertThatCode(attempt).doesNotThrowAnyException();
+    assertThat(readIds()).containsExactly(1L, 2L);
+    assertThat(queryText("SELECT _seq FROM rejects")).containsExactly("1", "3");
+  }
+
+  @Test
+  void keepsLatestValuesOfEqualKeys() throws Exception {
+    assertKeepsLatestValuesOfEqualKeys("text COLLATE NOCASE");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"upsert,10", "increment,11"})
+  void findsFloatKeyInTheFormOfTheFirstRelease(String mode, String expectedAmount)
+      throws Exception {
+    executeSql("CREATE TABLE events (id real PRIMARY KEY, amount bigint)");
+    executeSql("INSERT INTO events VALUES (123456790, 1)");
+    SinkDriver driver =
+        openDriver(createSchema("id float32", "amount int64"), createDeadLetterOptions(mode));
+    driver.addRow(0, Float.parseFloat("123456792"), 10).addRow(0, 0x1p40f, 20).commitRows();
+    assertThat(queryText("SELECT CAST(id AS integer), amount FROM events ORDER BY id"))
+        .containsExactly("123456790|" + expectedAmount, (1L << 40) + "|20");
+
+    executeSql("INSERT INTO events VALUES (123456792, 1)");
+    assertFailure(REJECTED, driver.addRow(0, Float.parseFloat("123456792"), 10)::commitRows)
+        .contains("two rows");
   }
 
   @ParameterizedTest

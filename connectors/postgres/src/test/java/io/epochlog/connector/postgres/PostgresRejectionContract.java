@@ -1,0 +1,153 @@
+package io.epochlog.connector.postgres;
+
+import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.connector.sql.Statements;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.ExpectedFailure;
+import io.epochlog.testing.PostgresServer;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Adds the tests of which refusals of PostgreSQL make a dead letter, and which stop the sink. */
+abstract class PostgresRejectionContract extends PostgresLockContract {
+  private static final Schema COUNTER_SCHEMA = createSchema("id int64", "hits int64");
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "RAISE EXCEPTION 'blocked' USING ERRCODE = 'FR001'",
+        "RAISE insufficient_privilege",
+        "ASSERT false",
+        "SELECT 1 INTO STRICT NEW.id WHERE false"
+      })
+  void deadLettersRowThatATriggerRefuses(String statement) throws Exception {
+    openDriver(1).close();
+    createTrigger("BEFORE INSERT", "IF NEW.id = 2 THEN " + statement + "; END IF");
+    openDriver(SCHEMA, createDeadLetterOptions("append"))
+        .addRow(0, 1, "a")
+        .addRow(0, 2, "b")
+        .addRow(0, 3, "c")
+        .commitRows();
+    assertThat(readIds()).containsExactly(1L, 3L);
+    assertThat(queryText("SELECT _seq FROM rejects")).containsExactly("1");
+  }
+
+  @Test
+  void deadLettersNoRowForATriggerThatIsBroken() throws Exception {
+    openDriver(1).close();
+    createTrigger("BEFORE INSERT", "PERFORM FROM missing_table");
+    assertFailure(
+            REJECTED,
+            () ->
+                openDriver(SCHEMA, createDeadLetterOptions("append"))
+                    .addRow(0, 1, "a")
+                    .commitRows())
+        .contains("undefined table");
+  }
+
+  @Test
+  void deadLettersCharacterThatTheEncodingLacks() throws Exception {
+    executeSql("CREATE DATABASE latin TEMPLATE template0 ENCODING 'LATIN1'");
+    String url = getServer().getUrl("latin");
+    openDriver(SCHEMA, Map.of("url", url, "dead_letter_table", "rejects"))
+        .addRow(0, 1, "5 €")
+        .addRow(0, 2, "é")
+        .commitRows();
+    try (Connection connection = DriverManager.getConnection(url, PostgresServer.USER, "")) {
+      assertThat(
+              Statements.queryRows(
+                  connection,
+                  "SELECT name FROM events UNION ALL SELECT row_json FROM rejects",
+                  row -> row.getString(1)))
+          .containsExactly("é", "{\"id\":1,\"name\":\"5 \\u20ac\"}");
+    }
+  }
+
+  @Test
+  void namesRowThatAPolicyRefuses() throws Exception {
+    executeSql(
+        """
+        CREATE ROLE checked; GRANT ALL ON SCHEMA public TO checked;
+        CREATE TABLE events (id bigint PRIMARY KEY, name text); GRANT ALL ON events TO checked;
+        ALTER TABLE events ENABLE ROW LEVEL SECURITY; CREATE POLICY positive ON events USING (true) WITH CHECK (id > 0)
+        """);
+    Map<String, String> options =
+        Map.of(
+            "url",
+            getServer().getUrl() + "?options=-c%20role=checked",
+            "mode",
+            "upsert",
+            "dead_letter_table",
+            "rejects");
+    assertFailure(
+            REJECTED,
+            () -> openDriver(SCHEMA, options).addRow(0, 1, "a").addRow(0, -1, "b").commitRows())
+        .contains("sequence 1", "a policy that admits the row");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"increment", "upsert"})
+  void stopsAtAKeyThatAChildTableRepeats(String mode) throws Exception {
+    executeSql(
+        """
+        CREATE TABLE events (id bigint PRIMARY KEY, hits bigint); CREATE TABLE archive () INHERITS (events);
+        INSERT INTO events VALUES (1, 0); INSERT INTO archive VALUES (1, 0)
+        """);
+    assertFailure(
+            REJECTED,
+            () ->
+                openDriver(COUNTER_SCHEMA, createDeadLetterOptions(mode))
+                    .addRow(0, 2, 1)
+                    .addRow(0, 1, 1)
+                    .commitRows())
+        .contains("sequence 1", "a child table has its key too", "NO INHERIT");
+
+    executeSql("ALTER TABLE archive NO INHERIT events");
+    openDriver(COUNTER_SCHEMA, createDeadLetterOptions(mode))
+        .addRow(0, 2, 1)
+        .addRow(0, 1, 1)
+        .commitRows();
+    assertThat(queryText("SELECT hits FROM events")).containsExactly("1", "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"increment", "upsert"})
+  void namesTheRemedyForAnIdentityKey(String mode) throws Exception {
+    executeSql(
+        "CREATE TABLE events (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, hits bigint)");
+    String message =
+        assertFailure(REJECTED, () -> openDriver(COUNTER_SCHEMA, Map.of("mode", mode)))
+            .contains("GENERATED ALWAYS AS IDENTITY")
+            .actual();
+
+    executeSql(message.substring(message.indexOf("ALTER TABLE")));
+
+    openDriver(COUNTER_SCHEMA, Map.of("mode", mode)).addRow(0, 7, 1).commitRows();
+    assertThat(queryText("SELECT * FROM events")).containsExactly("7|1");
+  }
+
+  @Test
+  void keepsLatestValuesOfEqualKeys() throws Exception {
+    executeSql("CREATE EXTENSION citext");
+    assertKeepsLatestValuesOfEqualKeys("citext");
+  }
+
+  @Test
+  void findsFloatKeyThatTheFirstReleaseStoredInAnIntegerColumn() throws Exception {
+    executeSql(
+        "CREATE TABLE events (id bigint PRIMARY KEY, hits bigint); INSERT INTO events VALUES (123456790, 1)");
+    openDriver(createSchema("id float32", "hits int64"), Map.of("mode", "increment"))
+        .addRow(0, Float.parseFloat("123456792"), 10)
+        .commitRows();
+    List<String> rowCount = queryText("SELECT 'rows: ' || count(*) FROM events");
+    ExpectedFailure.assertFailsWith(
+        "rows: 2", () -> assertThat(rowCount).containsExactly("rows: 1"));
+  }
+}

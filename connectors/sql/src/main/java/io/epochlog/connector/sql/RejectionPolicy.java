@@ -1,0 +1,83 @@
+package io.epochlog.connector.sql;
+
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.core.row.RowBatch;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Tells an invalid row, which may become a dead letter, from a valid one that the table refuses.
+ */
+final class RejectionPolicy {
+  private static final String CROSS_KEY_ADVICE =
+      "; the constraint relates different keys, which reach the table in any order, so the row may be valid"
+          + " and is no dead letter. Drop the constraint, and add it again once the sink is paused or"
+          + " finished; to reject such rows instead, check them in a trigger";
+
+  private final SqlSession session;
+  private final TableName table;
+
+  /** The columns that the schema has gained since the sink's first claim, and that take no null. */
+  private final List<ColumnMapping> addedRequiredColumns;
+
+  RejectionPolicy(
+      SqlSession session,
+      SqlSinkOptions options,
+      TableName table,
+      List<ColumnMapping> columns,
+      int initialColumnCount) {
+    this.session = session;
+    this.table = table;
+    addedRequiredColumns =
+        columns.stream()
+            .limit(options.schema().getColumnCount())
+            .skip(initialColumnCount)
+            .filter(options::refusesNull)
+            .toList();
+  }
+
+  /**
+   * Returns the reason for the dead letter of {@code row}.
+   *
+   * @throws SinkException of kind {@code REJECTED} if the row must stop the sink
+   */
+  String explainDeadLetter(RowBuffer rows, int row, SQLException error, boolean hasDeadLetterTable)
+      throws SQLException, SinkException {
+    String reason = String.valueOf(session.translateError(error).getMessage());
+    Optional<String> advice = findAdviceForValidRow(rows, row, error);
+    if (advice.isPresent() || !hasDeadLetterTable) {
+      throw createRejection(
+          rows, row, reason + advice.orElse("; change the table, or set dead_letter_table"));
+    }
+    return reason;
+  }
+
+  SinkException createRejection(RowBuffer buffer, int row, String reason) {
+    RowBatch rows = buffer.getRows();
+    return new SinkException(
+        SinkException.Kind.REJECTED,
+        "table %s rejects the row of epoch %d, vnode %d, sequence %d: %s"
+            .formatted(
+                table, buffer.getEpoch(row), rows.getVnode(row), rows.getSequence(row), reason),
+        null);
+  }
+
+  private Optional<String> findAdviceForValidRow(RowBuffer rows, int row, SQLException error)
+      throws SQLException {
+    if (error instanceof RejectedRowException rejection) {
+      return rejection.isRowValid() ? Optional.of("") : Optional.empty();
+    }
+    return switch (session.classifyViolation(error)) {
+      case CROSS_KEY -> Optional.of(CROSS_KEY_ADVICE);
+      case ROW_SECURITY ->
+          Optional.of("; give the role a policy that admits the row, or BYPASSRLS");
+      case NOT_NULL ->
+          addedRequiredColumns.stream()
+              .filter(column -> rows.getColumn(column.bufferIndex()).isNull(row))
+              .findFirst()
+              .map(column -> "; " + column.describeAddedNotNull());
+      case OTHER -> Optional.empty();
+    };
+  }
+}

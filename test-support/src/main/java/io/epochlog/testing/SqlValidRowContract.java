@@ -1,0 +1,172 @@
+package io.epochlog.testing;
+
+import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
+import static io.epochlog.core.row.Operation.DELETE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochlog.client.connector.StoreIdentity;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.schema.Schema;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Adds the tests that a valid row reaches the table or stops the sink, and is never a dead letter.
+ */
+public abstract class SqlValidRowContract extends SqlSuccessionContract {
+  /** Returns the options of a sink whose dead letters go to {@code rejects}. */
+  protected static Map<String, String> createDeadLetterOptions(String mode) {
+    return Map.of("mode", mode, "dead_letter_table", "rejects");
+  }
+
+  /** Checks increments into a table whose key type {@code keyType} ignores letter case. */
+  protected void assertKeepsLatestValuesOfEqualKeys(String keyType) throws Exception {
+    executeSql(
+        "CREATE TABLE events (id " + keyType + " PRIMARY KEY, hits bigint, city text, note text)");
+    Schema schema = createSchema("id string", "hits int64", "city string", "note string");
+    Map<String, String> options = Map.of("mode", "increment");
+    SinkDriver ahead = createDriver(createSink(schema, options), schema, 1, new VnodeRange(0, 1));
+    SinkDriver behind = createDriver(createSink(schema, options), schema, 1, new VnodeRange(1, 2));
+    ahead.claimVnodes();
+    behind.claimVnodes();
+    ahead.addRow(0, "a", 1, "first", "first").commitRows();
+    ahead.startNextEpoch();
+    ahead.addRow(0, "a", 10, "third", null).commitRows();
+
+    behind.startNextEpoch();
+    behind.addRow(1, "A", 100, "second", "second").addRow(1, "B", 1, "other", null).commitRows();
+
+    assertThat(queryText("SELECT hits, city, note FROM events ORDER BY hits"))
+        .containsExactly("1|other|null", "111|third|second");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DEFAULT 0,false", "DEFAULT 0,true", "'',false"})
+  void checksConstraintsAgainstTheUpdatedRow(String limitDefault, boolean hasVersion)
+      throws Exception {
+    executeSql(
+        "CREATE TABLE events (id bigint PRIMARY KEY, version bigint, name text, maximum bigint NOT NULL "
+            + limitDefault
+            + ", CHECK (version <= maximum))");
+    executeSql("INSERT INTO events VALUES (1, 0, 'a', 10), (2, 0, 'a', 10)");
+    Map<String, String> options =
+        hasVersion
+            ? Map.of("mode", "upsert", "dead_letter_table", "rejects", "version_column", "version")
+            : createDeadLetterOptions("upsert");
+
+    openDriver(VERSIONED_SCHEMA, options)
+        .addRow(0, 1, 5, "b")
+        .addRow(0, 2, 11, "b")
+        .addRow(0, 3, 5, "b")
+        .commitRows();
+
+    assertThat(queryText("SELECT * FROM events ORDER BY id"))
+        .containsExactly("1|5|b|10", "2|0|a|10");
+    assertThat(queryText("SELECT _seq FROM rejects ORDER BY 1")).containsExactly("1", "2");
+  }
+
+  @Test
+  void stopsAtAnAddedColumnThatTakesNoNull() throws Exception {
+    Map<String, String> options = createDeadLetterOptions("append");
+    openDriver(SCHEMA, options).close();
+    executeSql("ALTER TABLE events ADD COLUMN city text NOT NULL DEFAULT ''");
+    Schema extended = createSchema("id int64", "name string", "city string");
+
+    assertThatThrownBy(createSink(extended, options)::checkAddedColumn)
+        .hasMessageContaining("remove NOT NULL");
+    assertFailure(
+            REJECTED, () -> openDriver(extended, options).addRow(0, 1, "a", null).commitRows())
+        .contains("sequence 0", "remove NOT NULL");
+  }
+
+  @Test
+  void startsAnAddedCounterThatTakesNoNullAtZero() throws Exception {
+    Map<String, String> options = createDeadLetterOptions("increment");
+    openDriver(createSchema("id int64", "hits int64"), options).close();
+    executeSql("ALTER TABLE events ADD COLUMN declines bigint NOT NULL DEFAULT 0");
+    Schema extended = createSchema("id int64", "hits int64", "declines int64");
+    createSink(extended, options).checkAddedColumn();
+
+    SinkDriver driver = openDriver(extended, options);
+    driver.addRow(0, 1, 1, null).addRow(0, 2, 1, 5).commitRows();
+    driver.addRow(0, 2, 1, null).commitRows();
+
+    assertThat(queryText("SELECT id, hits, declines FROM events ORDER BY id"))
+        .containsExactly("1|1|0", "2|2|5");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"upsert,UNIQUE", "upsert,REFERENCES events (id)", "append,REFERENCES events (id)"})
+  void stopsAtAViolationAcrossKeys(String mode, String constraint) throws Exception {
+    executeSql("CREATE TABLE events (id bigint PRIMARY KEY, other bigint " + constraint + ")");
+    executeSql("INSERT INTO events VALUES (1, 1)");
+    SinkDriver driver =
+        openDriver(createSchema("id int64", "other int64"), createDeadLetterOptions(mode));
+
+    assertFailure(REJECTED, driver.addRow(0, 2, constraint.equals("UNIQUE") ? 1 : 3)::commitRows)
+        .contains("sequence 0", "relates different keys", "Drop the constraint")
+        .doesNotContain("dead_letter_table");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsAtRowsOfUnknownOrderInEitherOrderOfArrival(boolean deletesFirst) throws Exception {
+    SinkDriver driver =
+        openDriver(
+            VERSIONED_SCHEMA,
+            Map.of("mode", "upsert", "version_column", "version", "dead_letter_table", "rejects"));
+    if (deletesFirst) {
+      driver.addChange(DELETE, 0, 1, null, null).addRow(1, 1, 5, "a");
+    } else {
+      driver.addRow(1, 1, 5, "a").addChange(DELETE, 0, 1, null, null);
+    }
+    assertFailure(REJECTED, driver::commitRows).contains("unordered_rows: by_position");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "float32,real,1700000100",
+    "float32,real,1700000300",
+    "float64,bigint,1152921504606847232"
+  })
+  void letsTheLaterOfTwoEqualFloatVersionsWin(String logType, String sqlType, double version)
+      throws Exception {
+    executeSql("CREATE TABLE events (id bigint PRIMARY KEY, version " + sqlType + ", name text)");
+    Object value = logType.equals("float32") ? (Object) (float) version : (Object) version;
+    SinkDriver driver =
+        openDriver(createSchema("id int64", "version " + logType, "name string"), VERSIONED);
+    driver.addRow(0, 1, value, "first").commitRows();
+    driver.addRow(0, 1, value, "second").commitRows();
+    assertThat(queryText("SELECT name FROM events")).containsExactly("second");
+  }
+
+  /** A data-only restore runs the same statements as the deliberate removal of some rows. */
+  @Test
+  void noticesRowsThatAreRestoredWithoutTheirProgress() throws Exception {
+    SinkDriver driver = openDriver(1);
+    driver.addRow(0, 1, "a").commitRows();
+    executeSql("CREATE TABLE backup AS SELECT * FROM events");
+    driver.addRow(0, 2, "b").commitRows();
+    StoreIdentity store = driver.getConnection().identifyStore();
+    driver.close();
+    executeSql("DELETE FROM events");
+    executeSql("INSERT INTO events SELECT * FROM backup");
+
+    SinkDriver next = openDriver(2);
+    boolean isReplaced = !next.getConnection().identifyStore().equals(store);
+
+    ExpectedFailure.assertFailsWith(
+        "2 committed rows, 1 in the table",
+        () -> {
+          if (!isReplaced && next.getCommittedRowCount() != readIds().size()) {
+            throw new AssertionError(
+                "%d committed rows, %d in the table"
+                    .formatted(next.getCommittedRowCount(), readIds().size()));
+          }
+        });
+  }
+}
