@@ -12,6 +12,8 @@ A store's identity was the system id and the timeline's number.
 
 The first claim on a timeline above 1 stores a random id in the progress table, and the coordinator records it. Another id on the same timeline stops the sink, and the recorded server is then refused too, until `sink rewind`. Two hosts that both accept writes on one timeline stop it with both names; `pg_postmaster_start_time()` tells them from two addresses of one server. The same holds for servers that hide their timeline, whose former primary was not recognized at all.
 
+The first version compared the ids of different progress tables, and so stopped a sink that moved to another one on the same server; `RunbookIT` showed it.
+
 **An operator is still needed** in both cases. Neither sibling records the other's promotion, so nothing orders them. Without a system id and a timeline, nothing tells a promoted standby from a restore of only the progress, after which a rewind would double rows.
 
 ## Other options

@@ -281,9 +281,13 @@ public final class ClaimReview {
     return isSameSystem() && found.getTimeline() == recorded.getTimeline();
   }
 
-  /** Returns whether the found and the recorded store were promoted separately to one timeline. */
+  /**
+   * Returns whether the found and the recorded store were promoted separately to one timeline. Each
+   * progress table has its own id for a timeline.
+   */
   private boolean isSibling() {
     return isSameTimeline()
+        && found.getProgressId().equals(recorded.getProgressId())
         && !found.getTimelineId().isEmpty()
         && !recorded.getTimelineId().isEmpty()
         && !found.getTimelineId().equals(recorded.getTimelineId());

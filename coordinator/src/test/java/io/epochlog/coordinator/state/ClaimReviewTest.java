@@ -137,6 +137,16 @@ class ClaimReviewTest extends StateMachineFixture {
   }
 
   @Test
+  void acceptsAnotherTimelineIdInAnotherProgressTable() {
+    StoreIdentityMessage first = STANDBY.toBuilder().setTimelineId("a").build();
+    claimVnodes(first, 400);
+    claimVnodes(first, 400);
+    StoreIdentityMessage moved =
+        first.toBuilder().setTableId("3").setProgressId("4").setTimelineId("b").build();
+    assertThat(claimVnodes(moved, 400).hasAccepted()).isTrue();
+  }
+
+  @Test
   void doesNotLetAFailoverExplainRowsWithoutProgress() {
     ClaimReport claim =
         ClaimReport.newBuilder()
