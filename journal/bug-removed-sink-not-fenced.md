@@ -14,3 +14,7 @@ in a store, a SQL sink ends their sessions and raises the generation of their pr
 named. The new sink's user needs the right to update their progress table.
 
 **Test.** `SqlSuccessionContract.fencesAFrozenReaderOfARemovedSink`.
+
+**Not fixed.** Without a successor, a commit that is already on its way can still complete after `--discard-undelivered`.
+Only a write to the target can stop it, and that flag exists for targets that the cluster cannot reach. The replay guard
+counts such a job's table as written. The expected failure is `SinkSuccessionIT.commitsNothingAfterItsJobIsDropped`.

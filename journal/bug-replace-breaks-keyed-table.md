@@ -13,6 +13,11 @@ sends keys to another database than the one that has their rows.
 `sink add` refuses a keyed sink that shares a table with an earlier one of the job and maps vnodes to other tables,
 unless `--rows-moved` states that the rows were moved.
 
+A sink that follows a removed one of the same job does so too, unless the table is empty: that is how a user starts anew.
+
+**Not fixed.** A sink of another job starts with an empty key table. The old one orders changes by the epochs and vnodes of
+another log, so using it could ignore new rows. The case `OTHER_JOB` of the first test below is the expected failure.
+
 **Cost.** The successor's database user must own the key table.
 
 **Tests.** `SqlSuccessionContract.keepsTheVersionsOfKeysThatAReplacedSinkHasDeleted` and

@@ -9,6 +9,7 @@ import io.epochlog.client.connector.FormerSink;
 import io.epochlog.client.connector.FormerSink.Succession;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.TargetHistory;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.schema.Schema;
@@ -16,8 +17,10 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -26,17 +29,67 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
   private static final SinkId FORMER_ID = new SinkId(new UUID(1, 1));
 
   @ParameterizedTest
-  @EnumSource(names = {"REPLACED", "INHERITED"})
-  void keepsTheVersionsOfKeysThatAReplacedSinkHasDeleted(Succession succession) throws Exception {
+  @EnumSource
+  void keepsTheVersionsOfKeysThatAReplacedSinkHasDeleted(Succession succession) throws Throwable {
     try (SinkDriver former = openFormerSink(VERSIONED_SCHEMA, VERSIONED)) {
-      former.addRow(0, 1, 1, "a").addChange(DELETE, 0, 1, 3, "a").commitRows();
+      former
+          .addRow(0, 2, 1, "old")
+          .addRow(0, 1, 1, "a")
+          .addChange(DELETE, 0, 1, 3, "a")
+          .commitRows();
     }
 
     try (SinkDriver successor = openSuccessor(VERSIONED_SCHEMA, VERSIONED, succession)) {
       successor.addRow(0, 1, 2, "late").addRow(0, 2, 2, "new").commitRows();
     }
 
+    Executable check =
+        () -> assertThat(queryText("SELECT name FROM events")).containsExactly("new");
+    if (succession == Succession.OTHER_JOB) {
+      ExpectedFailure.assertFailsWith("late", check);
+    } else {
+      check.execute();
+    }
+  }
+
+  @Test
+  void forgetsTheVersionsOfARemovedSinkWhoseTableWasEmptied() throws Exception {
+    try (SinkDriver former = openFormerSink(VERSIONED_SCHEMA, VERSIONED)) {
+      former.addRow(0, 1, 9, "old").commitRows();
+    }
+    executeSql("DELETE FROM events");
+
+    try (SinkDriver successor = openSuccessor(VERSIONED_SCHEMA, VERSIONED, Succession.REMOVED)) {
+      successor.addRow(0, 1, 1, "new").commitRows();
+    }
+
     assertThat(queryText("SELECT name FROM events")).containsExactly("new");
+  }
+
+  @Test
+  void findsTheProgressOfAnotherSinkInThatSinksProgressTable() throws Exception {
+    try (SinkDriver former = openFormerSink(SCHEMA, Map.of("progress_table", "mover"))) {
+      assertThat(createSink(SCHEMA).inspectTarget(List.of()).hasLoggedRows()).isFalse();
+      former.addRow(0, 1, "a").commitRows();
+    }
+    ConnectorOptions formerOptions =
+        getConnectionOptions().withOption("table", "events").withOption("progress_table", "mover");
+
+    assertThat(createSink(SCHEMA).inspectTarget(List.of(formerOptions)))
+        .isEqualTo(new TargetHistory(Set.of(FORMER_ID), true));
+  }
+
+  @Test
+  void recognizesTheRowsOfAnUnknownSinkInATableWithoutLogPositions() throws Exception {
+    executeSql("CREATE TABLE events (id bigint, name text)");
+    try (SinkDriver former = openFormerSink(SCHEMA, Map.of())) {
+      former.addRow(0, 1, "a").commitRows();
+    }
+
+    TargetHistory history = createSink(SCHEMA).inspectTarget(List.of());
+
+    ExpectedFailure.assertFailsWith(
+        "hasLoggedRows", () -> assertThat(history.hasLoggedRows()).as("hasLoggedRows").isTrue());
   }
 
   @Test

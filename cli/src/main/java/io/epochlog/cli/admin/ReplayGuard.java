@@ -7,9 +7,7 @@ import io.epochlog.cli.jobfile.SinkTargets;
 import io.epochlog.cli.jobfile.StoredJob;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
-import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SourceState;
-import io.epochlog.core.id.SinkId;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.NewSink;
@@ -18,14 +16,11 @@ import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.proto.TargetRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -86,7 +81,9 @@ final class ReplayGuard {
                     SinkTargets.createSink(connectors, request.getJob(), sink)
                         .orElseThrow()
                         .isTargetEmpty());
-        for (SharedTarget shared : findSharedOrCopiedTargets(request.getJob(), sink)) {
+        TargetSearch search = createSearch(request.getJob(), sink);
+        checkWritersAreKnown(search, sink);
+        for (SharedTarget shared : search.findTargets(true)) {
           // A job that was dropped with a backlog may still have a commit in flight.
           boolean hasEnded = shared.job().getDropped() && shared.job().getDrained();
           if (!hasEnded || !isEmpty.get()) {
@@ -99,13 +96,13 @@ final class ReplayGuard {
 
   /** Refuses only input that the update adds, because the rest was accepted before. */
   void checkUpdate(StoredJob job, ParsedUpdate parsed) {
-    if (!job.getSpec().hasSource()) {
+    List<String> addedIds = parsed.update().getAddedSplitIdsList();
+    if (!job.getSpec().hasSource() || (addedIds.isEmpty() && !parsed.update().hasSource())) {
       return;
     }
     List<String> splitIds = job.getSourceState().getSplitIds();
-    List<String> addedIds = parsed.update().getAddedSplitIdsList();
     for (SinkSpec sink : job.getSinks()) {
-      for (SharedTarget shared : findSharedTargets(job.getSpec(), sink)) {
+      for (SharedTarget shared : createSearch(job.getSpec(), sink).findTargets(true)) {
         if (!belongsTo(shared, job)) {
           checkInput(shared, parsed.job(), addedIds);
           if (parsed.update().hasSource()
@@ -121,16 +118,26 @@ final class ReplayGuard {
    * Checks a sink that is added to {@code job}, or that continues from {@code predecessor}. A table
    * that the predecessor already shares was accepted before.
    *
+   * @param needsOwnProgress whether the sink stops in a store without the predecessor's progress
    * @return the former target of this job that has the latest rows, after which the sink must start
    */
-  Optional<SharedTarget> checkSink(StoredJob job, SinkSpec sink, Optional<SinkSpec> predecessor) {
-    List<SharedTarget> targets =
-        predecessor.isPresent()
-            ? findSharedTargets(job.getSpec(), sink)
-            : findSharedOrCopiedTargets(job.getSpec(), sink);
-    for (SharedTarget accepted :
-        predecessor.map(spec -> findSharedTargets(job.getSpec(), spec)).orElse(List.of())) {
-      targets.removeIf(shared -> shared.target().equals(accepted.target()));
+  Optional<SharedTarget> checkSink(
+      StoredJob job, SinkSpec sink, Optional<TargetRecord> predecessor, boolean needsOwnProgress) {
+    TargetSearch search = createSearch(job.getSpec(), sink);
+    boolean keepsName =
+        predecessor.filter(old -> search.hasSameName(job.getSpec(), old.getSpec())).isPresent();
+    // An updated sink that has committed rows stops unless the store is a copy of its own.
+    List<SharedTarget> targets = search.findTargets(!(keepsName && needsOwnProgress));
+    if (predecessor.isPresent()) {
+      TargetSearch previous = createSearch(job.getSpec(), predecessor.get().getSpec());
+      targets.removeIf(shared -> shared.target().equals(predecessor.get()));
+      removeAccepted(targets, previous.getTargetsAtLocation());
+      if (!targets.isEmpty()) {
+        removeAccepted(targets, previous.findTargets(false));
+      }
+    }
+    if (!keepsName && predecessor.filter(old -> search.hasProgress(old.getSinkId())).isEmpty()) {
+      checkWritersAreKnown(search, sink);
     }
     for (SharedTarget shared : targets) {
       if (!belongsTo(shared, job)) {
@@ -154,6 +161,11 @@ final class ReplayGuard {
         .max(Comparator.comparingLong(shared -> shared.target().getLastEpoch()));
   }
 
+  private static void removeAccepted(List<SharedTarget> targets, List<SharedTarget> accepted) {
+    List<TargetRecord> records = accepted.stream().map(SharedTarget::target).toList();
+    targets.removeIf(shared -> records.contains(shared.target()));
+  }
+
   /** A sink that returns to a former target finds its own progress there. */
   private static boolean isOwnTarget(SharedTarget shared, SinkSpec sink) {
     return shared.job().getTargetsList().stream()
@@ -166,47 +178,19 @@ final class ReplayGuard {
     return shared.job().getLogId().equals(job.record().getLogId());
   }
 
-  private List<SharedTarget> findSharedTargets(JobSpec job, SinkSpec sink) {
-    return findTargets(job, sink, (_, _) -> Optional.empty());
+  private TargetSearch createSearch(JobSpec job, SinkSpec sink) {
+    return new TargetSearch(connectors, jobs, job, sink);
   }
 
-  /** Connects to the sink's store only if another sink has a table of the same name elsewhere. */
-  private List<SharedTarget> findSharedOrCopiedTargets(JobSpec job, SinkSpec spec) {
-    Sink sink = SinkTargets.createSink(connectors, job, spec).orElseThrow();
-    Supplier<Set<SinkId>> committedIds = Suppliers.memoize(sink::fetchCommittedSinkIds);
-    return findTargets(
-        job,
-        spec,
-        (other, target) ->
-            SinkTargets.createSink(connectors, other.getSpec(), target.getSpec())
-                .flatMap(Sink::getTableName)
-                .filter(name -> sink.getTableName().equals(Optional.of(name)))
-                .filter(_ -> committedIds.get().contains(SinkId.parse(target.getSinkId())))
-                .map(
-                    name ->
-                        "table "
-                            + name
-                            + " (found at the new location with that sink's progress)"));
-  }
-
-  private List<SharedTarget> findTargets(
-      JobSpec job,
-      SinkSpec sink,
-      BiFunction<JobRecord, TargetRecord, Optional<String>> copyFinder) {
-    Set<String> ids = SinkTargets.identifyTargets(connectors, job, sink);
-    List<SharedTarget> shared = new ArrayList<>();
-    for (JobRecord other : jobs) {
-      for (TargetRecord target : other.getTargetsList()) {
-        if (target.getSpec().getConnector().getType().equals(sink.getConnector().getType())) {
-          SinkTargets.identifyTargets(connectors, other.getSpec(), target.getSpec()).stream()
-              .filter(ids::contains)
-              .findFirst()
-              .or(() -> copyFinder.apply(other, target))
-              .ifPresent(id -> shared.add(new SharedTarget(other, target, id)));
-        }
-      }
+  private static void checkWritersAreKnown(TargetSearch search, SinkSpec sink) {
+    if (search.hasUnknownWriter()) {
+      throw new CommandException(
+          ("the table of sink %s has rows from a log, but this cluster does not know their input:"
+                  + " the table was renamed or copied, or was filled by another cluster or by a job"
+                  + " that is no longer recorded. The sink might write those rows again. Choose"
+                  + " another table. Otherwise %s")
+              .formatted(sink.getName(), ADVICE));
     }
-    return shared;
   }
 
   private void checkInput(SharedTarget shared, JobSpec job, List<String> splitIds) {

@@ -108,7 +108,11 @@ record SinkChanger(ConnectorRegistry connectors, String jobName, Path file, bool
                   ? Optional.empty()
                   : transaction
                       .createGuard(connectors)
-                      .checkSink(job, sink.getSpec(), job.findSink(getPredecessorName(change)));
+                      .checkSink(
+                          job,
+                          sink.getSpec(),
+                          job.findTarget(getPredecessorName(change)),
+                          hasCommittedRows(admin, change.getUpdateSink().getSinkName()));
           written.ifPresent(shared -> change.setWrittenEpoch(shared.target().getLastEpoch()));
           try {
             transaction.commitChange(change, wait);
@@ -119,6 +123,11 @@ record SinkChanger(ConnectorRegistry connectors, String jobName, Path file, bool
           }
           return sink.getSpec().getName();
         });
+  }
+
+  private boolean hasCommittedRows(AdminClient admin, String sinkName) {
+    return admin.getJobStatus(jobName).getSinksList().stream()
+        .anyMatch(sink -> sink.getName().equals(sinkName) && sink.getCommittedRows() > 0);
   }
 
   /** Returns the sink whose position the changed sink continues from, or an empty string. */

@@ -35,7 +35,14 @@ public record StoredJob(JobRecord record) {
 
   /** Returns the present sink named {@code name}, if there is one. */
   public Optional<SinkSpec> findSink(String name) {
-    return getSinks().stream().filter(sink -> sink.getName().equals(name)).findFirst();
+    return findTarget(name).map(TargetRecord::getSpec);
+  }
+
+  /** Like {@link #findSink}, with the sink's id. */
+  public Optional<TargetRecord> findTarget(String name) {
+    return record.getTargetsList().stream()
+        .filter(target -> !target.hasLastEpoch() && target.getSpec().getName().equals(name))
+        .findFirst();
   }
 
   /** Returns whether {@code sinks} require anything of the input that the present sinks do not. */

@@ -11,7 +11,9 @@ import io.epochlog.core.id.SinkId;
 public record FormerSink(SinkId sinkId, ConnectorOptions options, Succession succession) {
   /** How the present sink relates to the former one. */
   public enum Succession {
-    /** The former sink was removed, or its job was dropped. */
+    /** The former sink belonged to another job. */
+    OTHER_JOB,
+    /** The former sink was removed from the job of the present one. */
     REMOVED,
     /** The present sink has replaced it, and starts after its last row. */
     REPLACED,

@@ -1,6 +1,7 @@
 package io.epochlog.client.connector;
 
 import io.epochlog.core.id.SinkId;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -59,6 +60,17 @@ public interface Sink {
    */
   default Set<SinkId> fetchCommittedSinkIds() {
     return Set.of();
+  }
+
+  /**
+   * Reads the store for the replay guard, within a few seconds. A store that does not exist has no
+   * history.
+   *
+   * @param otherSinks the options of sinks of this type whose table this one's may be a copy of
+   * @throws SinkException if the store cannot be read, so that it may be such a copy
+   */
+  default TargetHistory inspectTarget(List<ConnectorOptions> otherSinks) throws SinkException {
+    return new TargetHistory(fetchCommittedSinkIds(), false);
   }
 
   /**

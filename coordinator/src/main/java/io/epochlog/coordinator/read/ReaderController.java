@@ -477,7 +477,7 @@ public final class ReaderController {
                   tracker));
     }
     lanes = List.copyOf(lanesByFirstVnode.values());
-    formerSinks = term.getState().listFormerSinks(sink);
+    formerSinks = term.getState().listFormerSinks(log, sink);
     lanesByWorker = Multimaps.index(lanes, lane -> lane.getLane().worker());
     if (isMove && commits != null) {
       commits.adoptPlan(phase.build(), ended.values());

@@ -95,12 +95,12 @@ public final class ClusterState {
   }
 
   /** Returns the sinks that {@code sink} has replaced, newest first, and then removed ones. */
-  public List<FormerSinkMessage> listFormerSinks(SinkState sink) {
+  public List<FormerSinkMessage> listFormerSinks(LogState log, SinkState sink) {
     List<FormerSinkMessage> replaced = sink.getReplacedSinks();
     List<String> replacedIds = replaced.stream().map(FormerSinkMessage::getSinkId).toList();
     return Stream.concat(
             replaced.stream(),
-            catalog.listRemovedSinks(getLogs(), sink.getSpec()).stream()
+            catalog.listRemovedSinks(getLogs(), log, sink.getSpec()).stream()
                 .filter(removed -> !replacedIds.contains(removed.getSinkId())))
         .toList();
   }

@@ -143,7 +143,10 @@ final class JobCatalog {
    * Returns the latest removed sinks whose readers may still write a table with the name of that of
    * {@code sink}. The connector decides whether it is the same table.
    */
-  List<FormerSinkMessage> listRemovedSinks(Collection<LogState> logs, SinkSpec sink) {
+  List<FormerSinkMessage> listRemovedSinks(
+      Collection<LogState> logs, LogState ownLog, SinkSpec sink) {
+    List<TargetRecord> ownTargets =
+        formerTargetsByLogId.getOrDefault(ownLog.getId().toString(), List.of());
     Stream<TargetRecord> removed =
         logs.stream()
             .flatMap(
@@ -168,6 +171,7 @@ final class JobCatalog {
                 FormerSinkMessage.newBuilder()
                     .setSinkId(target.getSinkId())
                     .setConnector(target.getSpec().getConnector())
+                    .setOtherJob(!ownTargets.contains(target))
                     .build())
         .toList();
   }

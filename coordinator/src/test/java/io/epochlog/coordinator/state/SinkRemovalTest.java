@@ -125,7 +125,7 @@ class SinkRemovalTest extends StateMachineFixture {
     assertThat(claimVnodes(SECOND_SINK_ID, standby, 10).getAccepted().getNextSequencesList())
         .containsExactly(10L);
     assertThat(getLog().getBacklogRows()).isEqualTo(30);
-    assertThat(machine.getState().listFormerSinks(getLog().findSink(SECOND_SINK_ID)))
+    assertThat(machine.getState().listFormerSinks(getLog(), getLog().findSink(SECOND_SINK_ID)))
         .singleElement()
         .matches(FormerSinkMessage::getProgressInherited);
   }
@@ -147,7 +147,7 @@ class SinkRemovalTest extends StateMachineFixture {
     removal.getRemoveSinkBuilder().setDiscardUndelivered(true);
     applyCommand(removal);
 
-    assertThat(machine.getState().listFormerSinks(getLog().findSink(SECOND_SINK_ID)))
+    assertThat(machine.getState().listFormerSinks(getLog(), getLog().findSink(SECOND_SINK_ID)))
         .extracting(FormerSinkMessage::getSinkId)
         .containsExactly(SINK_ID);
   }

@@ -141,6 +141,51 @@ class ReplayGuardIT extends WarehouseFixture {
   }
 
   @Test
+  void refusesAMovedTableInEveryCommand() throws Exception {
+    String local = "{name: local, type: sqlite, path: %s.db, table: %s}";
+    submitJob(formatJob(SOURCE, local.formatted("first", "events")));
+    waitForCompletion("events");
+    cluster.dropDeliveredJob("events");
+    executeSql(
+        "jdbc:sqlite:" + directory.resolve("first.db"),
+        "VACUUM INTO '%s'".formatted(directory.resolve("moved.db")));
+    String moved = local.formatted("moved", "events");
+    String movedFile = writeFile("sink.yaml", moved);
+
+    submitJob(formatJob(SOURCE, local.formatted("moved", "trial")));
+    waitForCompletion("events");
+    assertThat(runRefusedCommand("sink", "update", "events", movedFile))
+        .contains("a.csv", "the dropped job events");
+    assertThat(runRefusedCommand("sink", "add", "events", movedFile, "--replace", "local"))
+        .contains("a.csv", "the dropped job events");
+    cluster.dropDeliveredJob("events");
+
+    writeInput("b.csv", createRows(ROW_COUNT, ROW_COUNT + 10));
+    submitJob(formatJob("path: input/b.csv", moved));
+    String widened = writeFile("job.yaml", formatJob("path: input/*.csv", moved));
+    assertThat(runRefusedCommand("job", "update", widened)).contains("a.csv", "--allow-replay");
+  }
+
+  @Test
+  void refusesATableWhoseHistoryCannotBeEstablished() throws Exception {
+    submitJob(formatJob(SOURCE, formatWarehouse()));
+    waitForCompletion("events");
+    cluster.dropDeliveredJob("events");
+    executeSql(url, "ALTER TABLE events RENAME TO renamed");
+    String unreadable =
+        formatSink("warehouse", createDatabase(database + "_copy"), "table: events")
+            .replace("user: postgres", "user: unknown");
+
+    assertThat(
+            runRefusedCommand(
+                "job", "submit", writeFile("job.yaml", formatJob(SOURCE, unreadable))))
+        .contains("must be able to read the target", "--allow-replay");
+    String renamed = formatJob(SOURCE, formatSink("warehouse", url, "table: renamed"));
+    assertThat(runRefusedCommand("job", "submit", writeFile("job.yaml", renamed)))
+        .contains("does not know their input", "--allow-replay");
+  }
+
+  @Test
   void refusesAnExternalJobOnTheTableOfADroppedOne() throws Exception {
     String job = formatJob("", formatWarehouse()).replace("type: file, ", "type: external");
     submitJob(job);

@@ -1,10 +1,17 @@
 package io.epochlog.system.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.PostgresServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A sink that is replaced, updated or dropped loses no row that its target could still lack. */
@@ -59,5 +66,39 @@ class SinkSuccessionIT extends WarehouseFixture {
             runRefusedCommand(
                 "sink", "add", "events", writeFile("sink.yaml", sharded), "--replace", "warehouse"))
         .contains("sends some keys to another shard", "--rows-moved");
+  }
+
+  /** The triggers make the server hold a commit that it has received. */
+  @Test
+  void commitsNothingAfterItsJobIsDropped() throws Exception {
+    executeSql(
+        url,
+        """
+        CREATE TABLE events (id bigint, day date);
+        CREATE FUNCTION delay_commit() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN PERFORM pg_advisory_xact_lock(7); RETURN NEW; END';
+        CREATE TABLE pending (id integer);
+        CREATE CONSTRAINT TRIGGER delay AFTER INSERT ON pending INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION delay_commit();
+        CREATE FUNCTION defer_delay() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN SET CONSTRAINTS ALL DEFERRED; INSERT INTO pending VALUES (1); RETURN NULL; END';
+        CREATE TRIGGER defer AFTER INSERT ON events FOR EACH STATEMENT EXECUTE FUNCTION defer_delay()
+        """);
+    String waitersSql =
+        "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND objid = 7 AND classid = 0 AND pid <> pg_backend_pid() AND NOT granted";
+    try (Connection holder = DriverManager.getConnection(url, PostgresServer.USER, "");
+        Statement statement = holder.createStatement()) {
+      statement.execute("SELECT pg_advisory_lock(7)");
+      submitJob(
+          formatJob(SOURCE, formatSink("warehouse", url, "table: events, lock_timeout: 10m")));
+      await().atMost(Duration.ofMinutes(1)).until(() -> !executeSql(url, waitersSql).isEmpty());
+      cluster.runCommand("job", "drop", "events", "--discard-undelivered");
+    }
+    executeSql(url, "BEGIN; LOCK TABLE events; COMMIT");
+
+    List<String> rows = readRows(url, "events");
+    ExpectedFailure.assertFailsWith(
+        "rows committed after the drop",
+        () -> assertThat(rows).as("rows committed after the drop").isEmpty());
   }
 }

@@ -19,6 +19,7 @@ import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.proto.ClaimVerdict;
+import io.epochlog.rpc.proto.FormerSinkMessage;
 import io.epochlog.rpc.proto.StoreIdentityMessage;
 import io.epochlog.worker.reader.stream.LaneFailure;
 import java.util.BitSet;
@@ -137,6 +138,13 @@ final class LaneSink {
     }
   }
 
+  private static Succession findSuccession(FormerSinkMessage former) {
+    if (former.getReplaced()) {
+      return former.getProgressInherited() ? Succession.INHERITED : Succession.REPLACED;
+    }
+    return former.getOtherJob() ? Succession.OTHER_JOB : Succession.REMOVED;
+  }
+
   private List<FormerSink> listFormerSinks() {
     String type = lane.assignment().getSink().getConnector().getType();
     return lane.assignment().getFormerSinksList().stream()
@@ -146,9 +154,7 @@ final class LaneSink {
                 new FormerSink(
                     SinkId.parse(former.getSinkId()),
                     new ConnectorOptions(former.getConnector()),
-                    former.getProgressInherited()
-                        ? Succession.INHERITED
-                        : former.getReplaced() ? Succession.REPLACED : Succession.REMOVED))
+                    findSuccession(former)))
         .toList();
   }
 

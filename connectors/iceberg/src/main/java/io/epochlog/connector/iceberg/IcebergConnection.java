@@ -61,7 +61,7 @@ final class IcebergConnection implements CoordinatedConnection {
     this.options = options;
     this.schema = schema;
     this.claim = claim;
-    keys = new PropertyKeys(claim.sinkId());
+    keys = PropertyKeys.createKeys(claim);
     int columnCount = schema.getColumnCount();
     memory = new WriterMemory(WriterMemory.computeDemand(columnCount).maxBytes(), columnCount);
   }

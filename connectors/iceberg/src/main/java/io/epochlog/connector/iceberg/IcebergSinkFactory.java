@@ -8,8 +8,9 @@ import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.SinkFactory;
-import io.epochlog.core.id.SinkId;
+import io.epochlog.client.connector.TargetHistory;
 import io.epochlog.core.schema.Schema;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -45,8 +46,13 @@ public final class IcebergSinkFactory implements SinkFactory {
     }
 
     @Override
-    public Set<SinkId> fetchCommittedSinkIds() {
-      return new TableInspector(options).fetchCommittedSinkIds();
+    public TargetHistory inspectTarget(List<ConnectorOptions> otherSinks) throws SinkException {
+      return new TableInspector(options).fetchHistory();
+    }
+
+    @Override
+    public boolean canInheritProgress() {
+      return true;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.epochlog.connector.iceberg;
 
+import io.epochlog.client.connector.FormerSink;
+import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.core.id.SinkId;
 import org.apache.iceberg.TableMetadata;
 
@@ -13,13 +15,32 @@ import org.apache.iceberg.TableMetadata;
  */
 record PropertyKeys(String progress, String confirmedProgress, String tableUuid, String fieldIds) {
   static final String PROGRESS_PREFIX = "epochlog.progress.";
+  static final String FIELD_IDS_PREFIX = "epochlog.field-ids.";
 
   PropertyKeys(SinkId sinkId) {
+    this(sinkId, sinkId);
+  }
+
+  private PropertyKeys(SinkId sinkId, SinkId progressId) {
     this(
-        PROGRESS_PREFIX + sinkId,
-        "epochlog.confirmed-progress." + sinkId,
-        "epochlog.table-uuid." + sinkId,
-        "epochlog.field-ids." + sinkId);
+        PROGRESS_PREFIX + progressId,
+        "epochlog.confirmed-progress." + progressId,
+        "epochlog.table-uuid." + progressId,
+        FIELD_IDS_PREFIX + sinkId);
+  }
+
+  /**
+   * A replacement continues the progress of the table's first sink under that sink's id, so that a
+   * rollback to before the replacement takes it back too.
+   */
+  static PropertyKeys createKeys(SinkClaim claim) {
+    SinkId progressId =
+        claim.formerSinks().reversed().stream()
+            .filter(former -> former.succession() == FormerSink.Succession.INHERITED)
+            .map(FormerSink::sinkId)
+            .findFirst()
+            .orElse(claim.sinkId());
+    return new PropertyKeys(claim.sinkId(), progressId);
   }
 
   /** Returns whether the properties in {@code metadata} were copied from another table. */

@@ -2,6 +2,7 @@ package io.epochlog.connector.iceberg;
 
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.TargetHistory;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.schema.Column;
 import java.io.Closeable;
@@ -21,7 +22,7 @@ import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.Catalog;
 
-/** Reads a sink's table for the command line's checks. An unreachable table passes them. */
+/** Reads a sink's table for the command line's checks. */
 record TableInspector(IcebergOptions options) {
   private static final long TIMEOUT_SECONDS = 10;
 
@@ -40,19 +41,46 @@ record TableInspector(IcebergOptions options) {
 
   void checkCatalogAccess() throws SinkException {
     if (runQuery(catalog -> catalog.tableExists(options.table())).isEmpty()) {
-      throw new SinkException(
-          SinkException.Kind.RETRYABLE,
-          "the catalog of table " + options.table() + " cannot be read",
-          null);
+      throw createUnreadableError();
     }
   }
 
-  Set<SinkId> fetchCommittedSinkIds() {
-    return fetchMetadata().stream()
-        .flatMap(metadata -> metadata.properties().keySet().stream())
-        .filter(key -> key.startsWith(PropertyKeys.PROGRESS_PREFIX))
-        .map(key -> SinkId.parse(key.substring(PropertyKeys.PROGRESS_PREFIX.length())))
-        .collect(Collectors.toUnmodifiableSet());
+  /** A sink that has inherited its progress has only its field ids under its own id. */
+  TargetHistory fetchHistory() throws SinkException {
+    if (isCatalogFileMissing(options.resolveProperties())) {
+      return new TargetHistory(Set.of(), false);
+    }
+    Set<String> keys =
+        runQuery(
+                catalog ->
+                    catalog.tableExists(options.table())
+                        ? catalog.loadTable(options.table()).properties().keySet()
+                        : Set.<String>of())
+            .orElseThrow(this::createUnreadableError);
+    boolean hasCommits =
+        keys.stream().anyMatch(key -> key.startsWith(PropertyKeys.PROGRESS_PREFIX));
+    return new TargetHistory(
+        keys.stream()
+            .filter(
+                key ->
+                    key.startsWith(PropertyKeys.PROGRESS_PREFIX)
+                        || (hasCommits && key.startsWith(PropertyKeys.FIELD_IDS_PREFIX)))
+            .map(key -> SinkId.parse(key.substring(key.lastIndexOf('.') + 1)))
+            .collect(Collectors.toUnmodifiableSet()),
+        hasCommits);
+  }
+
+  private SinkException createUnreadableError() {
+    return new SinkException(
+        SinkException.Kind.RETRYABLE,
+        "the catalog of table " + options.table() + " cannot be read",
+        null);
+  }
+
+  private static boolean isCatalogFileMissing(Map<String, String> properties) {
+    return Catalogs.findSqliteFile(properties.getOrDefault(CatalogProperties.URI, ""))
+        .filter(Files::notExists)
+        .isPresent();
   }
 
   /**
@@ -89,8 +117,7 @@ record TableInspector(IcebergOptions options) {
   private <T> Optional<T> queryCatalog(Function<Catalog, T> query)
       throws SinkException, IOException {
     Map<String, String> properties = options.resolveProperties();
-    String uri = properties.getOrDefault(CatalogProperties.URI, "");
-    if (Catalogs.findSqliteFile(uri).filter(Files::notExists).isPresent()) {
+    if (isCatalogFileMissing(properties)) {
       return Optional.empty();
     }
     Catalog catalog = Catalogs.openCatalog(options.catalogName(), properties);

@@ -6,10 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.CoordinatedConnection;
+import io.epochlog.client.connector.FormerSink;
+import io.epochlog.client.connector.FormerSink.Succession;
+import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TableProgress;
 import io.epochlog.core.id.Epoch;
+import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.SinkId;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.SinkDriver;
 import java.io.IOException;
@@ -176,8 +183,34 @@ class TableHistoryTest {
   @Test
   void listsSinkAsCommitterAfterItsSnapshotsExpire() throws Exception {
     runSteps("append expire");
-    assertThat(fixture.createSink(SCHEMA).fetchCommittedSinkIds())
+    assertThat(fixture.createSink(SCHEMA).inspectTarget(List.of()).committedSinkIds())
         .containsExactly(fixture.getSinkId());
+  }
+
+  @Test
+  void showsAReplacementARollbackIntoTheRowsOfItsPredecessor() throws Exception {
+    FormerSink replaced =
+        new FormerSink(
+            fixture.getSinkId(),
+            ConnectorOptions.create("iceberg", directory),
+            Succession.INHERITED);
+    SinkClaim claim =
+        new SinkClaim(
+            new SinkId(new UUID(1, 1)),
+            new Generation(1),
+            0,
+            new VnodeRange(0, 4),
+            List.of(replaced));
+    try (SinkDriver successor = new SinkDriver(fixture.createSink(SCHEMA), SCHEMA, claim)) {
+      successor.claimVnodes();
+      successor.addRow(0, 4, "d").commitRows();
+
+      runSteps("rollBack");
+
+      assertThat(getTableConnection(successor).readProgress().rowCount()).isEqualTo(2);
+    }
+    assertThat(fixture.createSink(SCHEMA).inspectTarget(List.of()).committedSinkIds())
+        .contains(claim.sinkId());
   }
 
   @Test

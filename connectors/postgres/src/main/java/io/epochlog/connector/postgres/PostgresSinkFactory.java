@@ -6,11 +6,11 @@ import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.SinkFactory;
+import io.epochlog.client.connector.TargetHistory;
 import io.epochlog.connector.sql.CommittedSinks;
 import io.epochlog.connector.sql.SqlSink;
 import io.epochlog.connector.sql.SqlSinkConnection;
 import io.epochlog.connector.sql.SqlSinkOptions;
-import io.epochlog.core.id.SinkId;
 import io.epochlog.core.schema.Schema;
 import java.sql.SQLException;
 import java.util.List;
@@ -67,10 +67,9 @@ public final class PostgresSinkFactory implements SinkFactory {
     }
 
     @Override
-    public Set<SinkId> fetchCommittedSinkIds() {
-      return CommittedSinks.fetchIds(
-          options.sql(),
-          shard -> PostgresConnections.openCheckConnection(options.urls().get(shard), options));
+    public TargetHistory inspectTarget(List<ConnectorOptions> otherSinks) throws SinkException {
+      return CommittedSinks.readHistory(
+          options.sql(), otherSinks, new PostgresShardReader(options));
     }
 
     @Override

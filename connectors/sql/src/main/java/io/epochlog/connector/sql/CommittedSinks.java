@@ -1,57 +1,102 @@
 package io.epochlog.connector.sql;
 
+import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.TargetHistory;
 import io.epochlog.core.id.SinkId;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
-/** Implements {@link Sink#fetchCommittedSinkIds}. */
+/** Implements {@link Sink#inspectTarget}. */
 public final class CommittedSinks {
-  private static final Logger LOG = LoggerFactory.getLogger(CommittedSinks.class);
+  /** Reads the shards of one sink, and creates nothing there. */
+  public interface ShardReader {
+    /** Opens a connection in auto-commit mode, unless the shard's database does not exist. */
+    Optional<Connection> openConnection(int shardIndex) throws SQLException, SinkException;
 
-  /** Connects to a shard in auto-commit mode, and creates nothing there. */
-  public interface ShardConnector {
-    /** Opens a connection, which the caller closes. */
-    Connection openConnection(int shardIndex) throws SQLException, SinkException;
+    /** Returns no column if {@code table} is missing. */
+    List<TableColumn> describeTable(Connection connection, TableName table) throws SQLException;
+
+    /** Returns whether {@code error} says that the user may not read a table. */
+    default boolean isPermissionError(SQLException error) {
+      return false;
+    }
   }
+
+  private static final String VNODE_COLUMN_NAME = "_vnode";
 
   private CommittedSinks() {}
 
-  /** Ends at the first shard that this process cannot reach, so that it waits only once. */
-  public static Set<SinkId> fetchIds(SqlSinkOptions options, ShardConnector connector) {
-    TableName defaultTable =
-        new TableName(options.table().schema(), ProgressStore.DEFAULT_TABLE_NAME);
-    List<TableName> tables =
-        Stream.concat(Stream.of(defaultTable), Stream.ofNullable(options.progressTable()))
-            .flatMap(table -> Stream.of(table, table.toLowerCase()))
-            .distinct()
-            .toList();
+  /** Fails at the first shard that this process cannot read, so that it waits only once. */
+  public static TargetHistory readHistory(
+      SqlSinkOptions options, List<ConnectorOptions> otherSinks, ShardReader reader)
+      throws SinkException {
     Set<SinkId> ids = new HashSet<>();
+    boolean hasLoggedRows = false;
     for (int shardIndex = 0; shardIndex < options.shardCount(); shardIndex++) {
-      try (Connection connection = connector.openConnection(shardIndex)) {
-        tables.forEach(table -> ids.addAll(readIds(connection, table)));
-      } catch (SQLException | SinkException e) {
-        LOG.debug("shard {} of table {} is not checked", shardIndex, options.table(), e);
-        break;
+      try (Connection connection = reader.openConnection(shardIndex).orElse(null)) {
+        if (connection == null) {
+          continue;
+        }
+        for (TableName table : listProgressTables(options, otherSinks)) {
+          if (!reader.describeTable(connection, table).isEmpty()) {
+            String sql = "SELECT DISTINCT sink_id FROM " + table + " WHERE sequence_sum > 0";
+            ids.addAll(
+                Statements.queryRows(connection, sql, row -> SinkId.parse(row.getString(1))));
+          }
+        }
+        hasLoggedRows = hasLoggedRows || hasLoggedRows(options.table(), connection, reader);
+      } catch (SQLException e) {
+        throw new SinkException(SinkException.Kind.RETRYABLE, String.valueOf(e.getMessage()), e);
       }
     }
-    return ids;
+    return new TargetHistory(ids, hasLoggedRows);
   }
 
-  private static List<SinkId> readIds(Connection connection, TableName table) {
-    String sql = "SELECT DISTINCT sink_id FROM " + table + " WHERE sequence_sum > 0";
+  /** The progress of a table in another schema says nothing about this one. */
+  private static List<TableName> listProgressTables(
+      SqlSinkOptions options, List<ConnectorOptions> otherSinks) {
+    Stream<@Nullable TableName> own =
+        Stream.of(
+            new TableName(options.table().schema(), ProgressStore.DEFAULT_TABLE_NAME),
+            options.progressTable());
+    Stream<@Nullable TableName> others =
+        otherSinks.stream()
+            .filter(other -> options.table().mayEqual(SqlSinkOptions.parseTable(other)))
+            .map(SqlSinkOptions::parseProgressTable);
+    return Stream.concat(own, others)
+        .flatMap(table -> table == null ? Stream.empty() : Stream.of(table, table.toLowerCase()))
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * A sink fills in the log position where the table has its columns. It needs no right to read.
+   */
+  private static boolean hasLoggedRows(TableName table, Connection connection, ShardReader reader)
+      throws SQLException {
+    TableName resolved =
+        reader.describeTable(connection, table).isEmpty() ? table.toLowerCase() : table;
+    if (reader.describeTable(connection, resolved).stream()
+        .noneMatch(column -> column.name().equals(VNODE_COLUMN_NAME))) {
+      return false;
+    }
+    String sql =
+        "SELECT 1 FROM %s WHERE %s IS NOT NULL LIMIT 1".formatted(resolved, VNODE_COLUMN_NAME);
     try {
-      return Statements.queryRows(connection, sql, row -> SinkId.parse(row.getString(1)));
+      return !Statements.queryRows(connection, sql, row -> row.getInt(1)).isEmpty();
     } catch (SQLException e) {
-      LOG.debug("progress table {} is missing or unreadable", table, e);
-      return List.of();
+      if (reader.isPermissionError(e)) {
+        return false;
+      }
+      throw e;
     }
   }
 }

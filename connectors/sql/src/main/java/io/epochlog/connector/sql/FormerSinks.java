@@ -79,15 +79,19 @@ final class FormerSinks {
   }
 
   /**
-   * Renames a replaced sink's key table to {@code keyTable}, because only that table has the
-   * versions of deleted keys.
+   * Renames the key table of the job's previous sink of this table to {@code keyTable}, because
+   * only that has the versions of deleted keys. A table that was emptied after a removal starts
+   * anew, and the positions in another job's key table are those of another log.
    */
   void adoptKeyTable(TableName keyTable) throws SQLException {
     for (FormerSink former : claim.formerSinks()) {
-      if (former.succession() == Succession.REMOVED
+      if (former.succession() == Succession.OTHER_JOB
           || !hasSameTable(former)
-          || catalog.hasTable(keyTable)) {
-        return;
+          || options.mode() != WriteMode.UPSERT
+          || catalog.hasTable(keyTable)
+          || (former.succession() == Succession.REMOVED
+              && !session.mayHaveRows(catalog.resolveName(options.table())))) {
+        continue;
       }
       TableName source = SinkTables.getKeyTable(former.sinkId(), resolveProgressTable(former));
       try {
@@ -121,12 +125,8 @@ final class FormerSinks {
     }
   }
 
-  /** A name without a schema may be in any. */
   private boolean hasSameTable(FormerSink former) {
-    TableName own = options.table().toLowerCase();
-    TableName other = SqlSinkOptions.parseTable(former.options()).toLowerCase();
-    return own.name().equals(other.name())
-        && (own.schema() == null || other.schema() == null || own.schema().equals(other.schema()));
+    return options.table().mayEqual(SqlSinkOptions.parseTable(former.options()));
   }
 
   private TableName resolveProgressTable(FormerSink former) throws SQLException {

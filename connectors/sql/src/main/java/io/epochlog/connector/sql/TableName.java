@@ -34,6 +34,12 @@ public record TableName(@Nullable String schema, String name) {
         schema == null ? null : schema.toLowerCase(Locale.ROOT), name.toLowerCase(Locale.ROOT));
   }
 
+  /** Returns whether both names can denote one table. A name without a schema may be in any. */
+  boolean mayEqual(TableName other) {
+    return name.equalsIgnoreCase(other.name)
+        && (schema == null || other.schema == null || schema.equalsIgnoreCase(other.schema));
+  }
+
   /** Returns the quoted form, for SQL text and messages. */
   @Override
   public String toString() {

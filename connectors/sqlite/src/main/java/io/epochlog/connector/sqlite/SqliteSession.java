@@ -216,6 +216,13 @@ final class SqliteSession implements SqlSession {
   }
 
   @Override
+  public boolean mayHaveRows(TableName table) throws SQLException {
+    String sql = "SELECT 1 FROM " + table + " LIMIT 1";
+    return !describeTable(table).isEmpty()
+        && !Statements.queryRows(requireNonNull(connection), sql, row -> row.getInt(1)).isEmpty();
+  }
+
+  @Override
   public boolean mergesKeys() {
     return mergesKeys;
   }

@@ -11,6 +11,7 @@ import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.SinkFactory;
+import io.epochlog.client.connector.TargetHistory;
 import io.epochlog.connector.sql.ColumnMatcher;
 import io.epochlog.connector.sql.CommittedSinks;
 import io.epochlog.connector.sql.RolledBackRows;
@@ -18,7 +19,8 @@ import io.epochlog.connector.sql.SqlSink;
 import io.epochlog.connector.sql.SqlSinkConnection;
 import io.epochlog.connector.sql.SqlSinkOptions;
 import io.epochlog.connector.sql.Statements;
-import io.epochlog.core.id.SinkId;
+import io.epochlog.connector.sql.TableColumn;
+import io.epochlog.connector.sql.TableName;
 import io.epochlog.core.schema.Schema;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +28,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -120,7 +123,7 @@ public final class SqliteSinkFactory implements SinkFactory {
       Duration lockTimeout,
       boolean marksTables,
       RolledBackRows rolledBackRows)
-      implements SqlSink {
+      implements SqlSink, CommittedSinks.ShardReader {
     @Override
     public SqlSinkOptions getSqlOptions() {
       return options;
@@ -147,8 +150,20 @@ public final class SqliteSinkFactory implements SinkFactory {
     }
 
     @Override
-    public Set<SinkId> fetchCommittedSinkIds() {
-      return CommittedSinks.fetchIds(options, shard -> openExistingFile(files.get(shard)));
+    public TargetHistory inspectTarget(List<ConnectorOptions> otherSinks) throws SinkException {
+      return CommittedSinks.readHistory(options, otherSinks, this);
+    }
+
+    @Override
+    public Optional<Connection> openConnection(int shardIndex) throws SQLException {
+      Path file = files.get(shardIndex);
+      return Files.notExists(file) ? Optional.empty() : Optional.of(openExistingFile(file));
+    }
+
+    @Override
+    public List<TableColumn> describeTable(Connection connection, TableName table)
+        throws SQLException {
+      return SqliteTable.readColumns(connection, table);
     }
 
     @Override
