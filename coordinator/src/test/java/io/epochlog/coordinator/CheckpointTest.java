@@ -192,4 +192,21 @@ class CheckpointTest {
     assertThat(coordinator.getAssignments("worker-1").getWritersList()).isEmpty();
     assertThat(coordinator.getAssignments("worker-0").getWriters(0).getActorsCount()).isEqualTo(4);
   }
+
+  @Test
+  void bringsTheNextBarrierForwardWhenTheIntervalIsLowered() {
+    ScriptedCoordinator hourly =
+        new ScriptedCoordinator(job -> job.setCheckpointIntervalMs(3_600_000));
+    hourly.call(
+        Request.newBuilder()
+            .setUpdateJob(
+                UpdateJobRequest.newBuilder().setJobName("job").setCheckpointIntervalMs(1000)));
+
+    hourly.sendReport(hourly.awaitBarrier("worker-0"));
+    hourly.sendReport(hourly.awaitBarrier("worker-1"));
+
+    assertThat(hourly.getJob().getCommittedEpoch()).isOne();
+    assertThat(hourly.getJob().getLastCheckpoint().getDueAtMs())
+        .isLessThanOrEqualTo(hourly.getLoop().getWallTimeMillis());
+  }
 }

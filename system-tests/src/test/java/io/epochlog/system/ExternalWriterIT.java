@@ -59,6 +59,9 @@ class ExternalWriterIT {
       Checkpoint pending = stageThroughFailures(log);
       cluster.waitForJob("the staged rows", job -> job.getStagedRows() == 2000);
       assertThat(cluster.tryCommand("status").output()).containsPattern("staged +2,000 rows");
+      assertThat(cluster.getAdmin().listBlobs(cluster.getJob()))
+          .as("what log verify checks")
+          .isNotEmpty();
       log.restoreCheckpoint(Checkpoint.fromBytes(pending.toBytes()));
 
       long rowCount = 2000 + writeUpToTheCap(log, pending);

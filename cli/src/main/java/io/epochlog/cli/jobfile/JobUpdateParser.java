@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
@@ -243,17 +244,17 @@ public final class JobUpdateParser {
                             "the job has no sink %s; add it first with sink add"
                                 .formatted(next.getName())));
     // An outdated job file must not send the next rows back to a table that the sink has left.
-    Set<String> currentTargets = SinkTargets.identifyTargets(connectors, stored.getSpec(), current);
-    if (!SinkTargets.areEquivalent(
-        currentTargets, SinkTargets.identifyTargets(connectors, job.build(), next))) {
+    Optional<String> leftTarget =
+        SinkTargets.findLeftTarget(
+            SinkTargets.identifyShardTargets(connectors, stored.getSpec(), current),
+            SinkTargets.identifyShardTargets(connectors, job.build(), next));
+    if (leftTarget.isPresent()) {
       throw sink.entry()
           .createError(
               "sink %s writes %s; to change its target, use sink update"
-                  .formatted(next.getName(), currentTargets.iterator().next()));
+                  .formatted(next.getName(), leftTarget.get()));
     }
-    if (update.getAddedColumnsCount() > 0) {
-      sink.section().runConnector(sink.sink()::checkAddedColumn);
-    }
+    update.getAddedColumnsList().forEach(column -> checkAddedColumn(sink, column));
     String prefix = "sinks." + next.getName() + ".";
     int previousChangeCount = changes.size();
     compareOptions(prefix, current.getConnector(), new ConnectorOptions(next.getConnector()));
@@ -273,6 +274,19 @@ public final class JobUpdateParser {
     if (changes.size() > previousChangeCount || lacksRequirements) {
       update.addSinks(next);
     }
+  }
+
+  /** A connector takes the last column of the schema for the added one. */
+  private void checkAddedColumn(SinkEntry sink, ColumnMessage column) {
+    JobSpec.Builder reordered = job.clone();
+    reordered
+        .getSchemaBuilder()
+        .removeColumns(job.getSchema().getColumnsList().indexOf(column))
+        .addColumns(column);
+    sink.section()
+        .runConnector(
+            SinkTargets.createSink(connectors, reordered.build(), sink.spec()).orElseThrow()
+                ::checkAddedColumn);
   }
 
   private void checkInput(SourceEntry entry, List<SinkEntry> sinks) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** Asks a sink's connector which tables it writes. */
 public final class SinkTargets {
@@ -60,8 +61,17 @@ public final class SinkTargets {
     }
   }
 
-  /** Returns false if both sets identify tables, and none of them is in both. */
-  static boolean areEquivalent(Set<String> current, Set<String> next) {
-    return current.isEmpty() || next.isEmpty() || !Collections.disjoint(current, next);
+  /**
+   * Returns the table of the first shard that has another one in {@code next}, as far as is known.
+   */
+  static Optional<String> findLeftTarget(List<Set<String>> current, List<Set<String>> next) {
+    return IntStream.range(0, Math.min(current.size(), next.size()))
+        .filter(
+            index ->
+                !next.get(index).isEmpty()
+                    && Collections.disjoint(current.get(index), next.get(index)))
+        .boxed()
+        .flatMap(index -> current.get(index).stream().sorted())
+        .findFirst();
   }
 }

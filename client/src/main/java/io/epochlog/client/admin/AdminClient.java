@@ -267,19 +267,20 @@ public final class AdminClient implements AutoCloseable {
     boolean visitPage(List<BlobLocation> blobs, long afterEpoch, long throughEpoch);
   }
 
-  /** Returns the blobs of the epochs that {@code job} shows as committed, by blob id. */
+  /** Returns the blobs with committed or staged rows of {@code job}, by blob id. */
   public Map<Long, BlobLocation> listBlobs(JobStatus job) {
-    Map<Long, BlobLocation> blobsById = new TreeMap<>();
-    visitBlobPages(
-        job.getName(),
-        new VnodeRange(0, job.getSpec().getVnodeCount()),
-        0,
-        job.getCommittedEpoch(),
-        (page, afterEpoch, throughEpoch) -> {
-          page.forEach(blob -> blobsById.put(blob.getBlobId(), blob));
-          return true;
-        });
-    return blobsById;
+    TreeMap<Long, BlobLocation> blobsById = new TreeMap<>();
+    LocateRowsRequest.Builder request =
+        LocateRowsRequest.newBuilder().setJobName(job.getName()).setAfterBlobId(0);
+    while (true) {
+      List<BlobLocation> page =
+          sendRequest(Request.newBuilder().setLocateRows(request)).getLocateRows().getBlobsList();
+      if (page.isEmpty()) {
+        return blobsById;
+      }
+      page.forEach(blob -> blobsById.put(blob.getBlobId(), blob));
+      request.setAfterBlobId(blobsById.lastKey());
+    }
   }
 
   /** Starts a call to a blob node on the loop. */

@@ -11,7 +11,6 @@ import io.epochlog.rpc.proto.Replica;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -44,9 +43,13 @@ public final class ReplicaChecker {
   private record Check(BlobLocation blob, Replica replica) {}
 
   /** {@code problem} is empty if all committed bytes are intact frames. */
-  private record Outcome(Check check, int checksum, String problem) {
+  private record Outcome(Check check, boolean wasRead, int checksum, String problem) {
+    String getNodeId() {
+      return check.replica().getNodeId();
+    }
+
     Problem createProblem(String description) {
-      return new Problem(check.blob().getBlobId(), check.replica().getNodeId(), description);
+      return new Problem(check.blob().getBlobId(), getNodeId(), description);
     }
   }
 
@@ -57,39 +60,78 @@ public final class ReplicaChecker {
     this.admin = admin;
   }
 
-  /** Checks the blobs of the epochs that {@code job} shows as committed. */
+  /**
+   * Checks the blobs with committed or staged rows. A replica that moves is checked where it is
+   * now.
+   */
   public Summary checkReplicas(JobStatus job, ProgressListener listener) {
-    Collection<BlobLocation> blobs = admin.listBlobs(job).values();
+    Map<Long, BlobLocation> blobs = admin.listBlobs(job);
+    List<Check> checks = new ArrayList<>();
+    blobs
+        .values()
+        .forEach(
+            blob ->
+                blob.getReplicasList().forEach(replica -> checks.add(new Check(blob, replica))));
+    long replicaCount = checks.size();
+    long checkedBytes = checks.stream().mapToLong(check -> check.blob().getCommittedLength()).sum();
+    Map<Long, List<Outcome>> outcomesByBlobId = new TreeMap<>();
+    while (!checks.isEmpty()) {
+      runChecks(checks, outcomesByBlobId, listener);
+      checks.clear();
+      Map<Long, BlobLocation> current = admin.listBlobs(job);
+      // A blob that was reclaimed meanwhile is missing for a good reason.
+      outcomesByBlobId.keySet().retainAll(current.keySet());
+      outcomesByBlobId.forEach(
+          (blobId, outcomes) ->
+              checks.addAll(
+                  followMoves(
+                      requireNonNull(blobs.get(blobId)),
+                      requireNonNull(current.get(blobId)),
+                      outcomes)));
+    }
+    List<Problem> problems =
+        outcomesByBlobId.values().stream().flatMap(ReplicaChecker::findProblems).toList();
+    return new Summary(blobs.size(), replicaCount, checkedBytes, problems);
+  }
+
+  /**
+   * Excuses the nodes that could not show a replica which they no longer hold, and returns the
+   * checks of the replicas that have taken their place. Those cover the same bytes as the first
+   * ones.
+   */
+  private static List<Check> followMoves(
+      BlobLocation checked, BlobLocation current, List<Outcome> outcomes) {
+    List<String> nodeIds = current.getReplicasList().stream().map(Replica::getNodeId).toList();
+    if (!outcomes.removeIf(
+        outcome -> !outcome.wasRead() && !nodeIds.contains(outcome.getNodeId()))) {
+      return List.of();
+    }
+    List<String> checkedIds = outcomes.stream().map(Outcome::getNodeId).toList();
+    return current.getReplicasList().stream()
+        .filter(replica -> !checkedIds.contains(replica.getNodeId()))
+        .map(replica -> new Check(checked, replica))
+        .toList();
+  }
+
+  private void runChecks(
+      List<Check> checks, Map<Long, List<Outcome>> outcomesByBlobId, ProgressListener listener) {
     Map<String, Queue<Check>> checksByNodeId = new TreeMap<>();
-    long replicaCount = 0;
-    long checkedBytes = 0;
-    for (BlobLocation blob : blobs) {
-      for (Replica replica : blob.getReplicasList()) {
-        checksByNodeId
-            .computeIfAbsent(replica.getNodeId(), nodeId -> new ArrayDeque<>())
-            .add(new Check(blob, replica));
-        replicaCount++;
-        checkedBytes += blob.getCommittedLength();
-      }
+    for (Check check : checks) {
+      checksByNodeId
+          .computeIfAbsent(check.replica().getNodeId(), nodeId -> new ArrayDeque<>())
+          .add(check);
     }
     // Holds at most one outcome for each node.
     BlockingQueue<Outcome> completed = new LinkedBlockingQueue<>();
-    checksByNodeId.values().forEach(checks -> startNextCheck(checks, completed));
-    Map<Long, List<Outcome>> outcomesByBlobId = new TreeMap<>();
-    for (long checkedCount = 1; checkedCount <= replicaCount; checkedCount++) {
+    checksByNodeId.values().forEach(nodeChecks -> startNextCheck(nodeChecks, completed));
+    for (long checkedCount = 1; checkedCount <= checks.size(); checkedCount++) {
       Outcome outcome = Uninterruptibles.takeUninterruptibly(completed);
       outcomesByBlobId
           .computeIfAbsent(outcome.check().blob().getBlobId(), blobId -> new ArrayList<>())
           .add(outcome);
-      startNextCheck(
-          requireNonNull(checksByNodeId.get(outcome.check().replica().getNodeId())), completed);
-      listener.reportProgress(checkedCount, replicaCount);
+      listener.reportProgress(checkedCount, checks.size());
+      startNextCheck(requireNonNull(checksByNodeId.get(outcome.getNodeId())), completed);
     }
-    // A blob that was reclaimed meanwhile is missing for a good reason.
-    outcomesByBlobId.keySet().retainAll(admin.listBlobs(job).keySet());
-    List<Problem> problems =
-        outcomesByBlobId.values().stream().flatMap(ReplicaChecker::findProblems).toList();
-    return new Summary(blobs.size(), replicaCount, checkedBytes, problems);
   }
 
   private void startNextCheck(Queue<Check> checks, BlockingQueue<Outcome> completed) {
@@ -107,6 +149,7 @@ public final class ReplicaChecker {
             result ->
                 new Outcome(
                     check,
+                    true,
                     result.getChecksum(),
                     result.getValidLength() >= length
                         ? ""
@@ -114,7 +157,8 @@ public final class ReplicaChecker {
                             .formatted(result.getValidLength(), length)))
         .exceptionally(
             failure ->
-                new Outcome(check, 0, RpcException.convertFailure(failure).getError().getMessage()))
+                new Outcome(
+                    check, false, 0, RpcException.convertFailure(failure).getError().getMessage()))
         .thenAccept(completed::add);
   }
 

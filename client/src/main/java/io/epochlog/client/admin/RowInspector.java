@@ -156,7 +156,7 @@ public final class RowInspector {
             });
   }
 
-  /** Returns nothing if the blob has been reclaimed since it was listed. */
+  /** Returns nothing if the blob has been reclaimed since it was listed, and follows a move. */
   private Optional<ByteBuffer> readFrame(BlobLocation blob, FrameRange range) {
     ByteBuf frame;
     try {
@@ -171,10 +171,11 @@ public final class RowInspector {
                           ReadPriority.HISTORICAL))
               .join();
     } catch (CompletionException e) {
-      if (admin.listBlobs(job).containsKey(blob.getBlobId())) {
+      BlobLocation current = admin.listBlobs(job).get(blob.getBlobId());
+      if (current != null && blob.getReplicasList().containsAll(current.getReplicasList())) {
         throw RpcException.convertFailure(e);
       }
-      return Optional.empty();
+      return current == null ? Optional.empty() : readFrame(current, range);
     }
     try {
       return Optional.of(ByteBuffer.wrap(ByteBufUtil.getBytes(frame)));

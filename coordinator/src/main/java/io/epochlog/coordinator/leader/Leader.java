@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.math.LongMath;
 import io.epochlog.coordinator.phase.RejectionReason;
 import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.read.LogLocator;
 import io.epochlog.coordinator.read.ReaderController;
 import io.epochlog.coordinator.state.ExternalLog;
 import io.epochlog.coordinator.state.LogState;
@@ -426,10 +427,10 @@ public final class Leader {
   }
 
   private PollLogResponse locateRows(LocateRowsRequest request) {
-    return cluster
-        .getJob(term.getState().getJob(request.getJobName()))
-        .getLocator()
-        .locateBlobs(
+    LogLocator locator = cluster.getJob(term.getState().getJob(request.getJobName())).getLocator();
+    return request.hasAfterBlobId()
+        ? locator.listBlobs(request.getAfterBlobId())
+        : locator.locateBlobs(
             VnodeRanges.fromMessage(request.getVnodes()), new Epoch(request.getAfterEpoch()));
   }
 }

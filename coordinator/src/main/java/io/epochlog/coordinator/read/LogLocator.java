@@ -27,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Tells lanes where the committed rows of one log are. It never mentions an open epoch. */
 public final class LogLocator {
+  private static final int BLOBS_PER_LISTING = 1000;
+
   /** A reply covers at most this many epochs past the end of its first blob. */
   private static final int EPOCHS_PER_REPLY = 64;
 
@@ -150,19 +152,33 @@ public final class LogLocator {
       if (!Iterables.any(ranges, VnodeRanges.fromMessage(blob.getVnodes())::overlaps)) {
         continue;
       }
-      BlobLocation.Builder location =
-          response
-              .addBlobsBuilder()
-              .setBlobId(blob.getBlobId())
-              .addAllReplicas(blobNodes.getReplicas(blob))
-              .setGeneration(blob.getGeneration())
-              .setVnodes(blob.getVnodes())
-              .setCommittedLength(blob.getCommittedLength())
-              .addAllCutRuns(blob.getCutRunsList());
-      if (blob.hasLastIndex()) {
-        location.setLastIndex(blob.getLastIndex());
-      }
+      response.addBlobs(createLocation(blob));
     }
     return response;
+  }
+
+  /**
+   * Returns the first blobs with committed or staged rows whose id is above {@code afterBlobId}.
+   */
+  public PollLogResponse listBlobs(long afterBlobId) {
+    String logId = log.getId().toString();
+    PollLogResponse.Builder response = PollLogResponse.newBuilder();
+    term.getState().getBlobs().getBlobsAfter(afterBlobId).stream()
+        .filter(blob -> blob.getLogId().equals(logId) && blob.getCommittedLength() > 0)
+        .limit(BLOBS_PER_LISTING)
+        .forEach(blob -> response.addBlobs(createLocation(blob)));
+    return response.build();
+  }
+
+  private BlobLocation.Builder createLocation(BlobRecord blob) {
+    BlobLocation.Builder location =
+        BlobLocation.newBuilder()
+            .setBlobId(blob.getBlobId())
+            .addAllReplicas(blobNodes.getReplicas(blob))
+            .setGeneration(blob.getGeneration())
+            .setVnodes(blob.getVnodes())
+            .setCommittedLength(blob.getCommittedLength())
+            .addAllCutRuns(blob.getCutRunsList());
+    return blob.hasLastIndex() ? location.setLastIndex(blob.getLastIndex()) : location;
   }
 }

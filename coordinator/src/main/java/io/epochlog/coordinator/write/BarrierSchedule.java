@@ -15,6 +15,7 @@ final class BarrierSchedule {
   private final EventLoop loop;
   private final LogState log;
   private boolean started;
+  private long followedIntervalNanos;
 
   /** When the oldest barrier that no checkpoint covers was or will be due. */
   private long oldestDueNanos;
@@ -26,6 +27,7 @@ final class BarrierSchedule {
   BarrierSchedule(EventLoop loop, LogState log) {
     this.loop = loop;
     this.log = log;
+    followedIntervalNanos = getIntervalNanos();
     long intervalMillis = log.getSpec().getCheckpointIntervalMs();
     if (log.getNextDueAtMillis() != 0 && !log.hasInputEnded()) {
       startAfter(
@@ -39,6 +41,21 @@ final class BarrierSchedule {
     if (!started) {
       startAfter(getIntervalNanos());
     }
+  }
+
+  /** Brings the next barrier forward if the interval was lowered, and returns whether it did. */
+  boolean followInterval() {
+    boolean isLowered = getIntervalNanos() < followedIntervalNanos;
+    followedIntervalNanos = getIntervalNanos();
+    long latestNanos = loop.getNanoTime() + followedIntervalNanos;
+    if (!isLowered || nextDueNanos - latestNanos <= 0) {
+      return false;
+    }
+    nextDueNanos = latestNanos;
+    if (oldestDueNanos - latestNanos > 0) {
+      oldestDueNanos = latestNanos;
+    }
+    return true;
   }
 
   /** Returns the time until a barrier should be issued, which is not positive if one is due. */

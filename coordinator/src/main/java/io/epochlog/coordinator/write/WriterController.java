@@ -263,6 +263,10 @@ public final class WriterController {
         state,
         next);
     state = next;
+    cancelBarrierTimer();
+  }
+
+  private void cancelBarrierTimer() {
     if (barrierTimer != null) {
       barrierTimer.cancel();
       barrierTimer = null;
@@ -385,7 +389,9 @@ public final class WriterController {
   /** A rescale and the end of the input do not wait for the rest of the interval. */
   private void issueBarrierWhenDue(WriterGeneration current) {
     schedule.startIfNew();
-
+    if (schedule.followInterval()) {
+      cancelBarrierTimer();
+    }
     int writerCount = current.getSessions().getWriterCount();
     long waitNanos = schedule.getNanosUntilAnnouncement(writerCount);
     if (current.needsFinalBarrier()

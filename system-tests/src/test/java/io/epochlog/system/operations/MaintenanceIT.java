@@ -2,6 +2,7 @@ package io.epochlog.system.operations;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
@@ -9,6 +10,7 @@ import io.epochlog.cli.cluster.LocalClusterOptions;
 import io.epochlog.cli.cluster.LocalNode;
 import io.epochlog.cli.common.Plugins;
 import io.epochlog.cli.verify.SinkDatabase;
+import io.epochlog.client.admin.ReplicaChecker;
 import io.epochlog.client.connector.SinkFactory;
 import io.epochlog.core.frame.Frames;
 import io.epochlog.rpc.proto.BlobLocation;
@@ -29,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.stream.IntStream;
@@ -135,8 +138,18 @@ class MaintenanceIT {
   private void replaceBlobNode(LocalNode node) throws IOException {
     String nodeId = node.getId().value();
     assertThat(cluster.tryCommand("node", "remove", nodeId).errors()).contains("is up");
-    cluster.runCommand("node", "drain", nodeId, "--timeout", "2m");
-    removeNode(node);
+    AtomicBoolean isRemoved = new AtomicBoolean();
+    ReplicaChecker.Summary summary =
+        new ReplicaChecker(cluster.getAdmin())
+            .checkReplicas(
+                cluster.getJob(),
+                (_, _) -> {
+                  if (!isRemoved.getAndSet(true)) {
+                    cluster.runCommand("node", "drain", nodeId, "--timeout", "2m");
+                    assertThatNoException().isThrownBy(() -> removeNode(node));
+                  }
+                });
+    assertThat(summary.problems()).as("a verification during the drain").isEmpty();
     cluster.runCommand("log", "verify");
 
     MoreFiles.deleteRecursively(node.getDataDirectory());

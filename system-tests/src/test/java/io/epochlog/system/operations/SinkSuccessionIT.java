@@ -101,4 +101,15 @@ class SinkSuccessionIT extends WarehouseFixture {
         "rows committed after the drop",
         () -> assertThat(rows).as("rows committed after the drop").isEmpty());
   }
+
+  @Test
+  void refusesAJobFileThatMovesOneOfTwoShards() throws Exception {
+    String sink = "{name: local, type: sqlite, path: [first.db, %s], table: events}";
+    submitJob(formatJob(SOURCE, sink.formatted("second.db")));
+
+    String outdated = writeFile("job.yaml", formatJob(SOURCE, sink.formatted("retired.db")));
+
+    assertThat(runRefusedCommand("job", "update", outdated))
+        .contains("second.db", "use sink update");
+  }
 }

@@ -166,6 +166,20 @@ class LogDeliveryTest extends LaneFixture {
     assertThat(sink.commitCount).isEqualTo(5);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void keepsToACommitIntervalThatExceedsTheTail(int laterRowCount) {
+    commitIntervalMs = 60_000;
+    startLane();
+    for (int epoch = 1; epoch <= 50; epoch++) {
+      log.commitEpochs(1, epoch <= 2 ? 1 : laterRowCount);
+      server.firstTailEpoch = epoch - 10L;
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(sink.commitCount).isOne();
+    assertDeliveredWithin(15);
+  }
+
   @Test
   void shrinksBacklogWhenRestartedMoreOftenThanDrainTakes() {
     sink.writeDuration = Duration.ofMillis(100);

@@ -87,7 +87,7 @@ final class FormerSinks {
     for (FormerSink former : claim.formerSinks()) {
       if (former.succession() == Succession.OTHER_JOB
           || !hasSameTable(former)
-          || options.mode() != WriteMode.UPSERT
+          || options.mode() == WriteMode.APPEND
           || catalog.hasTable(keyTable)
           || (former.succession() == Succession.REMOVED
               && !session.mayHaveRows(catalog.resolveName(options.table())))) {

@@ -194,14 +194,14 @@ public final class EpochStream {
   }
 
   /**
-   * Returns whether the planned epochs are recent and fit in memory, so that the consumer may let
-   * them wait.
+   * Returns whether the planned epochs reach the tail and fit in memory, so that the consumer may
+   * let them wait.
    */
   public boolean canBufferEpochs() {
     return needsEpochs()
         && !prefetcher.isFull()
         && !epochs.isEmpty()
-        && !log.isHistorical(epochs.element().epoch);
+        && !log.isHistorical(epochs.getLast().epoch);
   }
 
   /**
