@@ -136,7 +136,10 @@ public final class ClaimReview {
           .build();
     }
     Optional<String> contradiction =
-        findReplacement().or(this::findAmbiguousTimeline).or(this::findLostCommits);
+        findReplacement()
+            .or(this::findAmbiguousTimeline)
+            .or(this::findLostCommits)
+            .or(this::findUnorderedRewind);
     if (contradiction.isPresent()) {
       return result.setStopReason(contradiction.get()).build();
     }
@@ -220,6 +223,20 @@ public final class ClaimReview {
         ("the sink is behind the retained rows: %s were released; restore a later state, or to"
                 + " continue without the missing rows run: %s --accept-gap")
             .formatted(describeDistance(expired.getAsInt(), released), formatCommand()));
+  }
+
+  /** Nothing has kept the lanes without lost commits from writing a moved key's later rows. */
+  private Optional<String> findUnorderedRewind() {
+    if (!claim.getSequenceSumUnknown()
+        || rewind.getTrustTarget()
+        || streamVnodesBehind(sink.getCommitted()).allMatch(claims::hasFailedOver)
+        || OrderBarriers.computeMinSequenceSum(log, sink) == 0) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "keys have moved between splits, so a rewind could overwrite rows that were written since the restore; pause the sink, restore it while it is paused, and run: "
+            + formatCommand()
+            + " --trust-target");
   }
 
   private void acceptClaim() {

@@ -162,6 +162,25 @@ class ClaimReviewTest extends StateMachineFixture {
         .isTrue();
   }
 
+  @Test
+  void refusesARewindAcrossAnOrderBarrierWithoutASequenceSum() {
+    long barrierEpoch = getLog().getCommittedEpoch().value();
+    getLog().setSpec(getLog().getSpec().toBuilder().addOrderBarrierEpochs(barrierEpoch).build());
+    ClaimReport.Builder claim =
+        ClaimReport.newBuilder()
+            .setStore(PRIMARY)
+            .addNextSequences(400)
+            .setSequenceSumUnknown(true);
+    assertThat(recordClaim(claim.build()).hasAccepted()).isTrue();
+
+    requestRewind(RewindSinkRequest.newBuilder().setRewindNumber(1));
+    assertThat(recordClaim(claim.setNextSequences(0, 350).build()).getStopReason())
+        .contains("while it is paused", "--trust-target");
+
+    requestRewind(RewindSinkRequest.newBuilder().setRewindNumber(2).setTrustTarget(true));
+    assertThat(recordClaim(claim.build()).hasAccepted()).isTrue();
+  }
+
   private ClaimVerdict claimVnodes(StoreIdentityMessage store, long nextSequence) {
     return recordClaim(
         ClaimReport.newBuilder().setStore(store).addNextSequences(nextSequence).build());

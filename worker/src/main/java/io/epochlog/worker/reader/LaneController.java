@@ -357,7 +357,8 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
                 new AwaitingVerdict(
                     caller,
                     store,
-                    store.toReport(committer instanceof CoordinatedCommitter),
+                    store.toReport(
+                        committer instanceof CoordinatedCommitter, sink.requiresKeyOrder()),
                     startTimeMillis);
             reporter.reportNow(this);
           }

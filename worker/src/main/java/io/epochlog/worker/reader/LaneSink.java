@@ -5,6 +5,7 @@ import io.epochlog.client.connector.CombiningRule;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.FormerSink;
 import io.epochlog.client.connector.FormerSink.Succession;
+import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.MemoryDemand;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
@@ -42,6 +43,7 @@ final class LaneSink {
   private final SinkTimeouts timeouts;
   private volatile @Nullable Sink sink;
   private volatile Optional<CombiningRule> combiningRule = Optional.empty();
+  private volatile boolean requiresKeyOrder;
   private volatile boolean claimRecorded;
   private volatile StoreIdentityMessage recordedStore;
   private long minLeaseBytes;
@@ -87,6 +89,11 @@ final class LaneSink {
     return combiningRule;
   }
 
+  /** Is valid once the sink is created. */
+  boolean requiresKeyOrder() {
+    return requiresKeyOrder;
+  }
+
   void recordDemand(MemoryDemand demand) {
     minLeaseBytes = ConnectionMemory.computeMinLeaseBytes(demand);
   }
@@ -106,6 +113,7 @@ final class LaneSink {
     if (current == null) {
       current = sinkCreator.get();
       combiningRule = Objects.requireNonNull(current.getCombiningRule());
+      requiresKeyOrder = current.getInputRequirements().contains(InputRequirement.KEY_ORDER);
       sink = current;
     }
     return current;

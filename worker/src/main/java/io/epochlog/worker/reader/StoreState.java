@@ -42,7 +42,7 @@ record StoreState(
     return progress.stream().mapToLong(VnodeProgress::nextSequence).toArray();
   }
 
-  ClaimReport toReport(boolean coordinated) {
+  ClaimReport toReport(boolean coordinated, boolean requiresKeyOrder) {
     ClaimReport.Builder report =
         ClaimReport.newBuilder()
             .setRowsWithoutProgress(hasRowsWithoutProgress)
@@ -59,6 +59,7 @@ record StoreState(
       report.addAllNextSequences(Longs.asList(getNextSequences()));
     }
     sequenceSum.ifPresent(report::setSequenceSum);
+    report.setSequenceSumUnknown(requiresKeyOrder && sequenceSum.isEmpty());
     return report.build();
   }
 }
