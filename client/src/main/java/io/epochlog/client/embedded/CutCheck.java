@@ -2,13 +2,8 @@ package io.epochlog.client.embedded;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.primitives.Longs;
 import io.epochlog.core.id.VnodeRange;
-import io.epochlog.core.row.KeyHasher;
-import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
-import java.util.HashSet;
-import java.util.Set;
 
 /**
  * Checks that a writer's cut ends within no update and gives no key two vnodes. For one thread at a
@@ -26,16 +21,8 @@ final class CutCheck {
   /** Shared by the writers of a client, which synchronize on it. */
   private final KeyVnodeTable clientKeys;
 
-  private final Set<Long> openKeyHashes = new HashSet<>();
-  private volatile boolean hasCallerVnodes;
+  private final OpenUpdates openUpdates = new OpenUpdates();
   private final boolean refusesHashedVnodes;
-
-  /** How many of the open keys no later {@code UPDATE_AFTER} explains as a key change. */
-  private long unexplainedCount;
-
-  private long openCount;
-  private long replacedCount;
-  private long afterCount;
 
   /**
    * Creates the check of the writer of {@code vnodes}.
@@ -61,67 +48,44 @@ final class CutCheck {
   void checkHashedVnode() {
     checkState(
         !refusesHashedVnodes,
-        "the restored checkpoint has no writer of vnodes %s, so hashing keys into that range would give them several vnodes, and a sink would apply their rows out of order; keep the ranges, pass each key's vnode to writeRow, or, once the job has no backlog, connect again and continue from fetchLastCheckpoint()",
+        "the restored checkpoint has no writer of vnodes %s, so hashing keys into that range would give them several vnodes, and a sink would apply their rows out of order; keep the ranges, pass each key's vnode to writeRow, or, unless a sink with key order is sharded or coordinated, connect again and continue from fetchLastCheckpoint()",
         vnodes);
   }
 
-  /** Precedes a row whose vnode the application has chosen. */
-  void recordCallerVnode() {
-    if (!hasCallerVnodes) {
-      hasCallerVnodes = true;
-    }
-  }
-
   void addRows(RowBatch rows) {
-    if ((hasCallerVnodes || !isOnlyWriter) && requirements.requiresKeyOrder()) {
+    if (requirements.requiresKeyOrder()) {
       writerKeys.addRows(rows);
     }
-    if (requirements.requiresPairedUpdates()) {
-      KeyHasher hasher = new KeyHasher(rows.getSchema());
-      for (int row = 0; row < rows.getRowCount(); row++) {
-        Operation operation = rows.getOperation(row);
-        if (operation == Operation.UPDATE_BEFORE) {
-          unexplainedCount++;
-          countRow(operation, !openKeyHashes.add(hasher.computeHash(rows, row)));
-        } else {
-          countRow(
-              operation,
-              !openKeyHashes.isEmpty() && openKeyHashes.remove(hasher.computeHash(rows, row)));
-        }
-      }
+    // Also without an upsert sink, because one may have been added since the last refresh.
+    openUpdates.addRows(rows);
+    if (!requirements.requiresPairedUpdates()) {
+      openUpdates.trimKeys();
     }
   }
 
-  /**
-   * Throws if the rows so far must not end a cut. Returns what only all cuts together can decide.
-   */
-  UnpairedRowCounts endCut() {
+  /** Throws if the rows so far must not end a cut. */
+  void checkCut() {
     synchronized (clientKeys) {
       clientKeys.addSerialized(writerKeys.takeChanges());
       checkState(
           !clientKeys.hasConflict(),
           "the writers of this client have given one key several vnodes, so a sink would apply its rows out of order; write each key to one writer and one vnode, connect again and restore the last checkpoint");
     }
+    boolean requiresPairs =
+        openUpdates.hasOpenRow()
+            ? requirements.fetchRequiresPairedUpdates()
+            : requirements.requiresPairedUpdates();
     checkState(
-        !isOnlyWriter || unexplainedCount == 0 || !requirements.requiresPairedUpdates(),
+        !isOnlyWriter || !requiresPairs || !openUpdates.hasUnexplainedRow(),
         "the writer of vnodes %s has an UPDATE_BEFORE without an UPDATE_AFTER, so a cut here would make an upsert sink delete its key; write its UPDATE_AFTER before the cut, or use DELETE to remove a key",
         vnodes);
-    int lastCutOpenCount = openKeyHashes.size();
-    openCount += lastCutOpenCount;
-    openKeyHashes.clear();
-    unexplainedCount = 0;
-    return isOnlyWriter || !requirements.requiresPairedUpdates()
-        ? UnpairedRowCounts.ZERO
-        : new UnpairedRowCounts(openCount, lastCutOpenCount, replacedCount, afterCount);
+    if (isOnlyWriter || !requiresPairs) {
+      openUpdates.clear();
+    }
   }
 
-  private void countRow(Operation operation, boolean followsUpdateBefore) {
-    if (operation == Operation.UPDATE_AFTER) {
-      unexplainedCount--;
-      afterCount += followsUpdateBefore ? 0 : 1;
-    } else if (followsUpdateBefore) {
-      replacedCount++;
-    }
-    unexplainedCount = Longs.constrainToRange(unexplainedCount, 0, openKeyHashes.size());
+  /** Follows {@link #checkCut}, and returns what only all cuts together can decide. */
+  UnpairedRowCounts endCut(long cutNumber) {
+    return openUpdates.endCut(cutNumber);
   }
 }

@@ -70,9 +70,20 @@ public final class LogClient implements AutoCloseable {
     coordinator = new CoordinatorClient(endpoint, cluster, runtime.createRandom());
     // A redirect to the leader then waits for no second handshake.
     endpoint.getLoop().execute(coordinator::connectToMembers);
-    log = describeLog(jobName);
+    Request describeLog =
+        Request.newBuilder()
+            .setDescribeLog(DescribeLogRequest.newBuilder().setJobName(jobName))
+            .build();
+    log = sendRequest(describeLog.toBuilder()).getDescribeLog();
     schema = Schemas.fromMessage(log.getJob().getSchema());
-    sinkRequirements = new SinkRequirements(log, () -> startDescribeLog(jobName));
+    sinkRequirements =
+        new SinkRequirements(log, () -> sendRequest(describeLog.toBuilder()).getDescribeLog());
+    endpoint
+        .getLoop()
+        .execute(
+            () ->
+                sinkRequirements.scheduleRefresh(
+                    endpoint.getLoop(), () -> coordinator.call(describeLog, timeout)));
     checkpoints = createSession(WriterOptions.DEFAULT.owner(), 0);
     newChainId = runtime.createRandom().nextLong();
   }
@@ -243,15 +254,6 @@ public final class LogClient implements AutoCloseable {
   @Override
   public void close() {
     runtime.close();
-  }
-
-  private DescribeLogResponse describeLog(String jobName) {
-    return BlockingCalls.waitForResponse(startDescribeLog(jobName), timeout).getDescribeLog();
-  }
-
-  private Future<Response> startDescribeLog(String jobName) {
-    return startRequest(
-        Request.newBuilder().setDescribeLog(DescribeLogRequest.newBuilder().setJobName(jobName)));
   }
 
   private Response sendRequest(Request.Builder request) {

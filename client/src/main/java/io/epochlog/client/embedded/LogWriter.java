@@ -198,14 +198,15 @@ public final class LogWriter implements AutoCloseable {
     return pending.cut();
   }
 
-  /** Like {@link #stageCut}, but returns at once, so that writing goes on during the staging. */
+  /** Like {@link #stageCut}, but does not wait for the staging, so that writing goes on. */
   public PendingCut beginStaging() {
     flushGroup();
     // The cut must follow the last rows, so another thread would only add a hand-off.
     flushRows(MoreExecutors.directExecutor());
     checkFailure();
-    UnpairedRowCounts unpairedRows = cutCheck.endCut();
+    cutCheck.checkCut();
     long cutNumber = writer.endCut();
+    UnpairedRowCounts unpairedRows = cutCheck.endCut(cutNumber);
     CompletableFuture<Long> staging = new CompletableFuture<>();
     stagingsByCut.put(cutNumber, staging);
     completeStagings();
@@ -249,7 +250,6 @@ public final class LogWriter implements AutoCloseable {
   }
 
   private void checkVnode(int vnode) {
-    cutCheck.recordCallerVnode();
     if (!vnodes.contains(vnode)) {
       throw new IllegalArgumentException("vnode " + vnode + " is outside the writer's " + vnodes);
     }

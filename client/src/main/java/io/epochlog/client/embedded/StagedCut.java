@@ -18,7 +18,7 @@ public final class StagedCut {
   private static final int FORMAT_VERSION = 1;
 
   /** Has {@link #unpairedRows} before the message, and is used only if they are not all zero. */
-  private static final int FORMAT_VERSION_WITH_COUNTS = 2;
+  private static final int FORMAT_VERSION_WITH_COUNTS = 3;
 
   final StagedCutMessage message;
   final UnpairedRowCounts unpairedRows;

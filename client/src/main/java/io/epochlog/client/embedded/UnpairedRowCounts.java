@@ -3,42 +3,48 @@ package io.epochlog.client.embedded;
 import com.google.common.io.ByteArrayDataOutput;
 import java.io.DataInput;
 import java.io.IOException;
-import java.util.stream.LongStream;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Counts the halves of updates that are not paired by key within one cut, since their writers were
- * opened. Over all writers of a log, the halves of key changes and of completed updates cancel out.
+ * The halves of updates in each cut of one writer, as they stand at its latest cut. Over all
+ * writers of a log, the halves of key changes and of completed updates cancel out.
  *
- * @param openCount {@code UPDATE_BEFORE} rows that were the last row of their key in a cut
- * @param lastCutOpenCount the part of {@code openCount} that is in the latest cut
- * @param replacedCount {@code UPDATE_BEFORE} rows whose key's next row was no {@code UPDATE_AFTER}
- * @param afterCount {@code UPDATE_AFTER} rows whose key's previous row was no {@code UPDATE_BEFORE}
+ * @param cuts in ascending order, without those whose counts are 0
  */
-record UnpairedRowCounts(
-    long openCount, long lastCutOpenCount, long replacedCount, long afterCount) {
-  static final UnpairedRowCounts ZERO = new UnpairedRowCounts(0, 0, 0, 0);
+record UnpairedRowCounts(List<Cut> cuts) {
+  static final UnpairedRowCounts ZERO = new UnpairedRowCounts(List.of());
+
+  /**
+   * The counts of one cut. The first entry may include earlier cuts.
+   *
+   * @param openCount its {@code UPDATE_BEFORE} rows that are still the last row of their key
+   * @param surplusCount its {@code UPDATE_AFTER} rows minus its {@code UPDATE_BEFORE} rows
+   */
+  record Cut(long number, long openCount, long surplusCount) {}
 
   static UnpairedRowCounts readFrom(DataInput input) throws IOException {
-    return new UnpairedRowCounts(
-        input.readLong(), input.readLong(), input.readLong(), input.readLong());
+    List<Cut> cuts = new ArrayList<>();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      cuts.add(new Cut(input.readLong(), input.readLong(), input.readLong()));
+    }
+    return new UnpairedRowCounts(cuts);
   }
 
   void writeTo(ByteArrayDataOutput output) {
-    LongStream.of(openCount, lastCutOpenCount, replacedCount, afterCount)
-        .forEach(output::writeLong);
+    output.writeInt(cuts.size());
+    for (Cut cut : cuts) {
+      output.writeLong(cut.number());
+      output.writeLong(cut.openCount());
+      output.writeLong(cut.surplusCount());
+    }
   }
 
-  UnpairedRowCounts addCounts(UnpairedRowCounts other) {
-    return new UnpairedRowCounts(
-        openCount + other.openCount,
-        lastCutOpenCount + other.lastCutOpenCount,
-        replacedCount + other.replacedCount,
-        afterCount + other.afterCount);
+  long countOpenRowsAfter(long cutNumber) {
+    return cuts.stream().filter(cut -> cut.number() > cutNumber).mapToLong(Cut::openCount).sum();
   }
 
-  /** Surplus {@code UPDATE_AFTER} rows of earlier cuts are no evidence of a key change. */
-  boolean mayHaveOpenUpdate() {
-    return afterCount < openCount
-        || (lastCutOpenCount > 0 && afterCount != openCount + replacedCount);
+  long countSurplusRowsAfter(long cutNumber) {
+    return cuts.stream().filter(cut -> cut.number() > cutNumber).mapToLong(Cut::surplusCount).sum();
   }
 }

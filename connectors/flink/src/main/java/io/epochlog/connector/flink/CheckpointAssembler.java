@@ -209,7 +209,7 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
             : "matches no known hash function of the key columns for all rows, and the keys are too many to compare. It may return";
     throw new SuppressRestartsException(
         new IllegalStateException(
-            "the key selector %s different hash codes for rows with equal values in the schema's key %s, which a sink of job %s would apply out of order; select exactly those columns, as a value, tuple, list or record. To restore the newest checkpoint with a correct selector, use withUncheckedKeySelector(); if the selector has changed, first wait until the job has no backlog"
+            "the key selector %s different hash codes for rows with equal values in the schema's key %s, which a sink of job %s would apply out of order; select exactly those columns, as a value, tuple, list or record. To restore the newest checkpoint with a correct selector, use withUncheckedKeySelector(); a sharded or coordinated sink cannot follow a changed selector, and needs new tables"
                 .formatted(finding, keyColumnNames, address.jobName())));
   }
 
@@ -218,7 +218,7 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
     if (!keyChangeCheck.tryApplyReports(barrierId)
         && !flags.contains(SinkFlag.DELETE_ON_UPDATE_TIMEOUT)) {
       throw new IllegalStateException(
-          "an UPDATE_BEFORE has had no UPDATE_AFTER for the update timeout and is no evident key change, so an upsert sink of job %s would delete its key; if the source can stall within an update, raise withUpdateTimeout; if the key is to be deleted, as after a filter, emit DELETE or use withDeleteOnUpdateTimeout()"
+          "an UPDATE_BEFORE has had no UPDATE_AFTER for the update timeout, or until the end of the input, and is no evident key change, so an upsert sink of job %s would delete its key; if the source can stall within an update, raise withUpdateTimeout, and stop the job without --drain; if the key is to be deleted, as after a filter, emit DELETE or use withDeleteOnUpdateTimeout()"
               .formatted(address.jobName()));
     }
   }

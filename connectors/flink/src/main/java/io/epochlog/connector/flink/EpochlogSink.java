@@ -27,6 +27,7 @@ import org.apache.flink.streaming.api.connector.sink2.CommittableMessageTypeInfo
 import org.apache.flink.streaming.api.connector.sink2.SupportsPreCommitTopology;
 import org.apache.flink.streaming.api.connector.sink2.SupportsPreWriteTopology;
 import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.datastream.KeyedStream;
 import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
 import org.apache.flink.streaming.api.operators.ChainingStrategy;
 import org.apache.flink.streaming.api.transformations.PartitionTransformation;
@@ -132,8 +133,9 @@ public final class EpochlogSink<T>
 
   /**
    * Returns a sink that lets an upsert sink delete the key of every {@code UPDATE_BEFORE} that has
-   * timed out. Use it after a filter that drops {@code UPDATE_AFTER} records. It is off by default,
-   * because a source that stalls within an update looks the same (journal/flink-changelogs.md).
+   * timed out, or that the end of the input follows. Use it after a filter that drops {@code
+   * UPDATE_AFTER} records. It is off by default, because a source that stalls within an update
+   * looks the same (journal/flink-changelogs.md).
    */
   public EpochlogSink<T> withDeleteOnUpdateTimeout() {
     return withFlag(SinkFlag.DELETE_ON_UPDATE_TIMEOUT);
@@ -163,7 +165,12 @@ public final class EpochlogSink<T>
         partitioned.transform(
             "Update pairer",
             Types.EITHER(input.getType(), PrimitiveArrayTypeInfo.BYTE_PRIMITIVE_ARRAY_TYPE_INFO),
-            new UpdatePairer<>(address, keySelector, mapper, updateTimeout));
+            new UpdatePairer<>(
+                address,
+                keySelector,
+                mapper,
+                updateTimeout,
+                /* hasTags= */ !flags.contains(SinkFlag.PARTITIONED_INPUT)));
     allowChaining(paired);
     return (DataStream<T>) paired;
   }
@@ -264,8 +271,12 @@ public final class EpochlogSink<T>
   }
 
   private DataStream<T> partitionByKey(DataStream<T> input) {
+    KeyedStream<T, ?> keyed = input.keyBy(keySelector);
     PartitionTransformation<T> shuffle =
-        (PartitionTransformation<T>) input.keyBy(keySelector).getTransformation();
+        mapsOperations()
+            ? new PartitionTransformation<>(
+                input.getTransformation(), new UpdateTagger<>(keyed.getKeySelector(), mapper))
+            : (PartitionTransformation<T>) keyed.getTransformation();
     // After a rescale any upstream subtask may replay the output buffers of an unaligned
     // checkpoint, while another already sends newer records of the same keys.
     shuffle.getPartitioner().disableUnalignedCheckpoints();

@@ -2,6 +2,7 @@ package io.epochlog.connector.flink;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -11,6 +12,9 @@ import java.util.TreeMap;
  * Decides whether the {@code UPDATE_BEFORE} records that have timed out belong to key changes. A
  * key change has an unpaired {@code UPDATE_AFTER} in some subtask, in the same interval between
  * barriers or a later one. A stalled source has none, and neither has a filtered update.
+ *
+ * <p>Second halves are assigned to the newest records, or a flow of key changes would explain a
+ * stalled update. While the halves in the input are adjacent, their tags name the record instead.
  */
 final class KeyChangeCheck {
   /** The records of one interval that any {@link UpdatePairer} holds. */
@@ -26,6 +30,11 @@ final class KeyChangeCheck {
 
   private final NavigableMap<Long, HeldRecords> heldRecordsByInterval = new TreeMap<>();
   private final NavigableMap<Long, List<byte[]>> reportsByBarrierId = new TreeMap<>();
+
+  /** The held records that the {@code UPDATE_AFTER} with their tag has not followed yet. */
+  private final Map<Long, Long> intervalsByOpenTag = new HashMap<>();
+
+  private boolean hasDistantHalves;
 
   /** Restores a result of {@link #toState}. */
   void restoreState(long[] state) {
@@ -64,6 +73,7 @@ final class KeyChangeCheck {
       // A record that was explained already is completed when another row takes over its key.
       unpairedAfterCount += explainRecords(interval, counts.completedCount);
     }
+    unpairedAfterCount -= explainAdjacentRecords(total);
     if (explainRecords(Long.MAX_VALUE, unpairedAfterCount) > 0) {
       heldRecordsByInterval.values().forEach(held -> held.isAmbiguous = true);
     }
@@ -75,7 +85,30 @@ final class KeyChangeCheck {
               || (held.unexplainedCount == 0 && !held.isAmbiguous);
     }
     heldRecordsByInterval.values().removeIf(held -> held.heldCount <= 0);
+    intervalsByOpenTag.values().retainAll(heldRecordsByInterval.keySet());
     return isSafe;
+  }
+
+  /** Assigns second halves to the records that they directly followed, and returns their number. */
+  private long explainAdjacentRecords(UpdateReport total) {
+    hasDistantHalves |= total.hasDistantHalves;
+    if (hasDistantHalves) {
+      return 0;
+    }
+    total.countsByInterval.forEach(
+        (interval, counts) ->
+            counts.heldTags.forEach(tag -> intervalsByOpenTag.put(tag, interval)));
+    long explainedCount =
+        total.leadingAfterCount
+            - explainRecords(UpdateReport.RESTORED_INTERVAL, total.leadingAfterCount);
+    for (long tag : total.unpairedAfterTags) {
+      Long interval = intervalsByOpenTag.remove(tag);
+      if (interval != null && getHeldRecords(interval).unexplainedCount > 0) {
+        getHeldRecords(interval).unexplainedCount--;
+        explainedCount++;
+      }
+    }
+    return explainedCount;
   }
 
   /**

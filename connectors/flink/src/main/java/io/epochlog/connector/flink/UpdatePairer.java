@@ -1,18 +1,23 @@
 package io.epochlog.connector.flink;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.primitives.Longs;
 import io.epochlog.client.embedded.LogClient;
+import io.epochlog.client.embedded.SinkRequirements;
 import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.row.RowBuilder;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.apache.flink.api.common.state.ListState;
 import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
@@ -29,14 +34,13 @@ import org.apache.flink.types.Either;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds each {@code UPDATE_BEFORE} until the next record of its key, in Flink's state if a barrier
- * comes first. Both halves of an update then have one epoch, so no upsert sink commits the first
- * alone, as a delete.
+ * While the job has an upsert sink, holds each {@code UPDATE_BEFORE} until the next record of its
+ * key, in Flink's state if a barrier comes first. Both halves of an update then have one epoch, so
+ * no upsert sink commits the first alone, as a delete.
  *
  * <p>An update that changes the key has no such record. Its {@code UPDATE_BEFORE} is emitted after
  * a timeout, or at the end of the input. The output has an {@link UpdateReport} before each
- * barrier, from which {@link KeyChangeCheck} decides whether a record that has timed out may be
- * committed.
+ * barrier, from which {@link KeyChangeCheck} decides whether such a record may be committed.
  */
 @SuppressWarnings("NullAway.Init") // Flink calls initializeState before any other method.
 final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
@@ -51,14 +55,23 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
       Longs.constrainToRange(
           Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_HELD_RECORD, 1 << 16, 1 << 21);
 
+  /** Which held records are emitted, and whether they must prove to be key changes. */
+  private enum Release {
+    AT_TIMEOUT,
+    AS_TIMED_OUT,
+    UNCHECKED
+  }
+
   private static final class HeldRecord<T> {
     final T record;
     final long interval;
+    final long tag;
 
     /** Set by a completed checkpoint, which shows that no backpressure delays the successor. */
     OptionalLong timeoutStartNanos = OptionalLong.empty();
 
-    HeldRecord(T record, long interval) {
+    HeldRecord(T record, long interval, long tag) {
+      this.tag = tag;
       this.interval = interval;
       this.record = record;
     }
@@ -68,7 +81,12 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
   private final KeySelector<T, ?> keySelector;
   private final RowMapper<T> mapper;
   private final Duration timeout;
+
+  /** Whether the timestamps of the input are the tags of an {@link UpdateTagger}. */
+  private final boolean hasTags;
+
   private transient LogLease log;
+  private transient SinkRequirements requirements;
   private transient TypeSerializer<T> serializer;
   private transient RowBatch keyRow;
   private transient KeyHasher keyHasher;
@@ -79,13 +97,26 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
   private transient Map<Long, HeldRecord<T>> heldRecordsByKeyHash;
 
   /**
+   * The keys whose last record since the barrier is an {@code UPDATE_BEFORE} that was not held. An
+   * upsert sink may have been added just before it.
+   */
+  private transient Set<Long> unheldKeyHashes;
+
+  private transient boolean hasUntrackedRecord;
+
+  /**
    * Union state lets each subtask select its keys after a rescale. It is registered only when
    * needed, because Flink takes no checkpoint while only some subtasks with it have finished.
    */
   private transient @Nullable ListState<List<T>> state;
 
   UpdatePairer(
-      LogAddress address, KeySelector<T, ?> keySelector, RowMapper<T> mapper, Duration timeout) {
+      LogAddress address,
+      KeySelector<T, ?> keySelector,
+      RowMapper<T> mapper,
+      Duration timeout,
+      boolean hasTags) {
+    this.hasTags = hasTags;
     this.address = address;
     this.keySelector = keySelector;
     this.mapper = mapper;
@@ -101,6 +132,8 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
     keyRow = new RowBatch(client.getSchema());
     keyHasher = new KeyHasher(client.getSchema());
     heldRecordsByKeyHash = new LinkedHashMap<>();
+    unheldKeyHashes = new HashSet<>();
+    requirements = client.getSinkRequirements();
     report = new UpdateReport();
     // Flink does not learn that a subtask without any state has finished. If another has union
     // state, it then refuses the final checkpoint and the savepoint that stops the job.
@@ -116,7 +149,9 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
       for (T record : records) {
         if (partitioning.ownsKey(keySelector.getKey(record))) {
           heldRecordsByKeyHash.put(
-              computeKeyHash(record), new HeldRecord<>(record, UpdateReport.RESTORED_INTERVAL));
+              computeKeyHash(record),
+              new HeldRecord<>(
+                  record, UpdateReport.RESTORED_INTERVAL, UpdateTagger.NO_PREDECESSOR));
         }
       }
     }
@@ -127,25 +162,31 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
     T record = element.getValue();
     Operation operation = mapper.getOperation(record);
     boolean isUpdateBefore = operation == Operation.UPDATE_BEFORE;
-    long keyHash = isUpdateBefore || !heldRecordsByKeyHash.isEmpty() ? computeKeyHash(record) : 0;
+    long tag = hasTags ? element.getTimestamp() : UpdateTagger.NO_PREDECESSOR;
+    long keyHash = isUpdateBefore || hasOpenUpdate() ? computeKeyHash(record) : 0;
+    boolean followsUnheldRecord = !unheldKeyHashes.isEmpty() && unheldKeyHashes.remove(keyHash);
     HeldRecord<T> predecessor = heldRecordsByKeyHash.remove(keyHash);
     if (predecessor != null) {
       emitHeldRecord(predecessor);
     }
-    if (operation == Operation.UPDATE_AFTER) {
+    if (operation == Operation.UPDATE_AFTER && !followsUnheldRecord) {
+      report.hasDistantHalves |= tag == UpdateTagger.NO_PREDECESSOR;
       if (predecessor == null) {
-        report.unpairedAfterCount++;
+        report.addUnpairedAfter(tag);
       } else {
         report.getCounts(predecessor.interval).completedCount++;
       }
     }
-    if (!isUpdateBefore) {
+    if (!isUpdateBefore || !requirements.requiresPairedUpdates()) {
+      if (isUpdateBefore) {
+        trackUnheldRecord(keyHash);
+      }
       output.collect(new StreamRecord<>(Either.Left(record)));
       return;
     }
     report.getCounts(lastBarrierId).arrivedCount++;
     T retained = getExecutionConfig().isObjectReuseEnabled() ? serializer.copy(record) : record;
-    heldRecordsByKeyHash.put(keyHash, new HeldRecord<>(retained, lastBarrierId));
+    heldRecordsByKeyHash.put(keyHash, new HeldRecord<>(retained, lastBarrierId, tag));
     if (heldRecordsByKeyHash.size() > MAX_HELD_RECORD_COUNT) {
       emitExcessRecords();
     }
@@ -153,7 +194,12 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
 
   @Override
   public void prepareSnapshotPreBarrier(long checkpointId) {
-    emitDueRecords(0, !requiresPairs());
+    emitDueRecords(0, confirmRequiresPairs() ? Release.AT_TIMEOUT : Release.UNCHECKED);
+    for (HeldRecord<T> held : heldRecordsByKeyHash.values()) {
+      if (hasTags && held.interval == lastBarrierId) {
+        report.getCounts(held.interval).heldTags.add(held.tag);
+      }
+    }
     emitReport();
     lastBarrierId = checkpointId;
   }
@@ -188,7 +234,7 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
 
   @Override
   public void finish() {
-    emitDueRecords(0, /* ignoresTimeout= */ true);
+    emitDueRecords(0, confirmRequiresPairs() ? Release.AS_TIMED_OUT : Release.UNCHECKED);
     emitReport();
   }
 
@@ -227,7 +273,8 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
 
   /** Fails if the oldest record may still get its successor, since a sink would delete its key. */
   private void emitExcessRecords() {
-    emitDueRecords(MAX_HELD_RECORD_COUNT, timeout.isZero() || !requiresPairs());
+    emitDueRecords(
+        MAX_HELD_RECORD_COUNT, timeout.isZero() ? Release.UNCHECKED : Release.AT_TIMEOUT);
     if (heldRecordsByKeyHash.size() > MAX_HELD_RECORD_COUNT) {
       throw new SuppressRestartsException(
           new IllegalStateException(
@@ -236,21 +283,44 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
     }
   }
 
-  private boolean requiresPairs() {
-    return log.getClient().getSinkRequirements().requiresPairedUpdates();
+  private boolean hasOpenUpdate() {
+    return !heldRecordsByKeyHash.isEmpty() || !unheldKeyHashes.isEmpty();
+  }
+
+  private void trackUnheldRecord(long keyHash) {
+    if (unheldKeyHashes.size() < MAX_HELD_RECORD_COUNT) {
+      unheldKeyHashes.add(keyHash);
+    } else {
+      hasUntrackedRecord = true;
+    }
+  }
+
+  /** Returns whether the held records must stay so at a cut, and fails if others should have. */
+  private boolean confirmRequiresPairs() {
+    boolean hasUnheldRecord = hasUntrackedRecord || !unheldKeyHashes.isEmpty();
+    boolean requiresPairs =
+        (hasUnheldRecord || hasOpenUpdate()) && requirements.fetchRequiresPairedUpdates();
+    checkState(
+        !hasUnheldRecord || !requiresPairs,
+        "an upsert sink was added to job %s between an UPDATE_BEFORE and its UPDATE_AFTER, and would delete that key; the restart of the Flink job writes the update again",
+        address.jobName());
+    unheldKeyHashes.clear();
+    hasUntrackedRecord = false;
+    return requiresPairs;
   }
 
   /**
-   * Emits the oldest records that have timed out, while more than {@code retainedCount} are held.
+   * Emits the oldest records that {@code release} allows, while more than {@code retainedCount} are
+   * held.
    */
-  private void emitDueRecords(long retainedCount, boolean ignoresTimeout) {
+  private void emitDueRecords(long retainedCount, Release release) {
     Iterator<HeldRecord<T>> heldRecords = heldRecordsByKeyHash.values().iterator();
     while (heldRecordsByKeyHash.size() > retainedCount) {
       HeldRecord<T> held = heldRecords.next();
-      if (!ignoresTimeout) {
-        if (!isExpired(held)) {
-          return;
-        }
+      if (release == Release.AT_TIMEOUT && !isExpired(held)) {
+        return;
+      }
+      if (release != Release.UNCHECKED) {
         report.getCounts(held.interval).expiredCount++;
       }
       heldRecords.remove();

@@ -3,6 +3,8 @@ package io.epochlog.connector.flink;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -26,12 +28,33 @@ final class UpdateReport {
     long completedCount;
 
     long expiredCount;
+
+    /** The {@link UpdateTagger} tags of those that are held at the end of their interval. */
+    final List<Long> heldTags = new ArrayList<>();
   }
 
   final NavigableMap<Long, Counts> countsByInterval = new TreeMap<>();
 
   /** The {@code UPDATE_AFTER} records whose key had no held record. */
   long unpairedAfterCount;
+
+  /** Those of them with the tag {@link UpdateTagger#UNKNOWN_PREDECESSOR}. */
+  long leadingAfterCount;
+
+  /** The tags of those that directly followed an {@code UPDATE_BEFORE}. */
+  final List<Long> unpairedAfterTags = new ArrayList<>();
+
+  /** Whether any {@code UPDATE_AFTER} had the tag {@link UpdateTagger#NO_PREDECESSOR}. */
+  boolean hasDistantHalves;
+
+  void addUnpairedAfter(long tag) {
+    unpairedAfterCount++;
+    if (tag == UpdateTagger.UNKNOWN_PREDECESSOR) {
+      leadingAfterCount++;
+    } else if (tag != UpdateTagger.NO_PREDECESSOR) {
+      unpairedAfterTags.add(tag);
+    }
+  }
 
   Counts getCounts(long interval) {
     return countsByInterval.computeIfAbsent(interval, unused -> new Counts());
@@ -44,15 +67,20 @@ final class UpdateReport {
   byte[] toBytes() {
     ByteArrayDataOutput output = ByteStreams.newDataOutput();
     output.writeLong(unpairedAfterCount);
+    output.writeLong(leadingAfterCount);
+    output.writeBoolean(hasDistantHalves);
+    writeTags(unpairedAfterTags, output);
     countsByInterval.forEach(
-        (interval, counts) ->
-            LongStream.of(
-                    interval,
-                    counts.arrivedCount,
-                    counts.emittedCount,
-                    counts.completedCount,
-                    counts.expiredCount)
-                .forEach(output::writeLong));
+        (interval, counts) -> {
+          LongStream.of(
+                  interval,
+                  counts.arrivedCount,
+                  counts.emittedCount,
+                  counts.completedCount,
+                  counts.expiredCount)
+              .forEach(output::writeLong);
+          writeTags(counts.heldTags, output);
+        });
     return output.toByteArray();
   }
 
@@ -60,12 +88,27 @@ final class UpdateReport {
   void addSerialized(byte[] bytes) {
     ByteBuffer input = ByteBuffer.wrap(bytes);
     unpairedAfterCount += input.getLong();
+    leadingAfterCount += input.getLong();
+    hasDistantHalves |= input.get() != 0;
+    readTags(input, unpairedAfterTags);
     while (input.hasRemaining()) {
       Counts counts = getCounts(input.getLong());
       counts.arrivedCount += input.getLong();
       counts.emittedCount += input.getLong();
       counts.completedCount += input.getLong();
       counts.expiredCount += input.getLong();
+      readTags(input, counts.heldTags);
+    }
+  }
+
+  private static void writeTags(List<Long> tags, ByteArrayDataOutput output) {
+    output.writeInt(tags.size());
+    tags.forEach(output::writeLong);
+  }
+
+  private static void readTags(ByteBuffer input, List<Long> tags) {
+    for (int remaining = input.getInt(); remaining > 0; remaining--) {
+      tags.add(input.getLong());
     }
   }
 }

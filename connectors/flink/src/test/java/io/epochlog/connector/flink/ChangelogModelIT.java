@@ -7,40 +7,28 @@ import static org.awaitility.Awaitility.await;
 import io.epochlog.client.embedded.Checkpoint;
 import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.LogWriter;
-import io.epochlog.client.embedded.StagedCut;
 import io.epochlog.core.row.Operation;
-import io.epochlog.core.row.RowBuilder;
-import io.epochlog.testing.KeyedTables;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.KeyedTables.Mode;
-import io.epochlog.testing.PostgresServer;
 import io.epochlog.testing.RandomChangelog;
 import io.epochlog.testing.RandomChangelog.Change;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.apache.flink.api.common.functions.MapFunction;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
+import org.apache.flink.api.common.typeinfo.PrimitiveArrayTypeInfo;
 import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.api.connector.source.util.ratelimit.RateLimiterStrategy;
 import org.apache.flink.api.java.functions.KeySelector;
-import org.apache.flink.configuration.Configuration;
+import org.apache.flink.connector.datagen.source.DataGeneratorSource;
 import org.apache.flink.core.execution.JobClient;
-import org.apache.flink.core.execution.SavepointFormatType;
-import org.apache.flink.runtime.state.KeyGroupRangeAssignment;
-import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -53,28 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * record is an array that holds an index into {@link #changes}.
  */
 @Timeout(300)
-class ChangelogModelIT {
-  private static final Set<Long> FAILING_INDEXES = ConcurrentHashMap.newKeySet();
-  @AutoClose private static LogFixture fixture;
-  @AutoClose private static PostgresServer postgres;
-  private static volatile List<Change> changes;
-  private static int jobCount;
-
-  private final Configuration configuration = LogFixture.createFlinkConfiguration();
-  private KeyedTables tables;
-  private String jobName;
-
-  @BeforeAll
-  static void startServers() throws IOException {
-    fixture = new LogFixture();
-    postgres = PostgresServer.startNew();
-  }
-
-  @AfterEach
-  void dropJob() {
-    fixture.dropJob(jobName);
-  }
-
+class ChangelogModelIT extends ChangelogFixture {
   static LongStream listSeeds() {
     return RandomChangelog.listSeeds(2);
   }
@@ -92,7 +59,8 @@ class ChangelogModelIT {
             "pipeline.operator-chaining.enabled")) {
       configuration.setString(key, Boolean.toString(random.nextBoolean()));
     }
-    EpochlogSink<long[]> sink = createSink(ChangelogModelIT::getId);
+    // The changelog has key changes beside other unpaired UPDATE_AFTER records.
+    EpochlogSink<long[]> sink = createSink(ChangelogModelIT::getId).withDeleteOnUpdateTimeout();
     if (random.nextBoolean()) {
       sink = sink.withPartitionedInput();
     }
@@ -320,6 +288,80 @@ class ChangelogModelIT {
   }
 
   @Test
+  void inputThatEndsWithinAnUpdateFailsTheJobAndOneThatEndsWithAKeyChangeDoesNot()
+      throws Exception {
+    configuration.setString("restart-strategy.type", "none");
+    configuration.removeKey("execution.checkpointing.interval");
+    submitJob(0, createInterleavedUpdates().subList(0, 3), Mode.UPSERT);
+    EpochlogSink<long[]> sink = createSink(ChangelogModelIT::getId);
+
+    assertThatThrownBy(() -> startJob(sink, Long.MAX_VALUE).getJobExecutionResult().get())
+        .hasStackTraceContaining("until the end of the input");
+    assertThat(fixture.getJob(jobName).getSavedRows()).isZero();
+
+    changes = createInterleavedUpdates();
+    startJob(sink, Long.MAX_VALUE).getJobExecutionResult().get();
+    assertTablesMatchModel();
+  }
+
+  /** The source waits for a checkpoint after each UPDATE_BEFORE, so the counts never balance. */
+  @Test
+  @Tag("oldest-flink")
+  void keyChangesThatEveryBarrierSplitsFailNoJob() throws Exception {
+    configuration.setString("restart-strategy.type", "none");
+    List<Change> keyChanges = new ArrayList<>();
+    for (long id = 0; id < 20; id += 2) {
+      keyChanges.add(new Change(Operation.UPDATE_BEFORE, id, 0L, 0L, null));
+      keyChanges.add(new Change(Operation.UPDATE_AFTER, id + 1, 1L, 5L, null));
+    }
+    submitJob(0, keyChanges, Mode.UPSERT);
+    StreamExecutionEnvironment environment =
+        StreamExecutionEnvironment.createLocalEnvironment(configuration);
+
+    environment
+        .fromSource(
+            new DataGeneratorSource<Long>(
+                index -> index, 11, RateLimiterStrategy.perCheckpoint(1), Types.LONG),
+            WatermarkStrategy.noWatermarks(),
+            "steps")
+        .setParallelism(1)
+        .<long[]>flatMap(
+            (step, output) ->
+                LongStream.range(Math.max(0, 2 * step - 1), Math.min(20, 2 * step + 1))
+                    .forEach(index -> output.collect(new long[] {index})),
+            PrimitiveArrayTypeInfo.LONG_PRIMITIVE_ARRAY_TYPE_INFO)
+        .setParallelism(1)
+        .sinkTo(createSink(ChangelogModelIT::getId).withUpdateTimeout(Duration.ofMillis(500)));
+    environment.execute();
+
+    assertTablesMatchModel();
+  }
+
+  @Test
+  void changelogWithoutAKeyKeepsItsOrder() throws Exception {
+    changes =
+        List.of(
+            new Change(Operation.UPDATE_BEFORE, 1, 1L, null, null),
+            new Change(Operation.UPDATE_AFTER, 1, 2L, null, null));
+    fixture
+        .getDatabase("keyless")
+        .executeSql("CREATE TABLE events (id bigint, version bigint, _op text, _seq bigint)");
+    jobName =
+        fixture.submitJob(
+            "1GiB",
+            """
+            schema: {columns: [{name: id, type: int64}, {name: version, type: int64}]}
+            sinks: [{name: local, type: sqlite, path: keyless.db, table: events}]
+            """);
+
+    startJob(createSink(ChangelogModelIT::getId), Long.MAX_VALUE).getJobExecutionResult().get();
+
+    fixture.waitForJob(jobName, job -> job.getSavedRows() == 2 && job.getBacklogRows() == 0);
+    assertThat(fixture.queryValues("keyless", "SELECT version FROM events ORDER BY _seq"))
+        .containsExactly(1L, 2L);
+  }
+
+  @Test
   void filteredUpdateIsADeleteWithTheOption() throws Exception {
     submitJob(0, List.of(new Change(Operation.UPDATE_BEFORE, 1, 0L, 0L, null)), Mode.UPSERT);
 
@@ -390,6 +432,24 @@ class ChangelogModelIT {
   }
 
   @Test
+  void writersOfTwoClientsRefuseAKeyInTwoVnodes() throws Exception {
+    submitJob(0, List.of(new Change(Operation.INSERT, 1, 1L, 5L, null)), Mode.UPSERT);
+
+    try (LogClient log = connectClient();
+        LogClient other = connectClient();
+        LogWriter first = log.openWriter(log.getVnodes().getPart(0, 2));
+        LogWriter second = other.openWriter(log.getVnodes().getPart(1, 2))) {
+      writeChanges(first, 0);
+      writeChanges(second, 0);
+      ExpectedFailure.assertFailsWith(
+          "Expecting code to raise a throwable",
+          () ->
+              assertThatThrownBy(() -> commitCuts(log, log.getInitialCheckpoint(), first, second))
+                  .hasMessageContaining("several vnodes"));
+    }
+  }
+
+  @Test
   void embeddedWriterRefusesToHashKeysIntoAChangedRange() throws Exception {
     submitJob(
         0,
@@ -428,157 +488,5 @@ class ChangelogModelIT {
         new Change(Operation.UPDATE_AFTER, 1, 1L, 6L, null),
         new Change(Operation.UPDATE_BEFORE, 3, 0L, 0L, null),
         new Change(Operation.UPDATE_AFTER, 4, 1L, 7L, null));
-  }
-
-  private LogClient connectClient() {
-    return LogClient.connect(Path.of(fixture.getConfigFile()), jobName);
-  }
-
-  private static void writeChanges(LogWriter writer, long... indexes) throws InterruptedException {
-    ChangeMapper mapper = new ChangeMapper();
-    for (long index : indexes) {
-      long[] record = {index};
-      writer.writeRow(mapper.getOperation(record), row -> mapper.setColumns(record, row));
-    }
-  }
-
-  /** Serializes each cut, as writers in other processes would. */
-  private static Checkpoint commitCuts(LogClient log, Checkpoint previous, LogWriter... writers)
-      throws IOException, InterruptedException {
-    List<StagedCut> cuts = new ArrayList<>();
-    for (LogWriter writer : writers) {
-      cuts.add(StagedCut.fromBytes(writer.stageCut().toBytes()));
-    }
-    Checkpoint checkpoint = log.createCheckpoint(previous, cuts);
-    log.commitCheckpoint(checkpoint);
-    return checkpoint;
-  }
-
-  private void submitJob(long seed, List<Change> changelog, Mode... modes)
-      throws IOException, SQLException {
-    changes = changelog;
-    FAILING_INDEXES.clear();
-    tables =
-        new KeyedTables(
-            postgres, fixture.getDirectory(), "seed_%d_job_%d".formatted(seed, ++jobCount), modes);
-    jobName = fixture.submitJob("1GiB", tables.formatJobSections(seed));
-  }
-
-  private EpochlogSink<long[]> createSink(KeySelector<long[], Long> keySelector) {
-    return new EpochlogSink<>(fixture.getConfigFile(), jobName, keySelector, new ChangeMapper());
-  }
-
-  private JobClient startJob(EpochlogSink<long[]> sink, long idleIndex) throws Exception {
-    StreamExecutionEnvironment environment =
-        StreamExecutionEnvironment.createLocalEnvironment(configuration);
-    DataStream<Long> indexes = IndexSource.addSource(environment, changes.size(), idleIndex);
-    indexes
-        .keyBy(index -> getId(new long[] {index}), Types.LONG)
-        .map(new RecordFactory())
-        .sinkTo(sink)
-        .uid("sink");
-    return environment.executeAsync();
-  }
-
-  /** Emits 100 changes for each index of the source. */
-  private JobClient startJobWithBatches(long idleIndex) throws Exception {
-    StreamExecutionEnvironment environment =
-        StreamExecutionEnvironment.createLocalEnvironment(configuration);
-    IndexSource.addSource(environment, changes.size() / 100, idleIndex)
-        .<Long>flatMap(
-            (batch, output) ->
-                LongStream.range(100 * batch, 100 * (batch + 1)).forEach(output::collect),
-            Types.LONG)
-        .setParallelism(1)
-        .keyBy(index -> getId(new long[] {index}), Types.LONG)
-        .map(new RecordFactory())
-        .sinkTo(createSink(ChangelogModelIT::getId).withUpdateTimeout(Duration.ofHours(1)))
-        .uid("sink");
-    return environment.executeAsync();
-  }
-
-  private void writeSequence(long recordCount, EpochlogSink<Long> sink) throws Exception {
-    StreamExecutionEnvironment environment =
-        StreamExecutionEnvironment.createLocalEnvironment(configuration);
-    environment.fromSequence(1, recordCount).sinkTo(sink);
-    environment.execute();
-  }
-
-  /** Waits until checkpoints have completed after the source has become idle at {@code index}. */
-  private void waitForCheckpoints(long index) {
-    await().atMost(Duration.ofMinutes(2)).until(() -> IndexSource.getCheckpointedIndex() == index);
-    long epoch = fixture.getJob(jobName).getCommittedEpoch();
-    fixture.waitForJob(jobName, job -> job.getCommittedEpoch() > epoch + 2);
-  }
-
-  private void stopForRescale(JobClient job, int parallelism) throws Exception {
-    String directory = fixture.getDirectory().toUri().toString();
-    configuration.setString(
-        "execution.state-recovery.path",
-        job.stopWithSavepoint(false, directory, SavepointFormatType.CANONICAL).get());
-    configuration.setString("parallelism.default", Integer.toString(parallelism));
-  }
-
-  private void assertTablesMatchModel() throws SQLException {
-    fixture.waitForJob(
-        jobName, job -> job.getSavedRows() >= changes.size() && job.getBacklogRows() == 0);
-    assertThat(fixture.getJob(jobName).getSavedRows()).isEqualTo(changes.size());
-    tables.assertMatchModel(changes);
-  }
-
-  private static int computeSubtask(long key) {
-    return KeyGroupRangeAssignment.assignKeyToParallelOperator(key, 128, 2);
-  }
-
-  private static long getId(long[] record) {
-    return changes.get((int) record[0]).id();
-  }
-
-  /** Reuses one record, as Flink permits, and fails once at each of {@link #FAILING_INDEXES}. */
-  private static final class RecordFactory implements MapFunction<Long, long[]> {
-    private static final long serialVersionUID = 1L;
-
-    private final long[] record = new long[1];
-
-    @Override
-    public long[] map(Long index) {
-      if (FAILING_INDEXES.remove(index)) {
-        throw new IllegalStateException("injected fault at index " + index);
-      }
-      record[0] = index;
-      return record;
-    }
-  }
-
-  private static final class RetractionMapper implements RowMapper<Long> {
-    private static final long serialVersionUID = 1L;
-
-    @Override
-    public void setColumns(Long id, RowBuilder row) {
-      row.setLong(0, id);
-    }
-
-    @Override
-    public Operation getOperation(Long id) {
-      return Operation.UPDATE_BEFORE;
-    }
-  }
-
-  private static final class ChangeMapper implements RowMapper<long[]> {
-    private static final long serialVersionUID = 1L;
-
-    @Override
-    public void setColumns(long[] record, RowBuilder row) {
-      Change change = changes.get((int) record[0]);
-      row.setLong(0, change.id());
-      Optional.ofNullable(change.version()).ifPresent(version -> row.setLong(1, version));
-      Optional.ofNullable(change.amount()).ifPresent(amount -> row.setLong(2, amount));
-      Optional.ofNullable(change.note()).ifPresent(note -> row.setString(3, note));
-    }
-
-    @Override
-    public Operation getOperation(long[] record) {
-      return changes.get((int) record[0]).operation();
-    }
   }
 }

@@ -3,9 +3,11 @@ package io.epochlog.connector.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import io.epochlog.testing.ExpectedFailure;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,6 +25,9 @@ class KeyChangeCheckTest {
     "-a +b | -b +a |, true",
     "-a | +b -c | +c -d | +d |, true",
     "+c | -a +b |, true",
+    "-a | +b -c | +d -e |, true",
+    "-a | R +b -c | +d -e |, true",
+    "-a -b | +c -d | +e -f |, false",
     "-a |, false",
     "-a -b +b | R, false",
     "+b | -a |, false",
@@ -30,9 +35,33 @@ class KeyChangeCheckTest {
     "-a +b | +c | R, false"
   })
   void onlyKeyChangesMayTimeOut(String changelog, boolean expectedResult) {
+    assertThat(mayOldestRecordTimeOut(changelog)).isEqualTo(expectedResult);
+  }
+
+  /** Here {@code +b} is an upsert, and the source stalls before {@code +a}. */
+  @Test
+  void stalledUpdateThatOneUnpairedRowFollowsIsNoKeyChange() {
+    boolean mayTimeOut = mayOldestRecordTimeOut("-a +b |");
+
+    ExpectedFailure.assertFailsWith(
+        "key a is deleted", () -> assertThat(mayTimeOut).as("key a is deleted").isFalse());
+  }
+
+  /** An earlier shuffle has put {@code -d} between the halves {@code -c} and {@code +e}. */
+  @Test
+  void interleavedKeyChangesThatEachBarrierSplitsMayTimeOut() {
+    boolean mayTimeOut = mayOldestRecordTimeOut("-a | +b -c -d +e +f -g |");
+
+    ExpectedFailure.assertFailsWith(
+        "the job fails", () -> assertThat(mayTimeOut).as("the job fails").isTrue());
+  }
+
+  private static boolean mayOldestRecordTimeOut(String changelog) {
     KeyChangeCheck check = new KeyChangeCheck();
     Map<String, Long> intervalsByHeldKey = new HashMap<>();
     long lastBarrierId = 0;
+    long lastTag = 0;
+    long nextAfterTag = UpdateTagger.UNKNOWN_PREDECESSOR;
     for (String event : Splitter.on(' ').split(changelog)) {
       UpdateReport report = new UpdateReport();
       if (event.equals("|")) {
@@ -42,17 +71,22 @@ class KeyChangeCheckTest {
         check = new KeyChangeCheck();
         check.restoreState(state);
         intervalsByHeldKey.replaceAll((key, interval) -> UpdateReport.RESTORED_INTERVAL);
+        nextAfterTag = UpdateTagger.UNKNOWN_PREDECESSOR;
       } else if (event.startsWith("-")) {
         intervalsByHeldKey.put(event.substring(1), lastBarrierId);
         report.getCounts(lastBarrierId).arrivedCount++;
+        nextAfterTag = --lastTag;
+        report.getCounts(lastBarrierId).heldTags.add(lastTag);
       } else {
         Long interval = intervalsByHeldKey.remove(event.substring(1));
+        report.hasDistantHalves = nextAfterTag == UpdateTagger.NO_PREDECESSOR;
         if (interval == null) {
-          report.unpairedAfterCount++;
+          report.addUnpairedAfter(nextAfterTag);
         } else {
           report.getCounts(interval).emittedCount++;
           report.getCounts(interval).completedCount++;
         }
+        nextAfterTag = nextAfterTag < 0 ? UpdateTagger.NO_PREDECESSOR : nextAfterTag;
       }
       check.addReport(lastBarrierId + 1, report.toBytes());
     }
@@ -60,6 +94,6 @@ class KeyChangeCheckTest {
     timeouts.getCounts(Collections.min(intervalsByHeldKey.values())).expiredCount++;
     check.addReport(lastBarrierId + 1, timeouts.toBytes());
 
-    assertThat(check.tryApplyReports(lastBarrierId + 1)).isEqualTo(expectedResult);
+    return check.tryApplyReports(lastBarrierId + 1);
   }
 }
