@@ -60,7 +60,7 @@ public final class NettyRuntime implements NodeRuntime {
    * Handlers still run on the endpoint's loop.
    */
   public Endpoint createEndpoint(String name, int ioThreadCount) {
-    ByteBufAllocator allocator = createAllocator();
+    RecyclingAllocator allocator = new RecyclingAllocator(MAX_RETAINED_BUFFER_BYTES);
     List<NettyEndpoint> ioEndpoints = new ArrayList<>();
     for (int i = 0; i < ioThreadCount; i++) {
       ioEndpoints.add(
@@ -68,7 +68,17 @@ public final class NettyRuntime implements NodeRuntime {
               name + "-io", cluster, options, tls, allocator, List.of(), closed -> {}));
     }
     Endpoint endpoint =
-        new NettyEndpoint(name, cluster, options, tls, allocator, ioEndpoints, endpoints::remove);
+        new NettyEndpoint(
+            name,
+            cluster,
+            options,
+            tls,
+            allocator,
+            ioEndpoints,
+            closed -> {
+              endpoints.remove(closed);
+              allocator.stopRecycling();
+            });
     endpoints.add(endpoint);
     return endpoint;
   }
@@ -113,5 +123,8 @@ public final class NettyRuntime implements NodeRuntime {
   public void close() {
     endpoints.forEach(Endpoint::close);
     executors.forEach(TaskExecutor::close);
+    if (tls != null) {
+      tls.releaseContexts();
+    }
   }
 }

@@ -30,8 +30,11 @@ final class RecyclingAllocator extends AbstractByteBufAllocator {
   private static final ByteBufAllocator REGION_ALLOCATOR =
       new UnpooledByteBufAllocator(/* preferDirect= */ true, /* disableLeakDetector= */ true);
 
-  private final ByteBufAllocator delegate = new AdaptiveByteBufAllocator(/* preferDirect= */ true);
-  private final long maxRetainedBytes;
+  /** Shared, because it cannot be closed, and only its finalizer would free its chunks. */
+  private static final ByteBufAllocator DELEGATE =
+      new AdaptiveByteBufAllocator(/* preferDirect= */ true);
+
+  private volatile long maxRetainedBytes;
 
   /** Non-empty stacks by capacity. The region that is most likely in a CPU cache is on top. */
   private final NavigableMap<Integer, Deque<ByteBuf>> idleRegions = new TreeMap<>();
@@ -49,6 +52,12 @@ final class RecyclingAllocator extends AbstractByteBufAllocator {
     return regionBytes;
   }
 
+  /** Frees the idle regions, and from now on each region that returns. */
+  synchronized void stopRecycling() {
+    maxRetainedBytes = 0;
+    freeIdleRegions(0);
+  }
+
   @Override
   public boolean isDirectBufferPooled() {
     return true;
@@ -56,13 +65,13 @@ final class RecyclingAllocator extends AbstractByteBufAllocator {
 
   @Override
   protected ByteBuf newHeapBuffer(int initialCapacity, int maxCapacity) {
-    return delegate.heapBuffer(initialCapacity, maxCapacity);
+    return DELEGATE.heapBuffer(initialCapacity, maxCapacity);
   }
 
   @Override
   protected ByteBuf newDirectBuffer(int initialCapacity, int maxCapacity) {
     if (initialCapacity < MIN_RECYCLED_BYTES || initialCapacity != maxCapacity) {
-      return delegate.directBuffer(initialCapacity, maxCapacity);
+      return DELEGATE.directBuffer(initialCapacity, maxCapacity);
     }
     ByteBuf region = takeIdleRegion(initialCapacity);
     if (region == null) {

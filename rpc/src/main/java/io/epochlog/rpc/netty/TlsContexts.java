@@ -13,7 +13,10 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProtocols;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.util.ReferenceCountUtil;
 import java.util.EnumSet;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 
@@ -22,6 +25,7 @@ final class TlsContexts {
   private final SslProvider provider;
   private final SslContext client;
   private final Supplier<SslContext> server;
+  private final Queue<SslContext> unreleasedContexts = new ConcurrentLinkedQueue<>();
 
   TlsContexts(Credentials credentials, boolean nativeLibraries) {
     provider = nativeLibraries && OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK;
@@ -52,6 +56,16 @@ final class TlsContexts {
     return () -> createHandler(context, allocator);
   }
 
+  /**
+   * Follows the last creation of a handler. A native context has global references to its
+   * callbacks, which keep their class loader from being collected.
+   */
+  void releaseContexts() {
+    for (SslContext context; (context = unreleasedContexts.poll()) != null; ) {
+      ReferenceCountUtil.release(context);
+    }
+  }
+
   private static SslHandler createHandler(SslContext context, ByteBufAllocator allocator) {
     SslHandler handler = context.newHandler(allocator);
     // Only a handler's own engine accepts incomplete records.
@@ -66,7 +80,9 @@ final class TlsContexts {
 
   private SslContext buildContext(SslContextBuilder builder) {
     try {
-      return builder.sslProvider(provider).protocols(SslProtocols.TLS_v1_3).build();
+      SslContext context = builder.sslProvider(provider).protocols(SslProtocols.TLS_v1_3).build();
+      unreleasedContexts.add(context);
+      return context;
     } catch (SSLException e) {
       throw new ConfigException("tls: cannot use certificate_file with key_file: " + e, e);
     }

@@ -2,6 +2,10 @@ package io.epochlog.rpc.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.core.id.NodeId;
+import io.epochlog.rpc.Endpoint;
+import io.epochlog.rpc.config.ClusterConfig;
+import io.epochlog.rpc.config.CoordinatorAddress;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,5 +57,25 @@ class RecyclingAllocatorTest {
 
   private ByteBuf allocateBuffer(int byteCount) {
     return allocator.buffer(byteCount, byteCount);
+  }
+
+  @Test
+  void closedEndpointRetainsNoRegion() {
+    try (NettyRuntime runtime =
+        new NettyRuntime(
+            new ClusterConfig(
+                "test",
+                List.of(new CoordinatorAddress(new NodeId("unused"), "127.0.0.1:1")),
+                null))) {
+      Endpoint endpoint = runtime.createEndpoint("writer");
+      RecyclingAllocator ofEndpoint = (RecyclingAllocator) endpoint.getAllocator();
+      ByteBuf late = ofEndpoint.directBuffer(MEBIBYTE, MEBIBYTE);
+      ofEndpoint.directBuffer(MEBIBYTE, MEBIBYTE).release();
+
+      endpoint.close();
+      late.release();
+
+      assertThat(ofEndpoint.getRegionBytes()).isZero();
+    }
   }
 }

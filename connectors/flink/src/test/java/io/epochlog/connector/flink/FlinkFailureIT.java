@@ -6,17 +6,25 @@ import static org.awaitility.Awaitility.await;
 import io.epochlog.cli.verify.SinkDatabase;
 import io.epochlog.rpc.proto.JobStatus;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
+import java.lang.reflect.AccessibleObject;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.slf4j.Logger;
 
 /** Runs the shaded jar in separate Flink processes, and kills them while the sink is down. */
 class FlinkFailureIT {
@@ -106,6 +114,38 @@ class FlinkFailureIT {
               name -> name.startsWith("io/epochlog/") || name.startsWith("com/github/luben/zstd/"));
       assertThat(names)
           .contains("META-INF/native/libio_epochlog_shaded_netty_tcnative_linux_x86_64.so");
+    }
+  }
+
+  @Test
+  void closedClientLeavesTheJobsClassLoaderCollectable() throws Exception {
+    // On a thread that ends, as that of a Flink task does.
+    FutureTask<WeakReference<ClassLoader>> job = new FutureTask<>(this::connectInNewClassLoader);
+    new Thread(job).start();
+    WeakReference<ClassLoader> loader = job.get();
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> {
+              System.gc();
+              return loader.refersTo(null);
+            });
+  }
+
+  private WeakReference<ClassLoader> connectInNewClassLoader() throws Exception {
+    URL[] jars = {
+      Path.of(System.getProperty("shaded.jar")).toUri().toURL(),
+      Logger.class.getProtectionDomain().getCodeSource().getLocation()
+    };
+    try (URLClassLoader loader = new URLClassLoader(jars, ClassLoader.getPlatformClassLoader())) {
+      Class<?> address = loader.loadClass(LogAddress.class.getName());
+      Constructor<?> constructor = address.getDeclaredConstructor(String.class, String.class);
+      Method connect = address.getDeclaredMethod("connect");
+      AccessibleObject.setAccessible(new AccessibleObject[] {constructor, connect}, true);
+      ((AutoCloseable) connect.invoke(constructor.newInstance(fixture.getConfigFile(), jobName)))
+          .close();
+      return new WeakReference<>(loader);
     }
   }
 
