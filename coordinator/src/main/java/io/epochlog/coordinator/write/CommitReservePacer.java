@@ -13,6 +13,9 @@ import java.time.Duration;
 final class CommitReservePacer {
   private static final Duration HALF_TIME = Duration.ofSeconds(30);
 
+  /** Flink's default checkpoint timeout. All but a twentieth of the reserve is granted by then. */
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
+
   /** Rows of earlier credit are staged within this time, and do not count toward the reserve. */
   private static final Duration START_DELAY = Duration.ofSeconds(2);
 
@@ -36,6 +39,10 @@ final class CommitReservePacer {
 
   boolean hasGrantedHalf() {
     return waitedNanos >= HALF_TIME.toNanos();
+  }
+
+  boolean hasTimedOut() {
+    return waitedNanos >= TIMEOUT.toNanos();
   }
 
   /**

@@ -169,22 +169,9 @@ public final class ExternalController {
                     .build());
   }
 
-  /**
-   * Replicates a durable cut. At the limit of their metadata it fails the writer, because without
-   * credit the barrier of a checkpoint that could commit them would wait behind a blocked row.
-   */
+  /** Replicates a durable cut. */
   public CompletableFuture<Empty> stageCut(ReportPhaseRequest report) {
-    long heapBytes =
-        openAttempts.values().stream().mapToLong(open -> open.attempt.estimateHeapBytes()).sum();
-    OpenAttempt staging = openAttempts.get(report.getPhase().getGeneration());
-    require(
-        heapBytes < MAX_ATTEMPT_HEAP_BYTES
-            || staging == null
-            || staging.attempt.estimateHeapBytes() * openAttempts.size() < heapBytes,
-        ErrorCode.FAILED_PRECONDITION,
-        "the cuts that job %s has staged without a commit fill %d MiB of the coordinator's heap; make the engine's checkpoints complete, restore the last one and open a new writer",
-        log.getSpec().getName(),
-        MAX_ATTEMPT_HEAP_BYTES >> 20);
+    checkStagedHeap(report.getPhase().getGeneration());
     Command.Builder stage =
         Command.newBuilder().setStageCut(report.toBuilder().clearUploadMicros());
     return new ExtentVerifier(term, blobNodes)
@@ -228,6 +215,7 @@ public final class ExternalController {
     if (poll.getPollNumber() <= 1 || !session.getCredit().isHolder()) {
       updateSessions();
     }
+    space.checkNotStalled(session);
     return polls.answerPoll(session, poll, false);
   }
 
@@ -239,6 +227,25 @@ public final class ExternalController {
     }
     polls.getCreditHolders().forEach(session -> session.describeWriter(status));
     space.describeStagedRows(status, !openAttempts.isEmpty());
+  }
+
+  /**
+   * At the limit, fails each writer with at least the average heap. Withholding credit would make
+   * the barrier of the checkpoint that commits their cuts wait behind a blocked row.
+   */
+  private void checkStagedHeap(long attemptNumber) {
+    List<Attempt> open =
+        log.getAttempts().listAttempts().stream().filter(attempt -> !attempt.isClosed()).toList();
+    long heapBytes = open.stream().mapToLong(Attempt::estimateHeapBytes).sum();
+    require(
+        heapBytes < MAX_ATTEMPT_HEAP_BYTES
+            || open.stream()
+                .filter(attempt -> attempt.getNumber() == attemptNumber)
+                .allMatch(attempt -> attempt.estimateHeapBytes() * open.size() < heapBytes),
+        ErrorCode.FAILED_PRECONDITION,
+        "the cuts that job %s has staged without a commit fill %d MiB of the coordinator's heap; make the engine's checkpoints complete, restore the last one and open a new writer",
+        log.getSpec().getName(),
+        MAX_ATTEMPT_HEAP_BYTES >> 20);
   }
 
   private void announceEpoch() {

@@ -7,6 +7,8 @@ import io.epochlog.coordinator.blobs.DiskController;
 import io.epochlog.coordinator.state.Attempt;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.JobStatus;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -19,6 +21,9 @@ import java.util.Map;
 final class StagingSpace {
   /** The uncommitted rows of the writers may fill the backlog cap this many times. */
   private static final int STAGING_LIMIT_FACTOR = 2;
+
+  private static final String DISK_SPACE_ERROR =
+      "uncommitted rows fill the job's disk space, and only a checkpoint of the engine frees it; take checkpoints more often, add blob nodes, or raise this job's backlog_cap for a larger share";
 
   /** What a writer was last told. The extended limit lasts until the log has a backlog again. */
   private record Grant(long extendedLimitBytes, boolean isAtStagingLimit) {}
@@ -118,17 +123,20 @@ final class StagingSpace {
     return isAtStagingLimit ? describeStagingLimit() : "";
   }
 
+  /** Fails a blocked writer once the rows ahead of its barrier have proved not to fit the disks. */
+  void checkNotStalled(WriterSession session) {
+    if (session.getLastPoll().getBackpressured()
+        && pacer.hasTimedOut()
+        && doStagedRowsFillDisks()) {
+      throw new RpcException(ErrorCode.FAILED_PRECONDITION, DISK_SPACE_ERROR);
+    }
+  }
+
   /** Adds the staged rows to {@code status}, with their errors and warnings. */
   void describeStagedRows(JobStatus.Builder status, boolean hasOpenWriter) {
     status.setStagedRows(log.getAttempts().getStagedRows()).setStagedBytes(stagedBytes);
-    if (status.getBackpressured()
-        && !log.isPaused()
-        && log.getBacklogRows() == 0
-        && stagedBytes > 0
-        && pacer.hasGrantedHalf()
-        && disks.getAvailableBytes(log) <= disks.getCommitReserveBytes(log)) {
-      status.setLastError(
-          "uncommitted rows fill the job's disk space, and only a checkpoint of the engine frees it; take checkpoints more often, add blob nodes, or raise this job's backlog_cap for a larger share");
+    if (status.getBackpressured() && pacer.hasGrantedHalf() && doStagedRowsFillDisks()) {
+      status.setLastError(DISK_SPACE_ERROR);
     } else if (status.getLastError().isEmpty()
         && grants.values().stream().anyMatch(Grant::isAtStagingLimit)) {
       status.setLastError(describeStagingLimit());
@@ -146,6 +154,13 @@ final class StagingSpace {
           status.getStagedRows()
               + " rows are staged and none is saved until the engine's first checkpoint; check that its checkpointing is enabled");
     }
+  }
+
+  private boolean doStagedRowsFillDisks() {
+    return !log.isPaused()
+        && log.getBacklogRows() == 0
+        && stagedBytes > 0
+        && disks.getAvailableBytes(log) <= disks.getCommitReserveBytes(log);
   }
 
   private String describeStagingLimit() {
