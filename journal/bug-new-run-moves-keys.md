@@ -1,0 +1,13 @@
+# A run without its predecessor's state moves keys without a barrier
+
+Found by an independent model tester of the Flink sink and the embedded writer. After the documented change of writer ranges, a rewind left 279 of 1,000 keys stale. A Flink start without state or unchecked had the same gap.
+
+**Cause.** Only Kafka sources recorded order barriers.
+
+**Fix.** The first checkpoint after `fetchLastCheckpoint`, a Flink start without state or an unchecked restore adds a barrier, so no wait for the backlog is needed.
+
+Not fixed: a barrier cannot help a sharded sink, since the key changes its shard. Writers of different `LogClient`s share only their cuts, so a check would need every key in each cut, and in the checkpoint to outlast a restart; a sample missed one row in 300,001 (`flink-changelogs.md`). The same bound applies after a client's first million keys.
+
+**Cost.** Sinks with key order wait for their slowest lane once for each such start. A sharded or coordinated sink with key order cannot be added from before it.
+
+**Test.** `CheckpointOwnershipTest.startWithoutStateAddsAnOrderBarrier`; the expected failure is `ChangelogModelIT.writersOfTwoClientsRefuseAKeyInTwoVnodes`.

@@ -1,0 +1,11 @@
+# Writers miss an added upsert sink
+
+Found by an independent model tester of the Flink sink and the embedded writer. 20 s after `sink add`, a cut within updates was accepted, and the deletes cascaded to 100 child rows (embedded) and 8 (Flink).
+
+**Cause.** The requirements were refreshed only by a call, which still got the old answer.
+
+**Fix.** A timer refreshes them each second, which also starts the check of the key selector. Open updates are tracked with or without an upsert sink, and a cut that has one asks the leader first. The embedded writer then throws; the Flink job restarts and holds the record.
+
+**Cost.** One read each second for each client, and one for each cut within an update of a job without an upsert sink. Keys of the first second after `sink add` may be unchecked.
+
+**Test.** `CutCheckTest.cutWithinAnUpdateIsRefusedRightAfterAnUpsertSinkWasAdded`.
