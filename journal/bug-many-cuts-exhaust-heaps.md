@@ -8,6 +8,8 @@ Found by an independent model tester of the Flink sink and the embedded writer. 
 
 A lane reads an epoch's indexes in parts and keeps one sum for each vnode. The 3,600 cuts are now delivered in 10 s with the default heap.
 
+The first version of that lost rows: a plan for an empty epoch took the sums of the unfinished epoch after it. An independent model tester found it, with 100 of 2,160 rows delivered.
+
 **Cost.** A lane checks row counts for each epoch and no longer for each cut, and reads the last index of a blob twice in an epoch with over 1 MiB of them. Earlier releases cannot read a snapshot with compressed cuts correctly.
 
 **Test.** `StagedCutsTest`, `StagingLimitTest`, `ManyCutsTest`, `CheckpointOwnershipTest.restartLoopKeepsABoundedNumberOfAttemptsAndTheStoredCheckpoint`.

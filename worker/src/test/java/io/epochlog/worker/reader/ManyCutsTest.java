@@ -40,4 +40,25 @@ class ManyCutsTest extends LaneFixture {
 
     assertThat(sink.committedRowCount).isEqualTo(16 * 1202);
   }
+
+  @Test
+  void emptyEpochBeforeOneOfSeveralPartsCountsNoneOfItsRows() {
+    options = createOptions(4 << 20, 1 << 30);
+    log.absoluteSequences = false;
+    log.paddingBytes = 1;
+    log.blockBytes = 100_000;
+    log.framesPerBlob = 200;
+    log.commitEpochs(1, 1);
+    log.commitEpochs(1, 0);
+    for (int cut = 0; cut < 300; cut++) {
+      log.writeCut(1);
+    }
+    log.commitEpochs(1, 1);
+
+    startLane(sink, log.getPoints(new VnodeRange(0, 16), 0));
+    runForSeconds(30);
+
+    assertThat(sink.committedRowCount).isEqualTo(16 * 302);
+    assertThat(server.truncation).isEqualTo(log.getPoints(new VnodeRange(0, 16), 3));
+  }
 }

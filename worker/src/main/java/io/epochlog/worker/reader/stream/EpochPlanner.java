@@ -83,7 +83,8 @@ final class EpochPlanner {
     if (openPlan != null && openPlan.epoch <= window.throughEpoch()) {
       output.accept(finishPlan(openPlan));
     }
-    if (position.getThroughEpoch() < window.throughEpoch()) {
+    // The open counts are those of a later epoch, whose plan also passes the empty ones before it.
+    if (openPlan == null && position.getThroughEpoch() < window.throughEpoch()) {
       output.accept(finishPlan(new EpochPlan(window.throughEpoch(), vnodes)));
     }
   }
