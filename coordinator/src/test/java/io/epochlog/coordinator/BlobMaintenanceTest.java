@@ -3,6 +3,7 @@ package io.epochlog.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.BlobPlacement;
 import io.epochlog.rpc.proto.DropJobRequest;
 import io.epochlog.rpc.proto.NodeStatus;
@@ -58,6 +59,21 @@ class BlobMaintenanceTest {
 
     coordinator.runFor(Duration.ofSeconds(21));
     assertThat(coordinator.getBlobReply(spareNodeId).getRepairsList()).isEmpty();
+  }
+
+  @Test
+  void copiesNothingIntoTheReserveOfANodeWhoseSurplusReplicaProvesDamaged() {
+    BlobHeartbeatRequest.Builder spare = coordinator.getHeartbeat(spareNodeId);
+    spare.setFreeBytes(150).setUsedBytes(1000);
+    coordinator.stopNode(holders.getFirst());
+    spare.addReplicasBuilder().setBlobId(blob.getBlobId()).setLength(100);
+    coordinator.runFor(Duration.ofSeconds(9));
+    for (int step = 0; step < 200; step++) {
+      spare.getReplicasBuilder(0).setLength(step % 2 == 0 ? 100 : 40);
+      coordinator.sendHeartbeat(spareNodeId);
+      assertThat(coordinator.getBlobReply(spareNodeId).getRepairsList()).isEmpty();
+      coordinator.runFor(Duration.ofMillis(50));
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
 import io.epochlog.rpc.proto.LaneId;
+import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.Request;
 import java.time.Duration;
 import java.util.List;
@@ -50,6 +51,26 @@ class ReadBudgetTest {
     coordinator.runFor(Duration.ofSeconds(5));
 
     assertThat(grantedBytesByLane.get(6)).isGreaterThan(sumGrantedBytes() * 9 / 10);
+  }
+
+  @Test
+  void exemptsNoBacklogFromTheCeilingUnderALeaderWhoseClockIsBehind() {
+    ScriptedCoordinator coordinator = new ScriptedCoordinator(job -> job.setHistoricalReadLimit(1));
+    coordinator.commitBlob(100);
+    coordinator.commitBlob(100);
+    long savedEpoch = coordinator.getJob().getCommittedEpoch();
+    coordinator.runFor(Duration.ofSeconds(2));
+
+    coordinator.setWallClockOffset(Duration.ofMinutes(-10));
+    coordinator.restartLeadership();
+    coordinator.runFor(Duration.ofSeconds(1));
+
+    LaneId lane =
+        ScriptedCoordinator.getLaneId(
+            "worker-0", coordinator.getAssignments("worker-0").getReaders(0));
+    Request.Builder poll =
+        Request.newBuilder().setPollLog(PollLogRequest.newBuilder().setLane(lane));
+    assertThat(coordinator.call(poll).getPollLog().getFirstTailEpoch()).isGreaterThan(savedEpoch);
   }
 
   private long sumGrantedBytes() {

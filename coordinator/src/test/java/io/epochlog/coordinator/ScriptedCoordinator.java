@@ -10,6 +10,7 @@ import io.epochlog.core.id.NodeId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.fake.FakeCluster;
+import io.epochlog.fake.FakeNode;
 import io.epochlog.rpc.LaneMessages;
 import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RpcException;
@@ -69,8 +70,8 @@ final class ScriptedCoordinator {
   static final String SINK_ID = new UUID(0, 2).toString();
 
   private final FakeCluster cluster = new FakeCluster(1);
-  private final EventLoop loop =
-      cluster.createNode("coordinator-0").createEndpoint("main").getLoop();
+  private final FakeNode node = cluster.createNode("coordinator-0");
+  private final EventLoop loop = node.createEndpoint("main").getLoop();
   private final ScriptedLog log = new ScriptedLog(new InMemoryLog(loop, this::applyCommand));
   private final Coordinator coordinator;
   private final SortedSet<String> liveWorkers = new TreeSet<>(List.of("worker-0", "worker-1"));
@@ -181,6 +182,10 @@ final class ScriptedCoordinator {
 
   ScriptedLog getLog() {
     return log;
+  }
+
+  void setWallClockOffset(Duration offset) {
+    node.setWallClockOffset(offset);
   }
 
   EventLoop getLoop() {
@@ -372,13 +377,15 @@ final class ScriptedCoordinator {
               lane ->
                   sendRequest(LaneMessages.createReportRequest(createLaneReport(nodeId, lane))));
     }
-    liveBlobNodes.forEach(
-        (nodeId, heartbeat) ->
-            sendRequest(
-                    Request.newBuilder()
-                        .setBlobHeartbeat(
-                            heartbeat.setHeartbeatNumber(heartbeat.getHeartbeatNumber() + 1)))
-                .thenAccept(response -> blobReplies.put(nodeId, response.getBlobHeartbeat())));
+    liveBlobNodes.keySet().forEach(this::sendHeartbeat);
+  }
+
+  void sendHeartbeat(String nodeId) {
+    BlobHeartbeatRequest.Builder heartbeat = getHeartbeat(nodeId);
+    sendRequest(
+            Request.newBuilder()
+                .setBlobHeartbeat(heartbeat.setHeartbeatNumber(heartbeat.getHeartbeatNumber() + 1)))
+        .thenAccept(response -> blobReplies.put(nodeId, response.getBlobHeartbeat()));
   }
 
   private ReportLaneRequest.Builder createLaneReport(String nodeId, ReaderAssignment lane) {

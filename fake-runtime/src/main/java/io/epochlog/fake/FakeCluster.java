@@ -100,10 +100,15 @@ public final class FakeCluster {
     return currentTask.addBlocker();
   }
 
-  /** Like {@link #blockCurrentTask}, for a fixed {@code duration}. The delays of a task add up. */
-  public void delayCurrentTask(Duration duration) {
+  /**
+   * Like {@link #blockCurrentTask}, for a fixed {@code duration}. The delays of a task add up.
+   *
+   * @return an action that ends the delay early
+   */
+  public Runnable delayCurrentTask(Duration duration) {
     Runnable unblock = blockCurrentTask();
     schedule(Objects.requireNonNull(currentTask).addDelay(duration), unblock);
+    return unblock;
   }
 
   FakeExecutor.@Nullable Task getCurrentTask() {

@@ -20,7 +20,6 @@ import io.epochlog.simulation.model.SimulatedJob;
 import io.epochlog.simulation.model.SimulatedSink;
 import io.epochlog.simulation.model.StoreReplicas;
 import io.epochlog.simulation.model.World;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -110,7 +109,7 @@ final class JobFaults {
     for (SimulatedJob job : world.getJobs()) {
       job.getSource().setFailureProbability(0);
       job.getSinks().forEach(sink -> sink.setFaults(SimulatedSink.Faults.NONE));
-      job.getSinks().forEach(sink -> sink.setRowDelay(new VnodeRange(0, 0), Duration.ZERO));
+      job.getSinks().forEach(SimulatedSink::clearRowDelay);
     }
   }
 

@@ -57,7 +57,7 @@ public final class BlobNodeRegistry {
   private PlacementTargets targets = PlacementTargets.NONE;
   private List<String> unusableNodeIds = List.of();
   private List<StorageNode> upNodes = List.of();
-  private DiskSpace space = new DiskSpace(0, 0, 0, 0, 0, 0);
+  private DiskSpace space = new DiskSpace(0, 0, 0, 0, 0, 0, 0);
   private boolean spaceKnown;
   private boolean allowsReducedSpread;
 

@@ -49,7 +49,8 @@ final class BlobRepairer {
       String replacedId,
       String targetId,
       RepairPriority priority,
-      long startActiveNanos) {}
+      long startActiveNanos,
+      boolean adoptsCopy) {}
 
   private final Term term;
   private final BlobTable blobs;
@@ -159,6 +160,7 @@ final class BlobRepairer {
     for (Repair repair : repairs.values()) {
       BlobRecord blob = repair.targetId().equals(nodeId) ? blobs.findBlob(repair.blobId()) : null;
       if (blob != null
+          && !repair.adoptsCopy()
           && nodes.getReportedLength(nodeId, blob.getBlobId()) < blob.getCommittedLength()) {
         tasks.add(
             RepairTask.newBuilder()
@@ -252,7 +254,8 @@ final class BlobRepairer {
             replacedId,
             targetId,
             priority,
-            term.getActiveNanos());
+            term.getActiveNanos(),
+            nodes.getReportedLength(targetId, blob.getBlobId()) >= blob.getCommittedLength());
     repairs.put(blob.getBlobId(), repair);
     countRepair(repair);
   }
@@ -340,7 +343,14 @@ final class BlobRepairer {
     if (blob == null || !nodes.isUp(repair.targetId()) || hasReplicaReturned(repair, blob)) {
       return true;
     }
-    if (nodes.getReportedLength(repair.targetId(), repair.blobId()) >= blob.getCommittedLength()) {
+    boolean isCopied =
+        nodes.getReportedLength(repair.targetId(), repair.blobId()) >= blob.getCommittedLength();
+    if (repair.adoptsCopy() && !isCopied) {
+      // The target was chosen for a copy that has proved damaged, and may have no space for
+      // another.
+      return true;
+    }
+    if (isCopied) {
       if (!repair.targetId().equals(repair.replacedId())) {
         replacements.put(repair.blobId(), repair);
         ReplaceReplica.Builder replace =

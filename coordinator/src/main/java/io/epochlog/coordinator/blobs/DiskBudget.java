@@ -124,8 +124,19 @@ final class DiskBudget {
                     ? Math.max(minimumBytes, assigned[job] + (long) (assigned[job] * sparePerByte))
                     : used[job]);
 
-    long[] unused = mapJobs(job -> limits[job] - used[job]);
-    long writeLevel = findLevel(space.writableBytes(), zeros, unused, false);
+    // A backlog can fill one node to its reserve, and the loss of another make every blob need it.
+    // Jobs then get only their minimum limits, from the reserves.
+    boolean usesReserves = space.writableBytes() == 0;
+    long[] unused =
+        mapJobs(
+            job ->
+                Math.max(
+                    0,
+                    Math.min(limits[job], usesReserves ? minimumBytes : Long.MAX_VALUE)
+                        - used[job]));
+    long writeLevel =
+        findLevel(
+            usesReserves ? space.lastResortBytes() : space.writableBytes(), zeros, unused, false);
     available = mapJobs(job -> Math.min(writeLevel, unused[job]));
   }
 

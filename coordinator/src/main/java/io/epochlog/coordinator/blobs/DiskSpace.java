@@ -16,6 +16,7 @@ import java.util.function.ToLongFunction;
  * @param minimumLimitBytes the space for the minimum limits of all jobs, on top of the capacity
  * @param freeBytes the shared space that is free, if new blobs get the best replica sets
  * @param writableBytes what fits above the reserves, whichever replica sets the writers use
+ * @param lastResortBytes the same, with the upper half of the reserves
  * @param pendingDeletionBytes what the nodes are about to delete
  */
 record DiskSpace(
@@ -24,6 +25,7 @@ record DiskSpace(
     long minimumLimitBytes,
     long freeBytes,
     long writableBytes,
+    long lastResortBytes,
     long pendingDeletionBytes) {
 
   /**
@@ -44,6 +46,7 @@ record DiskSpace(
         computeBestCaseBytes(upMembers, StorageNode::getMinimumLimitBytes, minDomainCount),
         computeBestCaseBytes(placeable, StorageNode::getFreeSharedBytes, minDomainCount),
         computeWorstCaseBytes(placeable, StorageNode::getFreeBytesAboveReserve, minDomainCount),
+        computeWorstCaseBytes(placeable, StorageNode::getFreeLastResortBytes, minDomainCount),
         pendingDeletionBytes / REPLICA_COUNT);
   }
 

@@ -22,6 +22,11 @@ record StorageNode(String nodeId, String failureDomain, long freeBytes, long tot
     return Math.max(0, freeBytes - getReserveBytes());
   }
 
+  /** Returns the free space above half of the reserve. */
+  long getFreeLastResortBytes() {
+    return Math.max(0, freeBytes - getReserveBytes() / 2);
+  }
+
   long getSharedBytes() {
     return totalBytes - getReserveBytes() - getMinimumLimitBytes();
   }

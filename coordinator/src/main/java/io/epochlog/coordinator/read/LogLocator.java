@@ -62,11 +62,13 @@ public final class LogLocator {
   }
 
   private long findFirstEpochWithin(Duration maxAge) {
-    long startMillis = term.getLoop().getWallTimeMillis() - maxAge.toMillis();
+    long nowMillis = term.getLoop().getWallTimeMillis();
     long first = log.getCommittedEpoch().value() + 1;
     for (CheckpointRecord checkpoint :
         log.getHistory().getRecordsAfter(new Epoch(firstTailEpoch - 1)).reversed()) {
-      if (checkpoint.hasCompletedAtMs() && checkpoint.getCompletedAtMs() < startMillis) {
+      // A time far in the future is from another clock, and says nothing about the age.
+      if (checkpoint.hasCompletedAtMs()
+          && Math.abs(nowMillis - checkpoint.getCompletedAtMs()) > maxAge.toMillis()) {
         break;
       }
       first = checkpoint.getEpoch();

@@ -57,7 +57,7 @@ class DiskBudgetTest {
   void givesTheSpaceToRepairOnceANodeIsDownAndKeepsTheMinimumLimit() {
     DiskBudget budget =
         new DiskBudget(
-            new DiskSpace(CAPACITY_BYTES, 4000, MINIMUM_LIMIT_BYTES, 1000, 1500, 0),
+            new DiskSpace(CAPACITY_BYTES, 4000, MINIMUM_LIMIT_BYTES, 1000, 1500, 2000, 0),
             List.of(createUsage(Long.MAX_VALUE, 4000, 0), createUsage(1000, 0, 0)));
 
     assertThat(budget.getAllocation(0).availableBytes()).isZero();
@@ -89,7 +89,7 @@ class DiskBudgetTest {
   void keepsRetentionWhileANodeRestarts() {
     DiskBudget budget =
         new DiskBudget(
-            new DiskSpace(CAPACITY_BYTES, 6750, MINIMUM_LIMIT_BYTES, 1500, 2000, 0),
+            new DiskSpace(CAPACITY_BYTES, 6750, MINIMUM_LIMIT_BYTES, 1500, 2000, 2500, 0),
             List.of(createUsage(800, 0, 7000)));
 
     assertThat(budget.listReleases()).containsOnly(0L);
@@ -112,6 +112,22 @@ class DiskBudgetTest {
   }
 
   @Test
+  void grantsTheMinimumLimitWhileEveryBlobNeedsANodeThatIsFullUpToItsReserve() {
+    List<StorageNode> nodes =
+        List.of(
+            new StorageNode("blob-0", "rack-0", 990, 10_000),
+            new StorageNode("blob-1", "rack-1", 3000, 10_000),
+            new StorageNode("blob-2", "rack-2", 3000, 10_000));
+    DiskBudget budget =
+        new DiskBudget(
+            DiskSpace.measureNodes(nodes, nodes, nodes, 3, Long.MAX_VALUE, 0),
+            List.of(createUsage(Long.MAX_VALUE, 9010, 0), createUsage(1000, 0, 0)));
+
+    assertThat(budget.getAllocation(0).availableBytes()).isZero();
+    assertThat(budget.getAllocation(1).availableBytes()).isEqualTo(250);
+  }
+
+  @Test
   void keepsTheRetentionOfAJobWhoseInputHasJustEnded() {
     Usage ended = new Usage(0, 100, 0, 100, 0, 0, /* expectedBytes= */ 100, false);
     assertThat(divideDisks(ended).listReleases()).containsExactly(0L);
@@ -131,6 +147,7 @@ class DiskBudgetTest {
             MINIMUM_LIMIT_BYTES,
             freeBytes,
             freeBytes + MINIMUM_LIMIT_BYTES,
+            freeBytes + 2 * MINIMUM_LIMIT_BYTES,
             0),
         List.of(jobs));
   }

@@ -87,7 +87,7 @@ final class SimulatedConnection implements SinkConnection {
       writtenRows.add(producedRows.get((int) rows.getColumn(0).getLong(row)));
     }
     if (!delay.isZero()) {
-      world.getCluster().delayCurrentTask(delay);
+      sink.delayWrite(delay);
     }
   }
 

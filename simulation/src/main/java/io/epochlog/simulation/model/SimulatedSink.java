@@ -70,6 +70,7 @@ public final class SimulatedSink {
   private final Map<SimulatedConnection, SinkClaim> claimsByConnection = new LinkedHashMap<>();
   private VnodeRange slowVnodes = new VnodeRange(0, 0);
   private Duration rowDelay = Duration.ZERO;
+  private final List<Runnable> delayEnds = new ArrayList<>();
   private Mode mode = Mode.UP;
   private Faults faults = Faults.NONE;
 
@@ -119,6 +120,17 @@ public final class SimulatedSink {
   public void setRowDelay(VnodeRange vnodes, Duration delay) {
     slowVnodes = vnodes;
     rowDelay = delay;
+  }
+
+  /** Ends the slowness, also for running writes, whose delays can add up to minutes. */
+  public void clearRowDelay() {
+    setRowDelay(new VnodeRange(0, 0), Duration.ZERO);
+    delayEnds.forEach(Runnable::run);
+    delayEnds.clear();
+  }
+
+  void delayWrite(Duration delay) {
+    delayEnds.add(world.getCluster().delayCurrentTask(delay));
   }
 
   Duration getRowDelay(int vnode) {

@@ -37,7 +37,7 @@ import org.junit.jupiter.api.AfterEach;
 abstract class LaneFixture {
   static final ReaderOptions SMALL_MEMORY = createOptions(16_000, 1 << 30);
 
-  final FakeCluster cluster = new FakeCluster(1);
+  final FakeCluster cluster = new FakeCluster(getSeed());
   final FakeNode worker = cluster.createNode("worker");
   final ScriptedLog log = new ScriptedLog(getVnodeCount());
   final ScriptedServer server =
@@ -68,6 +68,10 @@ abstract class LaneFixture {
         1,
         1 << 20,
         1 << 20);
+  }
+
+  long getSeed() {
+    return 1;
   }
 
   int getVnodeCount() {

@@ -38,6 +38,7 @@ final class ScriptedSink implements Sink {
 
   int lostCommitReplyCount;
   long rejectedEpoch = -1;
+  Duration startDuration = Duration.ZERO;
   Duration writeDuration = Duration.ZERO;
   Duration commitDuration = Duration.ZERO;
 
@@ -79,6 +80,9 @@ final class ScriptedSink implements Sink {
 
   @Override
   public MemoryDemand getMemoryDemand() {
+    if (!startDuration.isZero()) {
+      cluster.delayCurrentTask(startDuration);
+    }
     return demand;
   }
 

@@ -1,0 +1,29 @@
+package io.epochlog.worker.reader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class PausedStartTest extends LaneFixture {
+  /** Gives the worker a negative clock origin. */
+  @Override
+  long getSeed() {
+    return 2;
+  }
+
+  @Test
+  void resumesAfterASlowStartWhilePausedIfTheMonotonicClockIsNegative() {
+    assertThat(worker.createEndpoint("clock").getLoop().getNanoTime()).isNegative();
+    server.laneResponse.setPaused(true);
+    sink.startDuration = Duration.ofSeconds(25);
+    startLane();
+    runForSeconds(30);
+
+    sink.startDuration = Duration.ZERO;
+    server.laneResponse.setPaused(false);
+    runForSeconds(30);
+
+    assertThat(sink.claimCount).isPositive();
+  }
+}
