@@ -51,6 +51,9 @@ public final class JobSources {
           && (sink.getShardCount() > 1 || sink.getCoordinated())) {
         requirements.add(InputRequirement.FIXED_SPLIT_PER_KEY);
       }
+      if (!new ConnectorOptions(sink.getConnector()).getList("version_column").isEmpty()) {
+        requirements.add(InputRequirement.HIGHEST_VERSION_PER_KEY);
+      }
     }
     return requirements;
   }

@@ -14,6 +14,12 @@ public enum InputRequirement {
   EVERY_RECORD,
   /** The latest record of each key is read, also if it is a delete, as to upsert. */
   LATEST_RECORD_PER_KEY,
+
+  /**
+   * The record with the highest version of each key is read, also if a lower version follows it. It
+   * follows from the option {@code version_column}, so a sink need not declare it.
+   */
+  HIGHEST_VERSION_PER_KEY,
   /** No record has been replaced by a later one, even before the job started, as to add up. */
   COMPLETE_HISTORY
 }

@@ -3,6 +3,7 @@ package io.epochlog.connector.kafka;
 import io.epochlog.client.connector.InputRequirement;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether the sinks can do without records that compaction has removed. Transaction markers
@@ -29,21 +30,46 @@ record GapPolicy(
     if (gapEnd <= baseline.getAcceptedOffset(partition)) {
       return;
     }
-    long initialCount =
-        gapEnd <= baseline.getEndOffset(partition) ? baseline.getMissingCount(partition) : 0;
-    boolean precedesJob = position.missingCount() + gapEnd - position.offset() <= initialCount;
-    boolean mayPrecedeJob = precedesJob || initialCount == TopicBaseline.UNKNOWN_COUNT;
-    if (requirements.contains(InputRequirement.COMPLETE_HISTORY)
-        || (requirements.contains(InputRequirement.EVERY_RECORD) && !mayPrecedeJob)) {
+    boolean precedesJob =
+        baseline.coversGap(partition, position, gapEnd, options.getEndOffset(partition));
+    boolean mayPrecedeJob = precedesJob || baseline.isUncounted(partition, gapEnd);
+    String reason =
+        mayPrecedeJob && !requirements.contains(InputRequirement.COMPLETE_HISTORY)
+            ? null
+            : findReasonForEveryRecord();
+    if (reason != null) {
       throw new GapException(
           position,
           gapEnd,
-          "a sink needs every record; "
+          reason
+              + "; "
               + options.describeAcceptance("reload this partition's rows from their origin"));
     }
     if (!precedesJob && needsTombstones(options, requirements)) {
       checkHorizon(position, gapEnd);
     }
+  }
+
+  /** Returns why the last record of each key does not suffice, or null if it does. */
+  private @Nullable String findReasonForEveryRecord() {
+    if (requirements.contains(InputRequirement.COMPLETE_HISTORY)
+        || requirements.contains(InputRequirement.EVERY_RECORD)) {
+      return "a sink needs every record";
+    }
+    if (!options.format().hasChangeEvents()) {
+      return requirements.contains(InputRequirement.HIGHEST_VERSION_PER_KEY)
+          ? "a sink has a version_column, whose highest value may have been in one of them"
+          : null;
+    }
+    if (!requirements.contains(InputRequirement.LATEST_RECORD_PER_KEY)) {
+      return null;
+    }
+    if (options.format().allowsOtherKey()) {
+      return "with debezium.full_before they may be the only events that name a row's old key";
+    }
+    return options.tombstones() == KafkaOptions.Tombstones.SKIP
+        ? "they may include delete events, whose tombstones the option tombstones: skip discards"
+        : null;
   }
 
   private void checkHorizon(PartitionPosition position, long gapEnd) throws GapException {

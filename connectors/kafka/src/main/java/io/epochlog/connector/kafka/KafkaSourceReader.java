@@ -13,9 +13,15 @@ import java.util.Objects;
 
 /** Reads an actor's partitions in turn. It only converts records that are already in memory. */
 final class KafkaSourceReader implements SourceReader {
+  /** Bounds the time of a poll among large records that yield small rows. */
+  private static final long MAX_INPUT_BYTES_PER_POLL = 8 << 20;
+
   private final List<PartitionReader> partitions;
   private Runnable inputListener = () -> {};
   private int nextIndex;
+
+  /** A worker's poll calls {@link #pollRows} until it appends no row, so the limit spans calls. */
+  private long remainingBytes = MAX_INPUT_BYTES_PER_POLL;
 
   KafkaSourceReader(List<PartitionReader> partitions) {
     this.partitions = partitions;
@@ -23,15 +29,27 @@ final class KafkaSourceReader implements SourceReader {
 
   @Override
   public void pollRows(RowBatch output, int maxRowCount, long maxBytes) {
+    if (remainingBytes <= 0) {
+      remainingBytes = MAX_INPUT_BYTES_PER_POLL;
+      inputListener.run();
+      return;
+    }
     int rowCountLimit = IntMath.saturatedAdd(output.getRowCount(), maxRowCount);
     long valueBytesLimit = LongMath.saturatedAdd(output.getValueBytes(), Math.max(1, maxBytes));
     for (int count = 0;
         count < partitions.size()
+            && remainingBytes > 0
             && output.getRowCount() < rowCountLimit
             && output.getValueBytes() < valueBytesLimit;
         count++) {
-      partitions.get(nextIndex).readRows(output, rowCountLimit, valueBytesLimit, inputListener);
+      remainingBytes -=
+          partitions
+              .get(nextIndex)
+              .readRows(output, rowCountLimit, valueBytesLimit, remainingBytes, inputListener);
       nextIndex = (nextIndex + 1) % partitions.size();
+    }
+    if (remainingBytes <= 0) {
+      inputListener.run();
     }
   }
 

@@ -156,15 +156,15 @@ final class PartitionCursor {
 
   /** Takes the leader's answer to where the position's leader epoch ends. */
   void checkTruncation(EpochEndOffset epochEnd, Optional<Integer> leaderEpoch) {
-    if (epochEnd.endOffset() >= getPosition().offset()) {
+    long offset = getPosition().offset();
+    if (epochEnd.endOffset() >= offset && !lacksLastRecord(epochEnd)) {
       markValidated(leaderEpoch);
     } else if (!hasUnusedAcceptance()) {
       stopAtLoss("the broker's log was truncated below this offset, so it has lost saved records");
-    } else if (epochEnd.endOffset() >= 0) {
-      moveTo(epochEnd.endOffset());
+    } else if (epochEnd.endOffset() >= 0 && epochEnd.endOffset() < offset) {
+      moveTo(epochEnd.endOffset(), Optional.of(epochEnd.leaderEpoch()));
     } else {
-      moveTo(
-          Math.min(getPosition().offset(), options.baseline().getAcceptedOffset(getPartition())));
+      moveTo(Math.min(offset, options.baseline().getAcceptedOffset(getPartition())), leaderEpoch);
     }
   }
 
@@ -176,13 +176,13 @@ final class PartitionCursor {
       long firstOffset =
           TopicAdmin.runQuery(options, admin -> admin.fetchFirstOffset(queue.getPartition()));
       if (position.offset() < firstOffset && firstOffset <= acceptedOffset) {
-        moveTo(firstOffset);
+        moveTo(firstOffset, validatedEpoch);
         return;
       }
     } else if (position.offset() > acceptedOffset
         && position.leaderEpoch() != PartitionPosition.NO_EPOCH
         && hasUnusedAcceptance()) {
-      moveTo(acceptedOffset);
+      moveTo(acceptedOffset, validatedEpoch);
       return;
     }
     stopAtLoss(
@@ -197,6 +197,17 @@ final class PartitionCursor {
     dueNanos = System.nanoTime() + STOP_DELAY_NANOS;
   }
 
+  /**
+   * A leader that does not have the requested epoch answers with an earlier one. That proves no
+   * loss at a start offset or an accepted offset, whose epoch may have no record.
+   */
+  private boolean lacksLastRecord(EpochEndOffset epochEnd) {
+    PartitionPosition position = getPosition();
+    return epochEnd.leaderEpoch() < position.leaderEpoch()
+        && position.offset() != options.getStartPosition(getPartition()).offset()
+        && position.offset() > options.baseline().getAcceptedOffset(getPartition());
+  }
+
   /** An accepted loss covers a truncation only until the partition's next successful fetch. */
   private boolean hasUnusedAcceptance() {
     return queue.getFetchPosition().lossCount() < options.baseline().getLossCount();
@@ -209,9 +220,11 @@ final class PartitionCursor {
             + options.describeAcceptance("reload this partition's rows from their origin"));
   }
 
-  private void moveTo(long offset) {
+  /** Saves {@code leaderEpoch} too, so that a truncation before the next record is detected. */
+  private void moveTo(long offset, Optional<Integer> leaderEpoch) {
     PartitionPosition position = getPosition();
-    queuePosition(position.withOffset(offset, PartitionPosition.NO_EPOCH, position.missingCount()));
+    int epoch = leaderEpoch.filter(_ -> offset > 0).orElse(PartitionPosition.NO_EPOCH);
+    queuePosition(position.withOffset(offset, epoch, position.missingCount()));
     state = State.IDLE;
   }
 

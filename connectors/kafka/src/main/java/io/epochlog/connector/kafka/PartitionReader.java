@@ -18,6 +18,7 @@ final class PartitionReader {
 
   private static final long CORRECTION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final long RESUME_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final SplitError STAGE_END =
       new SplitError(
           "keys may move between partitions in the next records, so the sinks must catch up first; job update waits for them and continues",
@@ -49,6 +50,7 @@ final class PartitionReader {
   private @Nullable SplitError rejection;
   private long rejectionNanos;
   private long rejectedOffset;
+  private long resumeNanos = System.nanoTime();
 
   PartitionReader(
       TopicGuard guard,
@@ -100,22 +102,38 @@ final class PartitionReader {
         : rejection;
   }
 
-  /** Appends rows until {@code output} reaches a limit or no fetched record is left. */
-  void readRows(RowBatch output, int rowCountLimit, long valueBytesLimit, Runnable inputListener) {
+  /**
+   * Appends rows until {@code output} reaches a limit, no fetched record is left, or chunks of
+   * {@code maxInputBytes} are converted.
+   *
+   * @return the bytes of the chunks that were converted to their end
+   */
+  long readRows(
+      RowBatch output,
+      int rowCountLimit,
+      long valueBytesLimit,
+      long maxInputBytes,
+      Runnable inputListener) {
     if (letters.removePublishedOffsets()) {
       encodedOffset = null;
     }
-    if (queue == null && position.offset() < limitOffset && (rejection == null || isRetryDue())) {
+    if (queue == null
+        && position.offset() < limitOffset
+        && !letters.isFull()
+        && System.nanoTime() - resumeNanos >= 0
+        && (rejection == null || isRetryDue())) {
       queue = fetcher.openQueue(partition, position, inputListener);
       recordIndex = 0;
     }
     int recordCount = 0;
-    while (queue != null && recordCount < MAX_RECORDS_PER_POLL) {
+    long inputBytes = 0;
+    while (queue != null && recordCount < MAX_RECORDS_PER_POLL && inputBytes < maxInputBytes) {
       RecordChunk chunk = queue.peekChunk();
       if (chunk == null
           || !convertRecords(chunk, output, rowCountLimit, valueBytesLimit, inputListener)) {
-        return;
+        return inputBytes;
       }
+      inputBytes += chunk.getMemoryBytes();
       recordCount += chunk.getRecordCount() + 1;
       fetcher.removeChunk(requireNonNull(queue));
       recordIndex = 0;
@@ -128,6 +146,7 @@ final class PartitionReader {
     if (queue != null) {
       inputListener.run();
     }
+    return inputBytes;
   }
 
   void closeQueue() {
@@ -158,6 +177,7 @@ final class PartitionReader {
         decoderError =
             new SplitError(
                 describeRecord(chunk) + ": " + e.getMessage(), /* inputRejected= */ false);
+        suspendFetches();
       }
       e.runAtRetry(inputListener);
     }
@@ -196,8 +216,20 @@ final class PartitionReader {
         closeQueue();
         return false;
       }
-      return letters.tryAddOffset(rejectedOffset);
+      boolean isAdded = letters.tryAddOffset(rejectedOffset);
+      if (!isAdded) {
+        suspendFetches();
+      }
+      return isAdded;
     }
+  }
+
+  /**
+   * The queue of a waiting partition would fill the buffer that it shares with other partitions.
+   */
+  private void suspendFetches() {
+    resumeNanos = System.nanoTime() + RESUME_DELAY_NANOS;
+    closeQueue();
   }
 
   private String describeRecord(RecordChunk chunk) {

@@ -97,7 +97,7 @@ final class PendingLetters {
     return offsets.isEmpty();
   }
 
-  private boolean isFull() {
+  boolean isFull() {
     return !offsets.isEmpty() && offsets.asRanges().size() >= maxRangeCount;
   }
 

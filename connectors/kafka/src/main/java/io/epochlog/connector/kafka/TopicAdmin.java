@@ -150,8 +150,7 @@ final class TopicAdmin implements AutoCloseable {
   /** Returns each partition's end, after the records of open transactions. */
   List<Long> fetchHighWatermarks(int partitionCount) {
     List<TopicPartition> partitions = listPartitions(partitionCount);
-    var ends =
-        waitForResult(client.listOffsets(Maps.toMap(partitions, _ -> OffsetSpec.latest())).all());
+    var ends = waitForResult(requestHighWatermarks(partitions).all());
     return partitions.stream()
         .map(partition -> requireNonNull(ends.get(partition)).offset())
         .toList();
@@ -178,7 +177,7 @@ final class TopicAdmin implements AutoCloseable {
    */
   List<Integer> fetchLeaderEpochs(List<Long> offsets) {
     List<TopicPartition> partitions = listPartitions(offsets.size());
-    var ends = waitForResult(requestOffsets(partitions, OffsetSpec.latest()).all());
+    var ends = waitForResult(requestHighWatermarks(partitions).all());
     return partitions.stream()
         .map(
             partition -> {
@@ -205,6 +204,10 @@ final class TopicAdmin implements AutoCloseable {
           }
         });
     return indexed;
+  }
+
+  private ListOffsetsResult requestHighWatermarks(List<TopicPartition> partitions) {
+    return client.listOffsets(Maps.toMap(partitions, _ -> OffsetSpec.latest()));
   }
 
   private ListOffsetsResult requestOffsets(List<TopicPartition> partitions, OffsetSpec position) {

@@ -1,9 +1,15 @@
 package io.epochlog.connector.kafka;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.connector.kafka.InitialGaps.GapRange;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 
 /**
@@ -14,6 +20,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
  * @param endOffsets the ends of the partitions at the submission
  * @param missingCounts the offsets without a record between the job's start and {@code endOffsets},
  *     or {@link #UNKNOWN_COUNT}
+ * @param gapRanges where those offsets are, in ascending order
  * @param acceptedOffsets records below these may be missing
  * @param configuredLossCount the option {@code accept_loss}
  * @param recreationLossCount the value of {@code accept_loss} that accepted the topic's id, or 0
@@ -22,6 +29,7 @@ record TopicBaseline(
     TombstoneHorizon horizon,
     List<Long> endOffsets,
     List<Long> missingCounts,
+    ListMultimap<Integer, GapRange> gapRanges,
     List<Long> acceptedOffsets,
     int configuredLossCount,
     int recreationLossCount) {
@@ -35,11 +43,18 @@ record TopicBaseline(
   private static final String RETENTION = "baseline.delete_retention_ms";
   private static final String END_OFFSETS = "baseline.end_offsets";
   private static final String MISSING_COUNTS = "baseline.missing_counts";
+  private static final String GAP_RANGES = "baseline.gap_ranges";
   private static final String ACCEPTED_OFFSETS = "baseline.accepted_offsets";
 
   static final List<String> RESOLVED_KEYS =
       List.of(
-          TIME, RETENTION, END_OFFSETS, MISSING_COUNTS, ACCEPTED_OFFSETS, RECREATION_LOSS_COUNT);
+          TIME,
+          RETENTION,
+          END_OFFSETS,
+          MISSING_COUNTS,
+          GAP_RANGES,
+          ACCEPTED_OFFSETS,
+          RECREATION_LOSS_COUNT);
 
   static TopicBaseline parse(ConnectorOptions options) {
     return new TopicBaseline(
@@ -47,6 +62,9 @@ record TopicBaseline(
             options.getLong(TIME, 0), options.getLong(RETENTION, CleanupConfig.UNKNOWN_RETENTION)),
         KafkaOptions.parseResolvedNumbers(options, END_OFFSETS),
         KafkaOptions.parseResolvedNumbers(options, MISSING_COUNTS),
+        Multimaps.index(
+            Lists.transform(options.getList(GAP_RANGES), text -> GapRange.parse(GAP_RANGES, text)),
+            GapRange::partition),
         KafkaOptions.parseResolvedNumbers(options, ACCEPTED_OFFSETS),
         parseLossCount(options),
         (int) options.getLong(RECREATION_LOSS_COUNT, 0, 0, Integer.MAX_VALUE));
@@ -63,27 +81,56 @@ record TopicBaseline(
     CleanupConfig cleanup = admin.fetchCleanupConfig();
     ConnectorOptions measured = startHorizon(resolved, cleanup);
     List<Long> ends = admin.fetchOffsets(options.startOffsets().size(), OffsetSpec.latest());
+    List<InitialGaps> gaps =
+        IntStream.range(0, ends.size())
+            .mapToObj(
+                partition ->
+                    new InitialGaps(
+                        partition,
+                        ends.size(),
+                        options.startOffsets().get(partition),
+                        options.getEndOffset(partition)))
+            .toList();
+    TopicScan.RecordVisitor visitor =
+        (partition, chunk, index) -> {
+          RecordChunk.Entry entry = chunk.getEntry(index);
+          gaps.get(partition).addOffset(entry.offset(), entry.missingCount());
+          return true;
+        };
     List<PartitionPosition> reached =
-        TopicScan.sampleRecords(options, options.startOffsets(), ends, (_, _, _) -> true);
+        TopicScan.sampleRecords(options, options.startOffsets(), ends, visitor);
     boolean compacted =
         cleanup.compacted() || reached.stream().anyMatch(position -> position.missingCount() > 0);
     if (compacted && options.checksHistory()) {
-      reached = TopicScan.scanInParallel(options, reached, ends, () -> (_, _, _) -> true);
+      reached = TopicScan.scanInParallel(options, reached, ends, () -> visitor);
     }
     List<Long> counts = new ArrayList<>();
     for (PartitionPosition position : reached) {
-      boolean counted = position.offset() >= ends.get(counts.size());
+      long end = ends.get(counts.size());
+      gaps.get(counts.size()).addOffset(Math.min(position.offset(), end), position.missingCount());
+      boolean counted = position.offset() >= end;
       counts.add(counted || !compacted ? position.missingCount() : UNKNOWN_COUNT);
     }
     return measured
         .withOption(END_OFFSETS, KafkaOptions.formatNumbers(ends))
-        .withOption(MISSING_COUNTS, KafkaOptions.formatNumbers(counts));
+        .withOption(MISSING_COUNTS, KafkaOptions.formatNumbers(counts))
+        .withOption(
+            GAP_RANGES,
+            gaps.stream()
+                .flatMap(partition -> partition.getRanges().stream())
+                .map(GapRange::formatRange)
+                .toArray(String[]::new));
   }
 
-  /** Accepts the absence of any record below the present ends of the partitions. */
+  /**
+   * Accepts the absence of any record below the present ends of the partitions. The gaps of the
+   * submission are discarded, because a truncated or new log reuses the offsets above those ends.
+   */
   static ConnectorOptions acceptLoss(
       ConnectorOptions resolved, TopicAdmin admin, int partitionCount) {
     return startHorizon(resolved, admin.fetchCleanupConfig())
+        .withOption(MISSING_COUNTS)
+        .withOption(GAP_RANGES)
         .withOption(
             ACCEPTED_OFFSETS,
             KafkaOptions.formatNumbers(admin.fetchOffsets(partitionCount, OffsetSpec.latest())));
@@ -100,6 +147,32 @@ record TopicBaseline(
 
   long getMissingCount(int partition) {
     return KafkaOptions.getOrZero(missingCounts, partition);
+  }
+
+  /**
+   * Returns whether the offsets from {@code position} to {@code gapEnd} had no record at the
+   * submission.
+   */
+  boolean coversGap(int partition, PartitionPosition position, long gapEnd, long jobEndOffset) {
+    List<GapRange> ranges = gapRanges.get(partition);
+    if (ranges.isEmpty()) {
+      // A job of format version 2 has only a count, which an earlier acceptance has not discarded.
+      return getLossCount() == 0
+          && getMissingCount(partition) > 0
+          && new GapRange(partition, 0, getEndOffset(partition), getMissingCount(partition))
+              .coversGap(position, gapEnd, jobEndOffset);
+    }
+    int index = Collections.binarySearch(Lists.transform(ranges, GapRange::endOffset), gapEnd);
+    int rangeIndex = index >= 0 ? index : -index - 1;
+    return rangeIndex < ranges.size()
+        && ranges.get(rangeIndex).coversGap(position, gapEnd, jobEndOffset);
+  }
+
+  /** Returns whether the submission did not read the partition as far as {@code gapEnd}. */
+  boolean isUncounted(int partition, long gapEnd) {
+    return getLossCount() == 0
+        && gapEnd <= getEndOffset(partition)
+        && getMissingCount(partition) == UNKNOWN_COUNT;
   }
 
   long getAcceptedOffset(int partition) {

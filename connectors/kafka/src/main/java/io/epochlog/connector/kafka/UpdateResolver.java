@@ -89,7 +89,9 @@ final class UpdateResolver {
   private ConnectorOptions acceptPresentTopic(TopicAdmin admin, int lossCount) {
     TopicDescription topic = admin.describeTopic();
     int partitionCount = topic.partitions().size();
-    ConnectorOptions accepted = TopicBaseline.acceptLoss(updated, admin, partitionCount);
+    // A truncated or new log has other records at the offsets that job skip named.
+    ConnectorOptions accepted =
+        TopicBaseline.acceptLoss(updated, admin, partitionCount).withOption(SkippedRecords.KEY);
     if (!stored.barrierOffsets().isEmpty()) {
       // The former offsets may lie beyond the end of a log that has lost records.
       accepted =
@@ -107,7 +109,6 @@ final class UpdateResolver {
               .formatted(partitionCount, current.splits().size()));
     }
     return accepted
-        .withOption(SkippedRecords.KEY)
         .withOption(KafkaOptions.TOPIC_ID, topic.topicId().toString())
         .withOption(TopicBaseline.RECREATION_LOSS_COUNT, Integer.toString(lossCount));
   }

@@ -395,7 +395,14 @@ class KafkaSourceTest extends SourceContract {
     driver.pollRows(9).pollUntil("7 errors", 99, () -> driver.getReader().getErrors().size() == 7);
 
     List<String> causes =
-        List.of("invalid JSON", "empty", "an array", "another value", "nme", "\"id\"", "Avro");
+        List.of(
+            "invalid JSON",
+            "empty",
+            "an array",
+            "another value",
+            "did you mean \"name\"",
+            "\"id\"",
+            "Avro");
     for (int partition = 0; partition < values.size(); partition++) {
       assertThat(driver.getReader().getErrors().get(partition).message())
           .startsWith("topic %s, partition %d, offset 1: ".formatted(topic.getName(), partition))

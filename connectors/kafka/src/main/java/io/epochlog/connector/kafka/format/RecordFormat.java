@@ -88,6 +88,11 @@ public final class RecordFormat {
     }
   }
 
+  /** Returns whether the schema's key may be another than that of the records' keys. */
+  public boolean allowsOtherKey() {
+    return debezium.trustsBefore();
+  }
+
   /** Returns whether the values are Debezium's change events. */
   public boolean hasChangeEvents() {
     return envelope == Envelope.DEBEZIUM;
