@@ -11,6 +11,7 @@
       <fileMode>0755</fileMode>
       <excludes>
         <exclude>build-checkout.bash</exclude>
+        <exclude>run-tests</exclude>
       </excludes>
     </fileSet>
     <fileSet>

@@ -111,7 +111,10 @@ final class DegradedCommand implements Callable<Integer> {
                 .toList();
         HealthPeriod period =
             run.degradeNodes("every disk slow", nodes, Degradation.SLOW_DISK, duration);
-        yield printPeriod(period, findFalseAlarms(period));
+        yield printPeriod(
+            period,
+            Stream.concat(findFalseAlarms(period).stream(), findMissedDeadlines(period).stream())
+                .toList());
       }
       case NONE -> true;
     };
@@ -143,14 +146,20 @@ final class DegradedCommand implements Callable<Integer> {
         : List.of("false alarm");
   }
 
-  private static List<String> findMisses(HealthPeriod period, HealthPeriod healthy) {
+  private static List<String> findMissedDeadlines(HealthPeriod period) {
     Map<String, Boolean> misses = new LinkedHashMap<>();
     misses.put("longest checkpoint", period.maxCheckpointMs() > MAX_CHECKPOINT_MILLIS);
-    misses.put("p99", period.settledMs().p99() > 2 * healthy.settledMs().p99());
     misses.put(
         "save delay",
         Objects.requireNonNullElse(period.maxSaveDelayMs(), Long.MAX_VALUE)
             > MAX_SAVE_DELAY_MILLIS);
+    return misses.keySet().stream().filter(misses::get).toList();
+  }
+
+  private static List<String> findMisses(HealthPeriod period, HealthPeriod healthy) {
+    Map<String, Boolean> misses = new LinkedHashMap<>();
+    findMissedDeadlines(period).forEach(name -> misses.put(name, true));
+    misses.put("p99", period.settledMs().p99() > 2 * healthy.settledMs().p99());
     misses.put("rollbacks", period.rollbacks() > MAX_ROLLBACKS);
     misses.put(
         "return",

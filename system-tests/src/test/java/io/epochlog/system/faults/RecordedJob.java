@@ -62,7 +62,10 @@ final class RecordedJob implements AutoCloseable {
         workload.getSource() == SourceKind.EXTERNAL ? List.of() : blobDirectories;
     this.blobWatcher = new BlobWatcher(watchedDirectories);
     // A retention would hide a deletion that is premature by less than its duration.
-    this.retention = watchedDirectories.isEmpty() ? Duration.ofSeconds(2) : Duration.ZERO;
+    this.retention =
+        workload
+            .findRetention()
+            .orElse(watchedDirectories.isEmpty() ? Duration.ofSeconds(2) : Duration.ZERO);
     this.directory = directory;
   }
 

@@ -4,6 +4,8 @@ import io.epochlog.core.text.Quantities;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The load, the source and the sinks of a recorded job. */
@@ -15,6 +17,11 @@ final class Workload {
       names = "--checkpoint-interval",
       description = "As in a job file. A run can have at most 10,000 checkpoints.")
   private String checkpointInterval = "1s";
+
+  @Option(
+      names = "--retention",
+      description = "As in a job file. By default it is short, so that an early deletion shows.")
+  private @Nullable String retention;
 
   @Option(names = "--source", description = "One of ${COMPLETION-CANDIDATES}.")
   private SourceKind source = SourceKind.CHAINED;
@@ -38,6 +45,10 @@ final class Workload {
 
   Duration getCheckpointInterval() {
     return Quantities.parseDuration(checkpointInterval);
+  }
+
+  Optional<Duration> findRetention() {
+    return Optional.ofNullable(retention).map(Quantities::parseDuration);
   }
 
   SourceKind getSource() {
