@@ -40,8 +40,9 @@ record ShardLayout(ConnectorRegistry connectors, StoredJob job, SinkSpec sink) {
         .max(
             Comparator.comparingLong(
                 target -> target.hasLastEpoch() ? target.getLastEpoch() : Long.MAX_VALUE))
+        .filter(target -> !hasSameTables(target.getSpec()))
+        .filter(target -> !target.hasLastEpoch() || !isTargetEmpty())
         .map(TargetRecord::getSpec)
-        .filter(other -> !hasSameTables(other))
         .ifPresent(
             other -> {
               throw new CommandException(
@@ -56,6 +57,10 @@ record ShardLayout(ConnectorRegistry connectors, StoredJob job, SinkSpec sink) {
                           other.getShardCount(),
                           OPTION));
             });
+  }
+
+  private boolean isTargetEmpty() {
+    return SinkTargets.createSink(connectors, job.getSpec(), sink).orElseThrow().isTargetEmpty();
   }
 
   private static boolean sharesTable(List<Set<String>> own, List<Set<String>> others) {
