@@ -59,9 +59,13 @@ public final class GroupLeaver {
     return leaver.result;
   }
 
+  /** A peer whose disk hangs could neither store nor return the departure, and must not get it. */
   private CompletableFuture<Void> offerDeparture(NodeId peer) {
     return peers
-        .queryPeer(peer, RaftRequest.Kind.GET_TERM, REQUEST_TIMEOUT)
+        .queryPeer(
+            peer,
+            peers.createRequest(RaftRequest.Kind.GET_TERM).setWaitForWrites(true),
+            REQUEST_TIMEOUT)
         .thenCompose(response -> sendDeparture(peer, response.getVoteToken()));
   }
 

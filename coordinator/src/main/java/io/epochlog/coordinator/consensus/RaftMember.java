@@ -37,6 +37,8 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.IOUtils;
@@ -205,6 +207,25 @@ final class RaftMember implements GroupJoiner.Member {
     }
   }
 
+  /** Stops the member if a committed entry cannot be read. Its next start sets that file aside. */
+  void verifyLog() {
+    submitStep(
+        () -> {
+          RaftLog log = getDivision().getRaftLog();
+          long lastIndex = log.getLastCommittedIndex();
+          for (long index = Math.max(0, log.getStartIndex()); index <= lastIndex; index++) {
+            try {
+              log.get(index);
+            } catch (RaftLogIOException damage) {
+              // A purge deletes its segments in the background.
+              if (index >= log.getStartIndex()) {
+                throw damage;
+              }
+            }
+          }
+        });
+  }
+
   OptionalLong sampleWriteNanos() {
     return stateMachine
         .getWriteTimer()
@@ -245,6 +266,9 @@ final class RaftMember implements GroupJoiner.Member {
   private Reply executeRequest(RaftRequest request, byte[] payload) {
     if (request.getKind() == RaftRequest.Kind.GET_MEMBER_STATE) {
       return reportState(new NodeId(request.getSenderId()), request.getBootId());
+    }
+    if (request.getKind() == RaftRequest.Kind.GET_TERM) {
+      return createReply(reportTerm(), new byte[0]);
     }
     if (request.getKind() == RaftRequest.Kind.LEAVE_GROUP) {
       context.voteGuard().recordDeparture(request);

@@ -257,7 +257,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
           "a request for %s reached %s of the group %s; make cluster.coordinators agree"
               .formatted(request.getReceiverId(), membership.self(), membership.addresses()));
     }
-    if (request.getKind() != RaftRequest.Kind.GET_TERM) {
+    if (request.getKind() != RaftRequest.Kind.GET_TERM || request.getWaitForWrites()) {
       return member.handleRequest(request, message);
     }
     RaftResponse.Builder response = member.reportTerm();
@@ -288,6 +288,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
       FollowerLink link = transport.getLink(peer);
       if (link.hasReplacedAppender()) {
         LOG.warn("{} steps down: replication to {} has failed", membership.self(), peer);
+        member.verifyLog();
         current.session().requestStepDown();
       }
       stopSignal.runStep(() -> link.sendHeartbeat(CHECK_INTERVAL));

@@ -131,6 +131,26 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     }
   }
 
+  /**
+   * This class fails with an {@link IOException}. Ratis wraps its failure to read a snapshot's
+   * chunk in another exception, and retries without any delay.
+   */
+  @Override
+  public void handleException(RaftPeerId peer, Exception failure, boolean reconnect) {
+    if (failure instanceof IOException) {
+      return;
+    }
+    try {
+      snapshots.verifyCurrentSnapshot();
+    } catch (IOException | CorruptDataException damage) {
+      // An interrupt, which stops the appender, also closes the file.
+      if (!Thread.currentThread().isInterrupted()) {
+        onFailure.accept(damage);
+      }
+    }
+    LockSupport.parkNanos(SNAPSHOT_RETRY_DELAY.toNanos());
+  }
+
   @Override
   public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
       throws IOException {
@@ -202,9 +222,6 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
 
   @Override
   public void addRaftPeers(Collection<RaftPeer> newPeers) {}
-
-  @Override
-  public void handleException(RaftPeerId peer, Exception failure, boolean reconnect) {}
 
   @Override
   public void start() {}

@@ -144,6 +144,13 @@ final class SnapshotStore implements StateMachineStorage {
     }
   }
 
+  /** Reads the current snapshot, which cannot be replaced meanwhile. */
+  synchronized void verifyCurrentSnapshot() throws IOException {
+    if (latest != null) {
+      verifySnapshot(getPosition());
+    }
+  }
+
   /** Verifies a snapshot and opens the state in it. */
   InputStream openState(TermIndex position) throws IOException {
     verifySnapshot(position);

@@ -3,6 +3,7 @@ package io.epochlog.coordinator.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +26,25 @@ class CleanRestartTest extends RaftClusterTestBase {
 
     cluster.commitValues(1);
     cluster.waitForConvergence();
+  }
+
+  /** Both peers answer heartbeats, so several restarts give the hung one a chance to be first. */
+  @Test
+  void leavesFinalStateWithPeerWhoseDiskWorks() throws IOException {
+    int hung = startCluster(3) == 0 ? 1 : 0;
+    CompletableFuture<Void> release = cluster.hangDisk(hung);
+    try {
+      for (int count = 0; count < 4; count++) {
+        int index = cluster.getOther(hung, 1 + count % 2);
+        cluster.stopMemberCleanly(index);
+        RaftCluster.Member restarted = cluster.startMember(index);
+        RaftCluster.createWait()
+            .until(() -> restarted.getStatuses().get(index).getState().equals("up"));
+        cluster.commitValues(1);
+      }
+    } finally {
+      release.complete(null);
+    }
   }
 
   /** A marker of the clean stop on the member's disk would be in the backup too. */

@@ -162,7 +162,28 @@ class DiskDamageTest extends RaftClusterTestBase {
   }
 
   @Test
-  void stopsLeaderInsteadOfSendingCorruptSnapshot() throws IOException {
+  void stopsLeaderThatCannotReadTheEntriesThatAFollowerLacks() throws IOException {
+    int leader = startCluster(3, new RaftOptions(Duration.ofSeconds(2), 16 << 20, 256));
+    int follower = cluster.getOther(leader, 1);
+    cluster.stopMember(follower);
+    cluster.wipeDisk(follower);
+    int sender = cluster.commitValues(100);
+    cluster.dropRequests(
+        (candidate, voter, kind) -> candidate != sender && kind == RaftRequest.Kind.REQUEST_VOTE);
+    cluster.corruptFile(sender, "log_", "value-24");
+
+    cluster.startMember(follower);
+
+    assertThat(cluster.getMember(sender).log().getFailure()).succeedsWithin(RaftCluster.TIMEOUT);
+    cluster.isolateMembers();
+    cluster.stopMember(sender);
+    cluster.startMember(sender);
+    cluster.waitForConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsLeaderInsteadOfSendingCorruptSnapshot(boolean truncated) throws IOException {
     // An election appends an entry, which could cause a new snapshot in place of the corrupt one.
     int leader = startCluster(3, new RaftOptions(Duration.ofSeconds(2), 10_000, 512));
     int follower = cluster.getOther(leader, 1);
@@ -176,7 +197,11 @@ class DiskDamageTest extends RaftClusterTestBase {
     RaftCluster.createWait()
         .during(Duration.ofMillis(500))
         .until(() -> cluster.findFiles(sender, "snapshot.").size() == 1);
-    cluster.corruptFile(sender, "snapshot.", "value-1");
+    if (truncated) {
+      Files.write(cluster.findFiles(sender, "snapshot.").getFirst(), new byte[10]);
+    } else {
+      cluster.corruptFile(sender, "snapshot.", "value-1");
+    }
     cluster.startMember(follower);
     assertThat(cluster.getMember(sender).log().getFailure())
         .succeedsWithin(RaftCluster.TIMEOUT)

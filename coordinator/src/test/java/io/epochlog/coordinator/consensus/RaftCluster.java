@@ -8,6 +8,7 @@ import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Bytes;
+import com.google.common.reflect.Reflection;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.rpc.Endpoint;
@@ -31,6 +32,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -73,6 +75,7 @@ final class RaftCluster implements AutoCloseable {
   private final int memberCount;
   private final Map<NodeId, String> addresses = new TreeMap<>();
   private final Map<Integer, Member> members = new ConcurrentHashMap<>();
+  private final Map<Integer, Executor> memberExecutors = new ConcurrentHashMap<>();
   private final List<String> committedValues = new ArrayList<>();
   private volatile RequestFilter filter = (sender, receiver, kind) -> false;
 
@@ -100,7 +103,14 @@ final class RaftCluster implements AutoCloseable {
     NodeId id = new NodeId("c" + index);
     NodeRuntime runtime = new NettyRuntime(new ClusterConfig("test", List.of(), null));
     Endpoint endpoint = runtime.createEndpoint(id.value());
-    RatisLog log = new RatisLog(id, addresses, getDirectory(index), runtime, endpoint, options);
+    RatisLog log =
+        new RatisLog(
+            id,
+            addresses,
+            getDirectory(index),
+            observeExecutors(runtime, index),
+            endpoint,
+            options);
     Member member = new Member(runtime, endpoint.getLoop(), log, new ListStateMachine());
     members.put(index, member);
     endpoint.listen(
@@ -115,6 +125,25 @@ final class RaftCluster implements AutoCloseable {
         });
     log.start(member.state());
     return member;
+  }
+
+  private NodeRuntime observeExecutors(NodeRuntime runtime, int index) {
+    return Reflection.newProxy(
+        NodeRuntime.class,
+        (_, method, arguments) -> {
+          Object result = method.invoke(runtime, arguments);
+          if (result instanceof Executor executor && arguments[0].equals("raft-member")) {
+            memberExecutors.put(index, executor);
+          }
+          return result;
+        });
+  }
+
+  /** Blocks a member's writes, as a hung fsync does, until the returned future is completed. */
+  CompletableFuture<Void> hangDisk(int index) {
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    memberExecutors.get(index).execute(release::join);
+    return release;
   }
 
   void stopMember(int index) {
