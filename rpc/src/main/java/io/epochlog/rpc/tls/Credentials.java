@@ -4,9 +4,12 @@ import io.epochlog.rpc.config.ConfigException;
 import io.epochlog.rpc.config.TlsFiles;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPublicKey;
 import java.util.List;
 import java.util.Set;
 import javax.net.ssl.TrustManagerFactory;
@@ -15,6 +18,8 @@ import javax.net.ssl.X509TrustManager;
 
 /** One holder's key and certificates, in the forms that TLS libraries take. Thread-safe. */
 public final class Credentials {
+  private static final List<String> KEY_TYPES = List.of("P-256", "P-384", "RSA");
+
   private final Identity identity;
   private final List<X509Certificate> certificateChain;
   private final PrivateKey privateKey;
@@ -24,6 +29,7 @@ public final class Credentials {
     certificateChain = PemFiles.readCertificates(files.certificateFile());
     X509Certificate certificate = certificateChain.get(0);
     certificate.checkValidity();
+    checkKeyType(certificate.getPublicKey());
     identity = Identity.readCertificate(certificate);
     privateKey =
         PemFiles.readPrivateKey(files.keyFile(), certificate.getPublicKey().getAlgorithm());
@@ -35,6 +41,19 @@ public final class Credentials {
     TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
     factory.init(store);
     authorities = (X509TrustManager) factory.getTrustManagers()[0];
+  }
+
+  /** The JDK reads more kinds of key than BoringSSL's default signature algorithms accept. */
+  private static void checkKeyType(PublicKey key) throws InvalidKeyException {
+    String type =
+        key instanceof ECPublicKey curveKey
+            ? "P-" + curveKey.getParams().getCurve().getField().getFieldSize()
+            : key.getAlgorithm();
+    if (!KEY_TYPES.contains(type)) {
+      throw new InvalidKeyException(
+          "the key type %s is not supported; issue the certificate for one of %s"
+              .formatted(type, KEY_TYPES));
+    }
   }
 
   /**

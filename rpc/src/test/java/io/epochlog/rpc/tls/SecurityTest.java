@@ -22,14 +22,25 @@ import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ReadBlobRequest;
 import io.epochlog.rpc.proto.Request;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.Date;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SecurityTest {
   private static final Request APPEND =
@@ -53,6 +64,34 @@ class SecurityTest {
     assertDenied(writer, blobNode, READ, "may not send READ_BLOB");
     assertDenied(writer, coordinator, DROP_JOB, "may not send DROP_JOB");
     assertThat(handledCount).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"EC, 521, SHA512withECDSA, P-521", "Ed25519, 255, Ed25519, EdDSA"})
+  void refusesKeyThatNoHandshakeCouldUse(
+      String algorithm, int keyBits, String signature, String expectedType) throws Exception {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance(algorithm);
+    generator.initialize(keyBits);
+    KeyPair keys = generator.generateKeyPair();
+    X500Principal subject = new Identity("test", Role.BLOB, "blob-0").toPrincipal();
+    Instant now = Instant.now();
+    byte[] certificate =
+        new JcaX509v3CertificateBuilder(
+                subject,
+                BigInteger.ONE,
+                Date.from(now.minusSeconds(3600)),
+                Date.from(now.plusSeconds(3600)),
+                subject,
+                keys.getPublic())
+            .build(new JcaContentSignerBuilder(signature).build(keys.getPrivate()))
+            .getEncoded();
+    TlsFiles files = CertificateAuthority.locateCredentials(directory, "blob-0");
+    Files.write(files.certificateFile(), certificate);
+    Files.write(files.authorityFile(), certificate);
+    Files.write(files.keyFile(), Base64.getEncoder().encode(keys.getPrivate().getEncoded()));
+
+    assertThatThrownBy(() -> Credentials.readFiles(files, "test"))
+        .hasMessageContaining("the key type " + expectedType + " is not supported");
   }
 
   @Test
