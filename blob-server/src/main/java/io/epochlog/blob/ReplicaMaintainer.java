@@ -13,6 +13,7 @@ import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ReadPriority;
 import io.epochlog.rpc.proto.RepairTask;
 import io.epochlog.rpc.proto.Replica;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -156,12 +157,7 @@ final class ReplicaMaintainer {
         .exceptionallyCompose(
             failure -> {
               if (!copy.isCancelled()) {
-                delayRetry(
-                    id,
-                    Throwables.getCausalChain(failure).stream()
-                            .anyMatch(DiskFullException.class::isInstance)
-                        ? createDiskFullError(task)
-                        : RpcException.convertFailure(failure));
+                delayRetry(id, classifyFailure(task, failure));
               }
               return context
                   .submitTask(directoryExecutor, () -> context.disk().deleteReplacement(id))
@@ -204,6 +200,17 @@ final class ReplicaMaintainer {
                   client.readBytes(source, id, offset, length, ReadPriority.REPAIR)));
     }
     return sources;
+  }
+
+  /** A source fails with an {@link RpcException}, so an I/O error is one of this node's disk. */
+  private RpcException classifyFailure(RepairTask task, Throwable failure) {
+    List<Throwable> causes = Throwables.getCausalChain(failure);
+    if (causes.stream().anyMatch(DiskFullException.class::isInstance)) {
+      return createDiskFullError(task);
+    }
+    return causes.stream().anyMatch(IOException.class::isInstance)
+        ? monitor.recordFailure(new BlobId(task.getBlobId()), task.getLength(), causes.getLast())
+        : RpcException.convertFailure(failure);
   }
 
   private static RpcException createDiskFullError(RepairTask task) {

@@ -13,6 +13,7 @@ import io.epochlog.rpc.proto.ReadPriority;
 import io.epochlog.rpc.proto.Replica;
 import io.epochlog.rpc.proto.Request;
 import io.netty.buffer.Unpooled;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -79,6 +80,17 @@ class MaintenanceTest {
 
     assertThat(coordinator.getLastHeartbeat(restarted).getCheckpointMark()).isEqualTo(mark);
     assertThat(coordinator.getLastHeartbeat(restarted).getHighestBlobId()).isEqualTo(1);
+  }
+
+  @Test
+  void reportsADiskErrorAfterARepairCannotWrite() {
+    Replica source = cluster.startServer(new FakeBlobDisk(), blob);
+    Replica node = cluster.startServer(disk);
+    disk.failOnce("replace 1", new IOException("Input/output error"));
+
+    cluster.commandRepair(node, blob, source);
+
+    waitUntil(() -> coordinator.getLastHeartbeat(node).getDiskError().contains("Input/output"));
   }
 
   @Test

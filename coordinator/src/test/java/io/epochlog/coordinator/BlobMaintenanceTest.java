@@ -102,6 +102,21 @@ class BlobMaintenanceTest {
   }
 
   @Test
+  void movesARepairToAnotherNodeOnceItsTargetHasFailed() {
+    String failingId = holders.getFirst();
+    coordinator.getHeartbeat(failingId).getReplicasBuilder(0).setLength(40);
+    coordinator.runFor(Duration.ofSeconds(6));
+    assertThat(coordinator.getBlobReply(failingId).getRepairsList()).hasSize(1);
+
+    coordinator.getHeartbeat(failingId).addFailedBlobIds(blob.getBlobId());
+    coordinator.runFor(Duration.ofSeconds(1));
+
+    assertThat(coordinator.getBlobReply(failingId).getRepairsList()).isEmpty();
+    assertThat(coordinator.getBlobReply(spareNodeId).getRepairsList()).hasSize(1);
+    assertThat(coordinator.getStatus().getRepairError()).contains("failed on [" + failingId + "]");
+  }
+
+  @Test
   void copiesAnOpenBlobOnlyOnceNoCheckpointCanExtendIt() {
     BlobPlacement open = coordinator.commitBlob(500, /* closed= */ false);
     String damagedId = open.getReplicas(0).getNodeId();

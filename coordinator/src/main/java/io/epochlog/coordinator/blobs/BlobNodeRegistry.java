@@ -447,9 +447,12 @@ public final class BlobNodeRegistry {
 
   /** Returns whether a node's copy of a blob has failed, or all its copies have stalled. */
   boolean isCopyStuck(String nodeId, long blobId, Duration stallTimeout) {
-    BlobNodeSession session = getSession(nodeId);
-    return session.getLastHeartbeat().getFailedBlobIdsList().contains(blobId)
-        || term.hasElapsed(session.getCopyProgressActiveNanos(), stallTimeout);
+    return hasFailedCopy(nodeId, blobId)
+        || term.hasElapsed(getSession(nodeId).getCopyProgressActiveNanos(), stallTimeout);
+  }
+
+  boolean hasFailedCopy(String nodeId, long blobId) {
+    return getSession(nodeId).getLastHeartbeat().getFailedBlobIdsList().contains(blobId);
   }
 
   long getPendingDeletionBytes(String nodeId) {

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Has {@link DegradedBlobs} copied, most urgent first, and runs the moves of the balancer.
@@ -42,6 +43,9 @@ final class BlobRepairer {
   /** A repair that makes no progress gives up its slot for as long as it held it. */
   private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(30);
 
+  /** A node whose copy has failed is the last choice for this long, or until a copy succeeds. */
+  private static final Duration FAILURE_EXPIRY = Duration.ofMinutes(10);
+
   /** Copies a blob to {@code targetId}, in place of {@code replacedId}, which may be the same. */
   private record Repair(
       long blobId,
@@ -49,6 +53,7 @@ final class BlobRepairer {
       String replacedId,
       String targetId,
       RepairPriority priority,
+      int minDomainCount,
       long startActiveNanos,
       boolean adoptsCopy) {}
 
@@ -72,6 +77,9 @@ final class BlobRepairer {
 
   private final Map<Long, Long> abandonedActiveNanos = new HashMap<>();
 
+  /** When a copy last failed on each target. */
+  private final Map<String, Long> failureActiveNanos = new HashMap<>();
+
   BlobRepairer(Term term, BlobNodeRegistry nodes, DegradedBlobs degraded, CommandQueue commands) {
     this.degraded = degraded;
     this.term = term;
@@ -87,6 +95,9 @@ final class BlobRepairer {
     abandonedActiveNanos
         .values()
         .removeIf(activeNanos -> term.hasElapsed(activeNanos, REPAIR_TIMEOUT));
+    failureActiveNanos
+        .values()
+        .removeIf(activeNanos -> term.hasElapsed(activeNanos, FAILURE_EXPIRY));
     repairCounts.clear();
     incomingBytes.clear();
     outgoingBytes.clear();
@@ -111,9 +122,16 @@ final class BlobRepairer {
   /** Returns why blobs that need a copy get none, or an empty string. */
   String getError() {
     return blockedBlobIds.isEmpty()
-        ? ""
+        ? describeFailingTargets()
         : "disk full: no blob node has space above its reserve for a new replica of %d blobs; add a blob node or let the sinks catch up"
             .formatted(blockedBlobIds.size());
+  }
+
+  private String describeFailingTargets() {
+    return failureActiveNanos.isEmpty() || degraded.countUnderReplicatedBlobs() == 0
+        ? ""
+        : "copies have failed on %s; check their disks, and their links to the other blob nodes"
+            .formatted(new TreeSet<>(failureActiveNanos.keySet()));
   }
 
   long getIncomingBytes(String nodeId) {
@@ -144,12 +162,14 @@ final class BlobRepairer {
   boolean tryStartMove(BlobRecord blob, String sourceId, StorageNode target) {
     boolean accepted =
         hasFreeSlot(target)
+            && !hasFailed(target)
             && countDomainsWith(nodes.listDomains(blob, sourceId), target)
                 >= nodes.countDomains(blob)
             && isEligible(blob, sourceId, target)
             && hasSpace(target, blob);
     if (accepted) {
-      addRepair(blob, sourceId, target.nodeId(), RepairPriority.MOVED_REPLICA);
+      addRepair(
+          blob, sourceId, target.nodeId(), RepairPriority.MOVED_REPLICA, nodes.countDomains(blob));
     }
     return accepted;
   }
@@ -220,7 +240,7 @@ final class BlobRepairer {
                 complete ? BlobTable.REPLICA_COUNT : nodes.getMinDomainCount());
         Optional<String> target = chooseTarget(blob, nodeId, minDomainCount);
         if (target.isPresent()) {
-          addRepair(blob, nodeId, target.get(), priority);
+          addRepair(blob, nodeId, target.get(), priority, minDomainCount);
           return;
         }
         if (isBlockedBySpace(blob, nodeId, minDomainCount)) {
@@ -242,11 +262,17 @@ final class BlobRepairer {
             .max(Comparator.comparingInt(blobs::countReplicas))
             .orElseThrow();
     chooseTarget(blob, sourceId, domainCount + 1)
-        .ifPresent(targetId -> addRepair(blob, sourceId, targetId, RepairPriority.MOVED_REPLICA));
+        .ifPresent(
+            targetId ->
+                addRepair(blob, sourceId, targetId, RepairPriority.MOVED_REPLICA, domainCount + 1));
   }
 
   private void addRepair(
-      BlobRecord blob, String replacedId, String targetId, RepairPriority priority) {
+      BlobRecord blob,
+      String replacedId,
+      String targetId,
+      RepairPriority priority,
+      int minDomainCount) {
     Repair repair =
         new Repair(
             blob.getBlobId(),
@@ -254,6 +280,7 @@ final class BlobRepairer {
             replacedId,
             targetId,
             priority,
+            minDomainCount,
             term.getActiveNanos(),
             nodes.getReportedLength(targetId, blob.getBlobId()) >= blob.getCommittedLength());
     repairs.put(blob.getBlobId(), repair);
@@ -296,6 +323,10 @@ final class BlobRepairer {
     return repairCounts.count(node.nodeId()) < MAX_REPAIRS_PER_NODE;
   }
 
+  private boolean hasFailed(StorageNode node) {
+    return failureActiveNanos.containsKey(node.nodeId());
+  }
+
   /** A node with running copies is not judged, because its free space may count them twice. */
   private boolean mayHaveSpace(StorageNode node, BlobRecord blob) {
     return repairCounts.contains(node.nodeId()) || hasSpace(node, blob);
@@ -308,8 +339,9 @@ final class BlobRepairer {
   }
 
   /**
-   * Waits for a busy node in a third domain, if there is one. Prefers the node that holds most of
-   * the blob already, then the replaced node, then free space.
+   * Waits for a busy node in a third domain, if there is one, and for a busy node without a failed
+   * copy. Prefers the oldest failure, then the node that holds most of the blob already, then the
+   * replaced node, then free space.
    */
   private Optional<String> chooseTarget(BlobRecord blob, String replacedId, int minDomainCount) {
     PlacementTargets targets = nodes.getTargets();
@@ -317,14 +349,18 @@ final class BlobRepairer {
         listEligibleNodes(
             targets.nodes(), blob, replacedId, Math.max(minDomainCount, targets.domainCount()));
     List<StorageNode> eligible =
-        widest.stream().anyMatch(node -> mayHaveSpace(node, blob))
+        widest.stream().anyMatch(node -> mayHaveSpace(node, blob) && !hasFailed(node))
             ? widest
             : listEligibleNodes(targets.nodes(), blob, replacedId, minDomainCount);
+    boolean hasWorkingNode =
+        eligible.stream().anyMatch(node -> mayHaveSpace(node, blob) && !hasFailed(node));
     return eligible.stream()
         .filter(node -> hasFreeSlot(node) && hasSpace(node, blob))
+        .filter(node -> !hasWorkingNode || !hasFailed(node))
         .max(
             Comparator.<StorageNode>comparingLong(
-                    node -> nodes.getReportedLength(node.nodeId(), blob.getBlobId()))
+                    node -> -failureActiveNanos.getOrDefault(node.nodeId(), 0L))
+                .thenComparingLong(node -> nodes.getReportedLength(node.nodeId(), blob.getBlobId()))
                 .thenComparing(node -> node.nodeId().equals(replacedId))
                 .thenComparingLong(
                     node -> node.freeBytes() / (1 + repairCounts.count(node.nodeId()))))
@@ -351,6 +387,7 @@ final class BlobRepairer {
       return true;
     }
     if (isCopied) {
+      failureActiveNanos.remove(repair.targetId());
       if (!repair.targetId().equals(repair.replacedId())) {
         replacements.put(repair.blobId(), repair);
         ReplaceReplica.Builder replace =
@@ -369,10 +406,30 @@ final class BlobRepairer {
       }
       return true;
     }
-    boolean diskFull = nodes.hasRefusedCopy(repair.targetId(), repair.blobId());
-    if (diskFull
-        || (term.hasElapsed(repair.startActiveNanos(), REPAIR_TIMEOUT)
-            && nodes.isCopyStuck(repair.targetId(), repair.blobId(), REPAIR_TIMEOUT))) {
+    return tryAbandonRepair(repair, blob);
+  }
+
+  /** A failed copy moves to another target at once. Without one, its node retries for a while. */
+  private boolean tryAbandonRepair(Repair repair, BlobRecord blob) {
+    String targetId = repair.targetId();
+    boolean diskFull = nodes.hasRefusedCopy(targetId, repair.blobId());
+    boolean timedOut =
+        term.hasElapsed(repair.startActiveNanos(), REPAIR_TIMEOUT)
+            && nodes.isCopyStuck(targetId, repair.blobId(), REPAIR_TIMEOUT);
+    if (!diskFull && (timedOut || nodes.hasFailedCopy(targetId, repair.blobId()))) {
+      if (failureActiveNanos.put(targetId, term.getActiveNanos()) == null) {
+        term.recordEvent(
+            "blob %d: the repair on %s has failed, so other nodes are preferred"
+                .formatted(repair.blobId(), targetId));
+      }
+      if (chooseTarget(blob, repair.replacedId(), repair.minDomainCount())
+          .filter(otherId -> !otherId.equals(targetId))
+          .filter(otherId -> !nodes.hasFailedCopy(otherId, repair.blobId()))
+          .isPresent()) {
+        return true;
+      }
+    }
+    if (diskFull || timedOut) {
       abandonedActiveNanos.put(repair.blobId(), term.getActiveNanos());
       term.recordEvent(
           "blob "
