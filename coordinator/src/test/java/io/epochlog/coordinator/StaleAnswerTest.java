@@ -76,6 +76,19 @@ class StaleAnswerTest {
   }
 
   @Test
+  void delayedPollOfADeadProcessDoesNotDisplaceTheLiveOne() {
+    PollAssignmentsRequest.Builder poll =
+        PollAssignmentsRequest.newBuilder()
+            .setWorker(ScriptedCoordinator.getWorker("worker-0").toBuilder().setIncarnation(7));
+
+    assertFailure(
+        coordinator.sendRequest(Request.newBuilder().setPollAssignments(poll)),
+        ErrorCode.FAILED_PRECONDITION);
+    coordinator.runFor(Duration.ofMillis(500));
+    assertThat(coordinator.getJob().getRollbackCount()).isZero();
+  }
+
+  @Test
   void heldPollOfARemovedSinkLearnsOfNoLaterEpoch() {
     ReportPhaseRequest.Builder lastReport = coordinator.awaitBarrier("worker-1");
     coordinator.sendReport(coordinator.awaitBarrier("worker-0"));

@@ -95,10 +95,12 @@ public final class ConnectorHealth {
 
   private final LongSupplier clock;
   private final Consumer<String> changeListener;
+  private final SuspectWorkers suspects;
   private final SortedMap<String, Owner> owners = new TreeMap<>();
   private long nextExpiryNanos;
 
-  ConnectorHealth(LongSupplier clock, Consumer<String> changeListener) {
+  ConnectorHealth(LongSupplier clock, Consumer<String> changeListener, SuspectWorkers suspects) {
+    this.suspects = suspects;
     this.clock = clock;
     this.changeListener = changeListener;
   }
@@ -122,6 +124,10 @@ public final class ConnectorHealth {
       owner.dataAtFault &= nowNanos - owner.lastErrorNanos < MOVE_NANOS;
       owner.probeHasFailed &= nowNanos - owner.lastErrorNanos < MOVE_NANOS;
       owner.lastErrorNanos = nowNanos;
+      if (!owner.source && nowNanos - firstNanos >= MIN_STATE_NANOS) {
+        // A lane also fails if it cannot read the log, which no probe of its sink shows.
+        suspects.recordSuspicion(use.nodeId(), "its lane fails");
+      }
     }
   }
 

@@ -76,6 +76,7 @@ public final class NodeHealth {
   private final LongSupplier clock;
   private final Consumer<String> eventListener;
   private final ConnectorHealth connectors;
+  private final SuspectWorkers suspects = new SuspectWorkers(this);
   private final SortedMap<String, Entry> entries = new TreeMap<>();
   private final Map<String, Long> heartbeatNanos = new HashMap<>();
   private final Map<String, Long> diskNanos = new HashMap<>();
@@ -90,11 +91,15 @@ public final class NodeHealth {
   public NodeHealth(LongSupplier clock, Consumer<String> eventListener) {
     this.clock = clock;
     this.eventListener = eventListener;
-    connectors = new ConnectorHealth(clock, this::recordChange);
+    connectors = new ConnectorHealth(clock, this::recordChange, suspects);
   }
 
   public ConnectorHealth getConnectors() {
     return connectors;
+  }
+
+  SuspectWorkers getSuspects() {
+    return suspects;
   }
 
   /** Returns a value that changes with every verdict. */

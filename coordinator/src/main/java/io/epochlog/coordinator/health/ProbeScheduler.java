@@ -30,6 +30,9 @@ public final class ProbeScheduler {
     /** How long a healthy worker takes for a load probe. */
     record Baseline() implements Subject {}
 
+    /** The worker reaches the blob nodes, as a step in the examination of {@code suspectId}. */
+    record Reach(String suspectId) implements Subject {}
+
     /** The worker can use a connector. */
     record Connector(ConnectorUse use) implements Subject {}
   }
@@ -93,6 +96,10 @@ public final class ProbeScheduler {
         .getConnectors()
         .listDueProbes(this::listHealthyWorkerIds)
         .forEach(probe -> startProbe(probe.nodeId(), new Subject.Connector(probe.use())));
+    health
+        .getSuspects()
+        .listDueSteps()
+        .forEach(step -> startProbe(step.nodeId(), new Subject.Reach(step.suspectId())));
   }
 
   /** Judges a result. One that is repeated or obsolete is ignored. */
@@ -108,6 +115,10 @@ public final class ProbeScheduler {
               .getConnectors()
               .recordProbeResult(
                   new ConnectorHealth.ConnectorProbe(nodeId, use), result.getError().isEmpty());
+      case Subject.Reach(String suspectId) ->
+          health
+              .getSuspects()
+              .recordResult(new SuspectWorkers.Step(suspectId, nodeId), result.getError());
       case Subject.Baseline _ -> baselineMicros = Quantiles.findMedian(streamRounds(result));
       case Subject.Load _ -> {
         newProcessIds.remove(nodeId);

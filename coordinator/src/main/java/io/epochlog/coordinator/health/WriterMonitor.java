@@ -49,6 +49,7 @@ public final class WriterMonitor {
   private Map<String, VnodeRange> writers = Map.of();
   private long checkpointCount;
   private long phaseStartNanos;
+  private long lastBlockedNanos;
   private long epochNanos;
   private long peerDelayNanos;
   private int consecutiveMissCount;
@@ -101,6 +102,7 @@ public final class WriterMonitor {
    */
   public Optional<String> checkDeadline(boolean canUpload) {
     long elapsedNanos = health.getNanoTime() - phaseStartNanos;
+    lastBlockedNanos = canUpload ? lastBlockedNanos : health.getNanoTime();
     if (samples.size() == writers.size()
         || elapsedNanos < MIN_PHASE_NANOS
         || (health.isLeaderCutOff() && elapsedNanos <= maxPhaseNanos)) {
@@ -124,7 +126,17 @@ public final class WriterMonitor {
     if (!silentIds.isEmpty()) {
       return Optional.of(silentIds + " sent no report and no heartbeat");
     }
-    if (!canUpload || elapsedNanos <= computeDeadlineNanos(missingIds, peers.size())) {
+    // No writer is to blame for the time without blob nodes.
+    long uploadNanos = Math.min(elapsedNanos, health.getNanoTime() - lastBlockedNanos);
+    if (uploadNanos > 2 * MIN_DEADLINE_NANOS && peers.isEmpty() && !health.isLeaderCutOff()) {
+      missingIds.forEach(
+          id -> health.getSuspects().recordSuspicion(id, "its writer does not report"));
+      if (missingIds.stream()
+          .allMatch(id -> health.isExcluded(id) && health.hasAlternativeTo(id))) {
+        return Optional.of(missingIds + " did not report, and are excluded");
+      }
+    }
+    if (uploadNanos <= computeDeadlineNanos(missingIds, peers.size())) {
       return Optional.empty();
     }
     boolean blamed =

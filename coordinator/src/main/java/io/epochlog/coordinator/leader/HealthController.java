@@ -44,6 +44,7 @@ final class HealthController {
 
   private static final int MAX_PAYLOAD_BYTES = 512 << 10;
   private static final int MAX_ROW_COUNT = 20_000;
+  private static final int MAX_SPARE_NODE_COUNT = 16;
   private static final int MAX_WARM_UP_JOB_COUNT = 2;
 
   private final Term term;
@@ -111,7 +112,8 @@ final class HealthController {
     ProbeTask.Builder task = ProbeTask.newBuilder().setProbeId(probe.id());
     switch (probe.subject()) {
       case ProbeScheduler.Subject.Connector(ConnectorUse use) -> addConnector(task, use);
-      case ProbeScheduler.Subject.Baseline _ -> task.setLoad(createLoad());
+      case ProbeScheduler.Subject.Baseline _, ProbeScheduler.Subject.Reach _ ->
+          task.setLoad(createLoad());
       case ProbeScheduler.Subject.Load(boolean warmUp) -> {
         task.setLoad(createLoad());
         if (warmUp && task.getLoad().getBlobNodesCount() == BlobTable.REPLICA_COUNT) {
@@ -135,15 +137,22 @@ final class HealthController {
         .getBlobNodes()
         .forEach(
             (nodeId, node) -> {
-              if (blobNodes.isUp(nodeId) && !health.isExcluded(nodeId)) {
-                candidates.add(node.getNode());
+              if (blobNodes.isUp(nodeId)
+                  && (blobNodes.canPlaceBlobs()
+                      ? !blobNodes.getUnusableNodeIds().contains(nodeId)
+                      : !health.isExcluded(nodeId))) {
+                candidates.add(
+                    node.getNode().toBuilder().setFailureDomain(node.getFailureDomain()).build());
               }
             });
     Collections.shuffle(candidates, term.getRandom());
     return ProbeLoad.newBuilder()
         .setRowCount(Math.clamp((long) rowCount, 1, MAX_ROW_COUNT))
         .setPayloadBytes(Math.clamp((long) byteCount, 1, MAX_PAYLOAD_BYTES))
-        .addAllBlobNodes(candidates.stream().limit(BlobTable.REPLICA_COUNT).toList());
+        .addAllBlobNodes(candidates.stream().limit(BlobTable.REPLICA_COUNT).toList())
+        .setNeedsReplicaSet(blobNodes.canPlaceBlobs())
+        .addAllSpareBlobNodes(
+            candidates.stream().skip(BlobTable.REPLICA_COUNT).limit(MAX_SPARE_NODE_COUNT).toList());
   }
 
   private void addBusiestJobs(ProbeTask.Builder task) {

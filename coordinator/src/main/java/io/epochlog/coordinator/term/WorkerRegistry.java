@@ -40,9 +40,21 @@ public final class WorkerRegistry {
     private boolean up;
     private boolean left;
 
+    private long pollCount;
+
     Session(PollAssignmentsRequest firstPoll, @Nullable WorkerIdentity predecessor) {
       this.firstPoll = firstPoll;
       this.predecessor = predecessor;
+    }
+
+    /**
+     * Returns whether the process of {@code rival} replaces this one. A new leader has seen the
+     * start of neither, but a dead process has only one poll in flight.
+     */
+    boolean yieldsTo(PollAssignmentsRequest rival) {
+      return rival.getNewProcess()
+          ? !rival.getWorker().equals(predecessor)
+          : pollCount == 1 && !firstPoll.getNewProcess();
     }
   }
 
@@ -76,10 +88,10 @@ public final class WorkerRegistry {
     Session session = sessions.get(worker.getNodeId());
     boolean isNewProcess = false;
     if (session == null || !session.firstPoll.getWorker().equals(worker)) {
-      // Incarnations have no order. Refusing the predecessor only while its successor is up means
-      // that a delayed poll of a dead process cannot lock out the live one.
+      // Incarnations have no order. Refusing a process only while its rival is up means that a
+      // delayed poll of a dead process cannot lock out the live one.
       require(
-          session == null || !session.up || !worker.equals(session.predecessor),
+          session == null || !session.up || session.yieldsTo(poll),
           ErrorCode.FAILED_PRECONDITION,
           "another process runs as %s; give each worker its own node id",
           worker.getNodeId());
@@ -91,6 +103,7 @@ public final class WorkerRegistry {
       sessions.put(worker.getNodeId(), session);
       lastArrivalActiveNanos = term.getActiveNanos();
     }
+    session.pollCount++;
     health.recordHeartbeat(worker.getNodeId());
     if (poll.hasVariableNames()) {
       session.variableNames = Set.copyOf(poll.getVariableNames().getNamesList());

@@ -28,6 +28,21 @@ class WriterMonitorTest {
   }
 
   @Test
+  void doesNotCountAnOutageOfTheBlobNodesTowardTheDeadline() {
+    fixture.monitor.openCheckpoint(1_000_000_000);
+    fixture.workerIds.stream()
+        .filter(id -> !id.equals(SUSPECT))
+        .forEach(id -> fixture.monitor.recordReport(createSample(id, 20)));
+    fixture.advanceTime(8000);
+    assertThat(fixture.monitor.checkDeadline(/* canUpload= */ false)).isEmpty();
+
+    fixture.advanceTime(1000);
+    assertThat(fixture.monitor.checkDeadline(/* canUpload= */ true)).isEmpty();
+    fixture.advanceTime(300);
+    assertThat(fixture.monitor.checkDeadline(/* canUpload= */ true)).isPresent();
+  }
+
+  @Test
   void abandonsThePhaseOfASilentWorkerSooner() {
     fixture.silentIds.add(SUSPECT);
 

@@ -1,5 +1,6 @@
 package io.epochlog.worker.probe;
 
+import com.google.common.collect.Lists;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.core.runtime.TaskExecutor;
 import io.epochlog.rpc.Endpoint;
@@ -29,6 +30,7 @@ final class LoadProbe {
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
   private static final int ROUND_COUNT = 9;
+  private static final int MIN_DOMAIN_COUNT = 2;
 
   /** A lost packet stalls a small call for a retransmission timeout. 81 calls show a loss of 2%. */
   private static final int SMALL_CALL_COUNT = 3;
@@ -156,11 +158,50 @@ final class LoadProbe {
     int timedCount = leaderNanos.size() - 1;
     if (timedCount == ROUND_COUNT
         || (timedCount > 0 && loop.getNanoTime() - startNanos > MAX_DURATION_NANOS)) {
-      completion.complete(createResult());
+      checkReplicaSet();
     } else {
       long dueNanos = loop.getNanoTime() + ROUND_GAP.toNanos();
       loop.schedule(ROUND_GAP, () -> startRound(dueNanos));
     }
+  }
+
+  /** An append needs every replica, so a spare must stand in for a node that has not answered. */
+  private void checkReplicaSet() {
+    List<Replica> reached = new ArrayList<>(elapsedNanosByNode.keySet());
+    if (!load.getNeedsReplicaSet() || canHoldBlob(reached)) {
+      completion.complete(createResult());
+      return;
+    }
+    CompletableFuture<?>[] calls =
+        load.getSpareBlobNodesList().stream()
+            .map(
+                spare ->
+                    sendPadding(spare, 0, 0)
+                        .thenRun(
+                            () -> {
+                              reached.add(spare);
+                              if (canHoldBlob(reached)) {
+                                completion.complete(createResult());
+                              }
+                            }))
+            .toArray(CompletableFuture<?>[]::new);
+    Runnable failUnlessComplete =
+        () ->
+            failProbe(
+                "only the blob nodes %s answer, and a blob needs %d in %d failure domains"
+                    .formatted(
+                        Lists.transform(reached, Replica::getNodeId),
+                        load.getBlobNodesCount(),
+                        MIN_DOMAIN_COUNT));
+    loop.handleOutcome(
+        CompletableFuture.allOf(calls),
+        _ -> failUnlessComplete.run(),
+        _ -> failUnlessComplete.run());
+  }
+
+  private boolean canHoldBlob(List<Replica> nodes) {
+    return nodes.size() >= load.getBlobNodesCount()
+        && nodes.stream().map(Replica::getFailureDomain).distinct().count() >= MIN_DOMAIN_COUNT;
   }
 
   /**
