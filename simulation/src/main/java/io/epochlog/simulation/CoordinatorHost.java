@@ -4,7 +4,9 @@ import io.epochlog.coordinator.Coordinator;
 import io.epochlog.coordinator.term.CoordinatorOptions;
 import io.epochlog.fake.FakeNode;
 import io.epochlog.rpc.Endpoint;
+import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.config.NodeConfig;
+import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.simulation.model.ConsensusGroup;
 import io.epochlog.simulation.model.ConsensusMember;
 import io.epochlog.simulation.model.World;
@@ -13,6 +15,7 @@ import io.epochlog.simulation.model.World;
 final class CoordinatorHost extends SimulatedHost {
   private final ConsensusGroup group;
   private final CoordinatorOptions options;
+  private int resetCount;
 
   CoordinatorHost(
       World world, NodeConfig config, ConsensusGroup group, CoordinatorOptions options) {
@@ -28,6 +31,20 @@ final class CoordinatorHost extends SimulatedHost {
     Coordinator coordinator =
         new Coordinator(config.nodeId(), endpoint.getLoop(), node.createRandom(), member, options);
     member.setStateMachine(coordinator);
-    endpoint.listen(config.listenAddress(), coordinator);
+    endpoint.listen(
+        config.listenAddress(),
+        (request, payload) -> {
+          if (resetCount > 0) {
+            payload.release();
+            throw new RpcException(ErrorCode.UNAVAILABLE, "the connection was reset");
+          }
+          return coordinator.handleRequest(request, payload);
+        });
+  }
+
+  /** Fails each request at once, so that its sender tries the next coordinator. */
+  Runnable resetConnections() {
+    resetCount++;
+    return () -> resetCount--;
   }
 }

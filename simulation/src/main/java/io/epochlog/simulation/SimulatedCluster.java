@@ -34,9 +34,16 @@ final class SimulatedCluster {
 
   /** {@code domainDrawer} gives the failure domain of each blob node. */
   SimulatedCluster(World world, NodeSettings settings, Function<Draws, List<String>> domainDrawer) {
+    this(world, settings, world.getDraws().drawElement(List.of(1, 3, 3, 3)), domainDrawer);
+  }
+
+  SimulatedCluster(
+      World world,
+      NodeSettings settings,
+      int coordinatorCount,
+      Function<Draws, List<String>> domainDrawer) {
     Draws draws = world.getDraws();
     this.settings = settings;
-    int coordinatorCount = draws.drawElement(List.of(1, 3, 3, 3));
     List<String> coordinatorNames =
         IntStream.rangeClosed(1, coordinatorCount)
             .mapToObj(number -> "coordinator-" + number)

@@ -22,6 +22,7 @@ import io.epochlog.simulation.invariant.PhasesNeedPlannedActors;
 import io.epochlog.simulation.invariant.ReadersResumeAtTruncation;
 import io.epochlog.simulation.invariant.ReclamationFollowsCommit;
 import io.epochlog.simulation.invariant.ReleaseFollowsRetention;
+import io.epochlog.simulation.invariant.RemovedSinksGetNoLaterRows;
 import io.epochlog.simulation.invariant.RepairsKeepTheReserve;
 import io.epochlog.simulation.invariant.ReplicasDoNotOscillate;
 import io.epochlog.simulation.invariant.RowsCommitOnceInOrder;
@@ -60,21 +61,28 @@ final class Simulation {
   private final RecoveryCheck recovery;
   private final boolean hasInfrastructureFaults;
   private final boolean hasExternalCheckpoints;
+  private final boolean hasStaleAnswers;
   private final @Nullable DiskPressure diskPressure;
   private final @Nullable BlobNodeFaults blobNodeFaults;
   private final @Nullable WorkerFaults workerFaults;
+  private final @Nullable SparseJobFaults sparseJobFaults;
   private boolean offering = true;
 
   private Simulation(World world, long seed) {
-    boolean hasLastingFault = Math.abs(seed) >= BlobNodeFaults.FIRST_SEED;
-    boolean hasWorkerFaults = seed >= WorkerFaults.FIRST_SEED;
-    boolean hasBlobNodeFaults = hasLastingFault && !hasWorkerFaults;
-    boolean hasSmallDisks = Math.abs(seed) >= FIRST_SMALL_DISK_SEED && !hasLastingFault;
+    hasStaleAnswers = Math.abs(seed) >= StaleAnswerFaults.FIRST_SEED;
+    boolean hasLastingFault = Math.abs(seed) >= BlobNodeFaults.FIRST_SEED && !hasStaleAnswers;
+    boolean hasSparseJob = hasLastingFault && seed >= SparseJobFaults.FIRST_SEED;
+    boolean hasWorkerFaults = hasLastingFault && seed >= WorkerFaults.FIRST_SEED && !hasSparseJob;
+    boolean hasBlobNodeFaults = hasLastingFault && seed < WorkerFaults.FIRST_SEED;
+    boolean hasSmallDisks =
+        Math.abs(seed) >= FIRST_SMALL_DISK_SEED && Math.abs(seed) < BlobNodeFaults.FIRST_SEED;
     hasExternalCheckpoints = seed < 0;
     this.world = world;
     draws = world.getDraws();
-    hasInfrastructureFaults = hasLastingFault || draws.drawChance(0.85);
-    if (hasWorkerFaults) {
+    hasInfrastructureFaults = hasLastingFault || hasStaleAnswers || draws.drawChance(0.85);
+    if (hasSparseJob) {
+      cluster = SparseJobFaults.createCluster(world, seed);
+    } else if (hasWorkerFaults) {
       cluster = WorkerFaults.createCluster(world, seed);
     } else {
       cluster =
@@ -88,6 +96,7 @@ final class Simulation {
             new CommitsMatchEngineCheckpoints(world),
             new SavedRowsAreDurable(world, hasInfrastructureFaults || hasSmallDisks),
             new SinksSeeOnlySavedRows(world),
+            new RemovedSinksGetNoLaterRows(world),
             new ChangesMatchTheirRows(world),
             output,
             new BarriersFollowTheirRows(world, output),
@@ -110,6 +119,7 @@ final class Simulation {
     recovery = new RecoveryCheck(world, cluster, admin, output);
     diskPressure = hasSmallDisks ? new DiskPressure(world, cluster, admin, recovery) : null;
     workerFaults = hasWorkerFaults ? new WorkerFaults(seed, world, cluster, admin) : null;
+    sparseJobFaults = hasSparseJob ? new SparseJobFaults(seed, world, cluster, admin) : null;
     blobNodeFaults =
         hasBlobNodeFaults ? new BlobNodeFaults(seed, world, cluster, admin, recovery) : null;
   }
@@ -146,6 +156,10 @@ final class Simulation {
     cluster.getHosts().forEach(SimulatedHost::startIfStopped);
     if (workerFaults != null) {
       workerFaults.runScenario(recovery);
+      return;
+    }
+    if (sparseJobFaults != null) {
+      sparseJobFaults.runScenario(recovery);
       return;
     }
     int jobCount = drawJobCount();
@@ -228,6 +242,9 @@ final class Simulation {
     if (hasInfrastructureFaults) {
       faults.addAll(infrastructure.listFaults());
       infrastructure.startBackgroundFaults();
+    }
+    if (hasStaleAnswers) {
+      faults.addAll(new StaleAnswerFaults(world, cluster).listFaults());
     }
     FaultInjector injector = new FaultInjector(world, faults);
     world

@@ -17,6 +17,7 @@ class SimulationTest {
   private static final int RAFT_SEED_COUNT = 100;
   private static final int SMALL_DISK_SEED_COUNT = 50;
   private static final int BLOB_NODE_FAULT_SEED_COUNT = 26;
+  private static final int STALE_ANSWER_SEED_COUNT = 30;
   private static final int REPLAYED_SEED_COUNT = 30;
 
   private static List<SeedResult> results;
@@ -34,6 +35,11 @@ class SimulationTest {
                     .flatMap(seed -> LongStream.of(seed, -seed)),
                 LongStream.range(0, WorkerFaults.getKindCount())
                     .map(index -> WorkerFaults.FIRST_SEED + index),
+                LongStream.range(0, 4L * SparseJobFaults.getKindCount())
+                    .map(index -> SparseJobFaults.FIRST_SEED + index),
+                LongStream.range(0, STALE_ANSWER_SEED_COUNT)
+                    .map(index -> StaleAnswerFaults.FIRST_SEED + index)
+                    .flatMap(seed -> LongStream.of(seed, -seed)),
                 LongStream.range(0, BLOB_NODE_FAULT_SEED_COUNT)
                     .map(index -> BlobNodeFaults.FIRST_SEED + index)
                     .flatMap(seed -> LongStream.of(seed, -seed)))

@@ -35,6 +35,7 @@ public final class ConsensusMember implements ReplicatedLog {
   private boolean deposed;
 
   private boolean isolated;
+  private boolean stepDownHeld;
 
   ConsensusMember(World world, ConsensusGroup group, FakeNode node, EventLoop loop) {
     this.world = world;
@@ -50,6 +51,14 @@ public final class ConsensusMember implements ReplicatedLog {
   /** Cuts this member off from the others, and not from its clients. */
   public void setIsolated(boolean isolated) {
     this.isolated = isolated;
+  }
+
+  /** While {@code held}, a deposed member goes on answering its clients as the leader. */
+  public void setStepDownHeld(boolean held) {
+    stepDownHeld = held;
+    if (!held && deposed) {
+      scheduleStepDown(Duration.ZERO);
+    }
   }
 
   public NodeId getId() {
@@ -119,7 +128,7 @@ public final class ConsensusMember implements ReplicatedLog {
     loop.schedule(
         delay,
         () -> {
-          if (election == electionCount) {
+          if (election == electionCount && !stepDownHeld) {
             stepDown();
           }
         });

@@ -1,0 +1,228 @@
+package io.epochlog.simulation;
+
+import io.epochlog.client.writer.BufferOptions;
+import io.epochlog.coordinator.proto.ActorGroup;
+import io.epochlog.coordinator.proto.BlobRecord;
+import io.epochlog.coordinator.state.PlanState;
+import io.epochlog.rpc.proto.GetStatusResponse;
+import io.epochlog.rpc.proto.NodeStatus;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.SubmitJobRequest;
+import io.epochlog.simulation.model.Draws;
+import io.epochlog.simulation.model.SimulatedJob;
+import io.epochlog.simulation.model.World;
+import io.epochlog.worker.SourceOptions;
+import io.epochlog.worker.reader.stream.ReaderOptions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Scripted faults of a job with few rows and fewer splits than workers, with production timeouts.
+ * Most vnodes have no row in a cut, and a writer or lane has no peer to be compared with.
+ */
+final class SparseJobFaults {
+  /** Seeds from this one, up to the next billion, run this scenario. */
+  static final long FIRST_SEED = 5_000_000_000L;
+
+  private enum Kind {
+    DEPOSED_LEADER,
+    REPLACED_DISKS,
+    WRITERS_CUT_FROM_BLOB_NODES,
+    LANE_CUT_FROM_BLOB_NODES,
+    WRITER_CUT_FROM_ONE_OF_THREE_BLOB_NODES,
+    BLOB_OUTAGE
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(SparseJobFaults.class);
+  private static final int WORKER_COUNT = 6;
+  private static final int VNODE_COUNT = 256;
+  private static final Duration OFFER_INTERVAL = Duration.ofMillis(500);
+
+  private final World world;
+  private final Draws draws;
+  private final SimulatedCluster cluster;
+  private final Administrator admin;
+  private final LastingFaults faults;
+  private final Kind kind;
+  private final SimulatedJob job;
+  private final int splitCount;
+
+  /** Consecutive seeds have consecutive kinds of fault. */
+  SparseJobFaults(long seed, World world, SimulatedCluster cluster, Administrator admin) {
+    this.world = world;
+    this.cluster = cluster;
+    this.admin = admin;
+    draws = world.getDraws();
+    faults = new LastingFaults(world);
+    kind = getKind(seed);
+    splitCount = kind == Kind.WRITERS_CUT_FROM_BLOB_NODES ? 2 : 1;
+    job = new SimulatedJob(world, "sparse", () -> VNODE_COUNT, () -> splitCount);
+  }
+
+  static int getKindCount() {
+    return Kind.values().length;
+  }
+
+  private static Kind getKind(long seed) {
+    return Kind.values()[Math.floorMod(seed - FIRST_SEED, Kind.values().length)];
+  }
+
+  static SimulatedCluster createCluster(World world, long seed) {
+    int blobNodeCount = getKind(seed) == Kind.WRITER_CUT_FROM_ONE_OF_THREE_BLOB_NODES ? 3 : 4;
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            world,
+            NodeSettings.createWithProductionTimeouts(
+                SourceOptions.DEFAULT, BufferOptions.DEFAULT, 32 << 10, ReaderOptions.DEFAULT),
+            /* coordinatorCount= */ 3,
+            _ -> IntStream.range(0, blobNodeCount).mapToObj(index -> "zone-" + index).toList());
+    while (cluster.workers.size() < WORKER_COUNT) {
+      cluster.addWorker(world);
+    }
+    return cluster;
+  }
+
+  /** Submits the job, runs the fault and the checks, and verifies the output. */
+  void runScenario(RecoveryCheck recovery) {
+    world.addJob(job);
+    SubmitJobRequest.Builder submission = job.drawSubmission().toBuilder();
+    submission
+        .getJobBuilder()
+        .setParallelism(splitCount)
+        .setCheckpointIntervalMs(kind == Kind.REPLACED_DISKS ? 30_000 : 1000)
+        .setBacklogCapBytes(SimulatedJob.UNREACHABLE_CAP_BYTES)
+        .getSourceBuilder()
+        .clearRowsPerSecond();
+    // A worker that joins later would cause a rescale.
+    world.getCluster().runFor(Duration.ofSeconds(2));
+    admin.sendRequest(Request.newBuilder().setSubmitJob(submission));
+    recovery.waitUntil(
+        "JobsAreAccepted", () -> world.getMetadata().getLogs().isEmpty() ? "no job" : "");
+    runLoad(Duration.ofSeconds(5));
+    LOG.info("FAULT {}", kind);
+    switch (kind) {
+      case DEPOSED_LEADER -> sendClientsToDeposedLeader();
+      case REPLACED_DISKS -> replaceDisks();
+      case WRITERS_CUT_FROM_BLOB_NODES -> cutFromBlobNodes(listWorkers(job.getLog().getWriters()));
+      case LANE_CUT_FROM_BLOB_NODES ->
+          cutFromBlobNodes(
+              listWorkers(job.getLog().getSinks().iterator().next().getReaders()).subList(0, 1));
+      case WRITER_CUT_FROM_ONE_OF_THREE_BLOB_NODES -> cutFromOneBlobNode();
+      case BLOB_OUTAGE -> freezeBlobNodes();
+    }
+    faults.endFaults();
+    recovery.checkRecovery(false);
+  }
+
+  private void sendClientsToDeposedLeader() {
+    StaleAnswerFaults staleAnswers = new StaleAnswerFaults(world, cluster);
+    faults.addEnd(staleAnswers.deposeLeader());
+    runLoad(draws.drawMillis(5000, 8000));
+    long generation = job.getLog().getWriters().getGeneration().value();
+    world.getCluster().schedule(draws.drawMillis(250, 350), staleAnswers.resetConnections());
+    runLoad(Duration.ofSeconds(8));
+    long laterGeneration = job.getLog().getWriters().getGeneration().value();
+    require(
+        "StaleAnswersChangeNothing",
+        laterGeneration == generation,
+        "generation " + generation + " was replaced");
+  }
+
+  /** One disk at a time, each while no saved row lacks a replica. */
+  private void replaceDisks() {
+    BlobRecord blob = world.getMetadata().getBlobs().listOpenBlobs(job.getLog()).getFirst();
+    for (BlobHost host : cluster.blobNodes) {
+      if (blob.getNodeIdsList().contains(host.getName())) {
+        host.losePower();
+        host.getDisk().wipeDisk();
+        world.getCluster().schedule(draws.drawMillis(100, 3000), host::startIfStopped);
+        runLoad(Duration.ofSeconds(5));
+        for (int count = 0; count < 60 && fetchStatus().getUnderReplicatedBlobs() > 0; count++) {
+          runLoad(Duration.ofSeconds(1));
+        }
+      }
+    }
+  }
+
+  private void cutFromBlobNodes(List<WorkerHost> workers) {
+    workers.forEach(worker -> faults.cutOneWay(worker, cluster.blobNodes));
+    long offeredRowCount = job.getSource().getOfferedRowCount() + 4;
+    // The simulated network closes no dead connection, so a lane reports after two read timeouts.
+    runLoad(Duration.ofSeconds(kind == Kind.LANE_CUT_FROM_BLOB_NODES ? 50 : 30));
+    long deliveredRowCount = job.getSavedRows().getRowCount() - job.getLog().getBacklogRows();
+    require(
+        "WorkLeavesAHalfConnectedWorker",
+        deliveredRowCount > offeredRowCount,
+        "the sinks have only " + deliveredRowCount + " rows");
+    requireUnhealthyWorkers(workers);
+  }
+
+  private void cutFromOneBlobNode() {
+    List<WorkerHost> workers = listWorkers(job.getLog().getWriters());
+    faults.cutOneWay(workers.getFirst(), List.of(draws.drawElement(cluster.blobNodes)));
+    runLoad(Duration.ofSeconds(5));
+    for (int count = 0; count < 6; count++) {
+      runLoad(Duration.ofSeconds(5));
+      requireUnhealthyWorkers(workers);
+    }
+  }
+
+  private void freezeBlobNodes() {
+    for (int count = 0; count < 3; count++) {
+      cluster.blobNodes.subList(0, 2).forEach(faults::freezeHost);
+      runLoad(draws.drawMillis(4000, 9000));
+      faults.endFaults();
+      runLoad(Duration.ofSeconds(4));
+      requireUnhealthyWorkers(List.of());
+      runLoad(Duration.ofSeconds(20));
+    }
+  }
+
+  private void requireUnhealthyWorkers(List<WorkerHost> expected) {
+    Set<String> unhealthyIds = new TreeSet<>();
+    for (NodeStatus node : fetchStatus().getNodesList()) {
+      if (node.getRole().equals("worker") && !node.getHealth().equals("healthy")) {
+        unhealthyIds.add(node.getId());
+      }
+    }
+    require(
+        "StatusNamesOnlyTheDegradedWorker",
+        unhealthyIds.equals(Set.copyOf(expected.stream().map(WorkerHost::getName).toList())),
+        "the workers " + unhealthyIds + " are not healthy");
+  }
+
+  private List<WorkerHost> listWorkers(PlanState plan) {
+    List<ActorGroup> groups = plan.getPlan().getGroupsList();
+    return cluster.workers.stream()
+        .filter(
+            host ->
+                groups.stream()
+                    .anyMatch(group -> group.getWorker().getNodeId().equals(host.getName())))
+        .toList();
+  }
+
+  private GetStatusResponse fetchStatus() {
+    CompletableFuture<GetStatusResponse> status = admin.fetchStatus();
+    world.getCluster().runUntil(status::isDone, Duration.ofSeconds(3));
+    return status.join();
+  }
+
+  private void runLoad(Duration duration) {
+    for (long step = 0; step < duration.dividedBy(OFFER_INTERVAL); step++) {
+      IntStream.range(0, splitCount).forEach(split -> job.getSource().offerRows(split, 1));
+      world.getCluster().runFor(OFFER_INTERVAL);
+    }
+  }
+
+  private void require(String name, boolean condition, String description) {
+    if (!condition) {
+      world.recordViolation("%s: %s, with the fault %s".formatted(name, description, kind));
+    }
+  }
+}
