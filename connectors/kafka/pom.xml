@@ -46,6 +46,12 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <!-- The google/type files, which a registry lets a schema import without a reference. -->
+    <dependency>
+      <groupId>com.google.api.grpc</groupId>
+      <artifactId>proto-google-common-protos</artifactId>
+      <version>2.63.1</version>
+    </dependency>
     <!-- Only its parser of .proto text is used, and no code generator. -->
     <dependency>
       <groupId>com.squareup.wire</groupId>

@@ -306,7 +306,14 @@ public final class JobCommand extends AdminCommand {
               description = RETENTION_TIMEOUT_DESCRIPTION)
           Duration timeout) {
     removeFromCluster(
-        admin -> admin.dropJob(jobName, discard, createRetentionWait(timeout)),
+        admin -> {
+          Runnable drop = () -> admin.dropJob(jobName, discard, createRetentionWait(timeout));
+          if (discard) {
+            drop.run();
+          } else {
+            PendingOutput.dropAfterWriting(admin, jobName, drop);
+          }
+        },
         "Dropped job " + jobName + ".");
   }
 

@@ -100,6 +100,13 @@ public interface SourceFactory {
   }
 
   /**
+   * Writes what the offsets of {@code saved} record as pending, such as dead letters. {@code job
+   * drop} calls it, because no worker does so afterwards. It must be idempotent, and safe while the
+   * job runs.
+   */
+  default void writePendingOutput(SourceState saved) throws IOException {}
+
+  /**
    * Describes input that has changed since the job read it to its end. No reader runs then, so
    * {@code job wait} asks before it reports success. Its machine may have no access to the input.
    */

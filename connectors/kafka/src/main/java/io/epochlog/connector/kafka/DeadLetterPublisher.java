@@ -45,6 +45,7 @@ final class DeadLetterPublisher {
 
   private static final int DEFAULT_MAX_MESSAGE_BYTES = 1 << 20;
   private static final int MAX_ERROR_LENGTH = 500;
+  private static final int MAX_FAILURE_COUNT = 3;
 
   /** Covers the batch's header and the added record headers. */
   private static final int OVERHEAD_BYTES = 3 << 10;
@@ -60,11 +61,7 @@ final class DeadLetterPublisher {
 
   /** Publishes the letters of {@code splits}, which are all partitions of the topic. */
   void publishLetters(List<Split> splits) throws IOException {
-    List<RangeSet<Long>> pending =
-        splits.stream()
-            .sorted(Comparator.comparing(split -> Integer.valueOf(split.id())))
-            .map(split -> PendingLetters.decodeOffsets(options, split))
-            .toList();
+    List<RangeSet<Long>> pending = decodeOffsets(splits);
     if (!options.deadLetters().isEnabled() || pending.stream().allMatch(RangeSet::isEmpty)) {
       return;
     }
@@ -77,6 +74,44 @@ final class DeadLetterPublisher {
     } catch (KafkaException | CompletionException e) {
       throw new IOException(KafkaErrors.describeCause(options, e));
     }
+  }
+
+  /** Like {@link #publishLetters}, and returns only when none is left. */
+  void publishAllLetters(List<Split> splits) throws IOException {
+    int failureCount = 0;
+    while (hasUnpublishedLetters(splits)) {
+      if (!options.deadLetters().isEnabled()) {
+        throw new IOException(
+            "dead letters of topic %s are pending; set dead_letter_topic again and run job update"
+                .formatted(options.topic()));
+      }
+      try {
+        publishLetters(splits);
+      } catch (IOException e) {
+        // The producer of a worker may have fenced this one.
+        if (++failureCount == MAX_FAILURE_COUNT) {
+          throw new IOException(
+              "dead letters wait for topic %s: %s"
+                  .formatted(options.deadLetters().topic(), e.getMessage()),
+              e);
+        }
+      }
+    }
+  }
+
+  private boolean hasUnpublishedLetters(List<Split> splits) throws IOException {
+    List<RangeSet<Long>> pending = decodeOffsets(splits);
+    if (!pending.stream().allMatch(RangeSet::isEmpty)) {
+      removePublished(pending, TopicAdmin.runQuery(options, TopicAdmin::fetchPublishedOffsets));
+    }
+    return !pending.stream().allMatch(RangeSet::isEmpty);
+  }
+
+  private List<RangeSet<Long>> decodeOffsets(List<Split> splits) {
+    return splits.stream()
+        .sorted(Comparator.comparing(split -> Integer.valueOf(split.id())))
+        .map(split -> PendingLetters.decodeOffsets(options, split))
+        .toList();
   }
 
   private void runTransaction(TopicAdmin admin, List<RangeSet<Long>> pending) throws IOException {

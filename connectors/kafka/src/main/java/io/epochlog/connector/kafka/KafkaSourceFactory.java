@@ -150,6 +150,16 @@ public final class KafkaSourceFactory implements SourceFactory {
   }
 
   @Override
+  public void writePendingOutput(SourceState saved) throws IOException {
+    TopicSet topics = TopicSet.parse(saved.options());
+    for (String topic : topics.names()) {
+      SourceState state = topics.selectState(saved, topic);
+      new DeadLetterPublisher(KafkaOptions.parse(state.options()), saved.schema())
+          .publishAllLetters(state.splits());
+    }
+  }
+
+  @Override
   public Optional<String> findReplayedInput(
       SourceState other, ConnectorOptions options, List<String> splitIds) {
     TopicSet otherTopics = TopicSet.parse(other.options());

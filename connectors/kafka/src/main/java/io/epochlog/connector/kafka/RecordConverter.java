@@ -84,7 +84,7 @@ final class RecordConverter {
    */
   void appendRow(int partition, RecordChunk chunk, int index, RowBatch output, VnodeRange vnodes) {
     SourceRecord record = getRecord(partition, chunk, index);
-    if (record.getValueLength() >= 0) {
+    if (!decoder.isTombstone(record)) {
       decoder.appendValue(record, output, vnodes);
     } else if (options.tombstones() == KafkaOptions.Tombstones.DELETE) {
       decoder.appendDeletion(record, output, vnodes);

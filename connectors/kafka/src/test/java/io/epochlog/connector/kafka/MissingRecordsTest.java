@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.SourceState;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.KafkaCluster;
@@ -22,6 +23,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
@@ -249,6 +251,45 @@ class MissingRecordsTest {
 
         assertThat(driver.pollRows(10_001).getLongs(0).getLast()).isEqualTo(7L);
       }
+    }
+  }
+
+  @Test
+  void dropWritesEachPendingDeadLetterOnce() throws Exception {
+    topic.sendValues(0, List.of("bad", formatRow(1, 1)));
+    try (KafkaTopic letters = new KafkaTopic(cluster, 1);
+        SourceJob job =
+            new SourceJob(
+                setup.setOption("dead_letter_topic", letters.getName()).resolveOptions(),
+                EVERY_RECORD)) {
+      job.resumeJob().pollRows(1);
+      SourceState saved = job.getState(/* active= */ true, /* drained= */ true);
+
+      new KafkaSourceFactory().writePendingOutput(saved);
+      new KafkaSourceFactory().writePendingOutput(saved);
+
+      assertThat(letters.readRecords()).map(ConsumerRecord::value).containsExactly("bad");
+    }
+  }
+
+  @Test
+  void deadLetterKeepsARecordThatRetentionRemovesBeforeItIsWritten() throws Exception {
+    topic.sendValues(0, List.of("bad", formatRow(1, 1)));
+    try (KafkaTopic letters = new KafkaTopic(cluster, 1);
+        SourceJob job =
+            new SourceJob(
+                setup.setOption("dead_letter_topic", letters.getName()).resolveOptions(),
+                EVERY_RECORD)) {
+      job.resumeJob().pollRows(1);
+      topic.deleteRecords(0, 1);
+
+      new KafkaSourceFactory()
+          .writePendingOutput(job.getState(/* active= */ true, /* drained= */ true));
+
+      ConsumerRecord<String, String> letter = letters.readRecords().getFirst();
+      ExpectedFailure.assertFailsWith(
+          "epochlog.omitted",
+          () -> assertThat(letter.value()).as(letter.headers().toString()).isEqualTo("bad"));
     }
   }
 

@@ -102,6 +102,10 @@ public record FieldMapping(
     for (int column : columns) {
       tree.addPath(getPath(schema.getColumn(column))).columns.add(column);
     }
+    // The field of another column must not match one of these by a similar name.
+    for (int column : findColumns(schema, root)) {
+      tree.addPath(getPath(schema.getColumn(column)));
+    }
     for (FieldPath path : ignoredPaths) {
       if (path.root().equals(root) && !path.steps().isEmpty()) {
         tree.addPath(path).ignored = true;

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AvroDecoder implements PayloadDecoder {
   private final ColumnWriter writer;
+  private final Schema rootType;
   private final ValueReader root;
 
   private interface ValueReader {
@@ -34,6 +35,7 @@ final class AvroDecoder implements PayloadDecoder {
 
   AvroDecoder(Schema type, FieldTarget target, ColumnWriter writer) {
     this.writer = writer;
+    rootType = type;
     root = createReader(type, target);
   }
 
@@ -50,6 +52,48 @@ final class AvroDecoder implements PayloadDecoder {
     } catch (IOException | AvroRuntimeException e) {
       throw AvroInput.createError("a number is malformed");
     }
+  }
+
+  @Override
+  public boolean isNull(byte[] data, int start, int end) {
+    if (!rootType.isUnion()) {
+      return rootType.getType() == Schema.Type.NULL && start == end;
+    }
+    // The data of a null branch is only its index, in zigzag encoding.
+    Integer index = rootType.getIndexNamed("null");
+    return index != null && end - start == 1 && data[start] == 2 * index;
+  }
+
+  @Override
+  public boolean isFromConnect(byte[] data, int start, int end) {
+    return rootType.isUnion()
+        ? rootType.getTypes().stream().anyMatch(AvroDecoder::hasConnectName)
+        : hasConnectName(rootType);
+  }
+
+  private static boolean hasConnectName(Schema type) {
+    return type.getProp("connect.name") != null;
+  }
+
+  /** Returns whether {@code type} is Debezium's structure of a scale and an unscaled value. */
+  static boolean isVariableDecimal(Schema type) {
+    List<Schema.Field> fields = type.getType() == Schema.Type.RECORD ? type.getFields() : List.of();
+    return fields.size() == 2
+        && fields.getFirst().schema().getType() == Schema.Type.INT
+        && fields.getLast().schema().getType() == Schema.Type.BYTES
+        && LogicalType.fromAvro(type).category() == LogicalType.Category.VARIABLE_DECIMAL;
+  }
+
+  static BigDecimal readVariableDecimal(AvroInput input, Schema type) throws IOException {
+    if (!isVariableDecimal(type)) {
+      throw ColumnWriter.createTypeError("the type " + type.getType().getName());
+    }
+    int scale = input.getDecoder().readInt();
+    return ColumnWriter.decodeDecimal(
+        input.getData(),
+        input.readContent(type.getFields().getLast().schema()),
+        input.getPosition(),
+        scale);
   }
 
   private ValueReader createReader(Schema type, FieldTarget target) {
@@ -194,27 +238,11 @@ final class AvroDecoder implements PayloadDecoder {
             byte[] symbol = symbols.get(input.readIndex(symbols.size())).getBytes(UTF_8);
             writer.setText(row, column, symbol, 0, symbol.length);
           }
-          default -> writer.setDecimal(row, column, readVariableDecimal(input));
+          default -> writer.setDecimal(row, column, readVariableDecimal(input, type));
         }
       } catch (InputException e) {
         throw writer.addField(e, column);
       }
-    }
-
-    private BigDecimal readVariableDecimal(AvroInput input) throws IOException {
-      List<Schema.Field> fields = primitive == Schema.Type.RECORD ? type.getFields() : List.of();
-      if (logicalType.category() != LogicalType.Category.VARIABLE_DECIMAL
-          || fields.size() != 2
-          || fields.getFirst().schema().getType() != Schema.Type.INT
-          || fields.getLast().schema().getType() != Schema.Type.BYTES) {
-        throw ColumnWriter.createTypeError("the type " + primitive.getName());
-      }
-      int scale = input.getDecoder().readInt();
-      return ColumnWriter.decodeDecimal(
-          input.getData(),
-          input.readContent(fields.getLast().schema()),
-          input.getPosition(),
-          scale);
     }
   }
 }

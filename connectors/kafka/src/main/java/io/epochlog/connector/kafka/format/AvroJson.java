@@ -49,14 +49,20 @@ final class AvroJson {
         input.readItems(_ -> copyField(input.readString(), type.getValueType(), depth + 1));
         output.writeEndObject();
       }
-      case RECORD -> {
-        output.writeStartObject();
-        for (Schema.Field field : type.getFields()) {
-          copyField(field.name(), field.schema(), depth + 1);
-        }
-        output.writeEndObject();
-      }
+      case RECORD -> copyRecord(type, depth);
     }
+  }
+
+  private void copyRecord(Schema type, int depth) throws IOException {
+    if (AvroDecoder.isVariableDecimal(type)) {
+      output.writeNumber(AvroDecoder.readVariableDecimal(input, type));
+      return;
+    }
+    output.writeStartObject();
+    for (Schema.Field field : type.getFields()) {
+      copyField(field.name(), field.schema(), depth + 1);
+    }
+    output.writeEndObject();
   }
 
   private void copyField(String name, Schema type, int depth) throws IOException {

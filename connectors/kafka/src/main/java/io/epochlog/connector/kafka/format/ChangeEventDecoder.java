@@ -1,6 +1,7 @@
 package io.epochlog.connector.kafka.format;
 
 import io.epochlog.connector.text.FieldMapping;
+import io.epochlog.connector.text.FieldNames;
 import io.epochlog.connector.text.FieldPath;
 import io.epochlog.connector.text.FieldTarget;
 import io.epochlog.connector.text.InputException;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 
 /**
  * Converts Debezium's change events in any format. It reads each event twice: for its operation and
@@ -26,10 +28,14 @@ import java.util.Objects;
 final class ChangeEventDecoder {
   private static final byte[] STRING_CONVERTER_PREFIX = "Struct{".getBytes(StandardCharsets.UTF_8);
 
+  private static final Pattern STRUCT_FIELD_PATTERN = Pattern.compile("[{,]([^{,=]+)=");
+
   private final DebeziumOptions options;
   private final MetadataColumns metadata;
+  private final PlaceholderCheck placeholders;
   private final boolean hasSchemaKey;
   private final int[] keyColumns;
+  private final List<String> keyFieldNames;
 
   /** Holds one row of the schema's columns, none of them required, and the operation. */
   private final RowBatch scratch;
@@ -42,7 +48,12 @@ final class ChangeEventDecoder {
 
   /** Creates a decoder, for which {@code keyColumns} are the key columns that a row holds. */
   ChangeEventDecoder(
-      Schema schema, RecordFormat format, MetadataColumns metadata, int[] keyColumns) {
+      Schema schema,
+      RecordFormat format,
+      MetadataColumns metadata,
+      PlaceholderCheck placeholders,
+      int[] keyColumns) {
+    this.placeholders = placeholders;
     this.metadata = metadata;
     this.keyColumns = keyColumns;
     options = format.getDebezium();
@@ -54,6 +65,10 @@ final class ChangeEventDecoder {
     scratch = new RowBatch(scratchSchema);
 
     FieldMapping mapping = format.getMapping();
+    keyFieldNames =
+        Arrays.stream(keyColumns)
+            .mapToObj(column -> mapping.getPath(schema.getColumn(column)).getFlatName())
+            .toList();
     FieldTarget row = mapping.createTarget(schema, FieldPath.VALUE_ROOT);
     FieldTarget key =
         mapping.createTarget(schema, FieldPath.VALUE_ROOT, keyColumns, /* ignoresOthers= */ true);
@@ -72,11 +87,15 @@ final class ChangeEventDecoder {
     int firstRow = output.getRowCount();
     try {
       switch (readSummary(record)) {
-        case "r", "c" -> appendRow(record, Operation.INSERT, output, vnodes);
+        case "r", "c" -> {
+          appendRow(record, Operation.INSERT, output, vnodes);
+          checkInsertedKey(record, output);
+        }
         case "u" -> appendUpdate(record, output, vnodes);
         case "d" -> {
           checkRecordKey(record);
           appendRow(record, Operation.DELETE, output, vnodes);
+          checkScalarKey(record, output);
         }
         case "t" ->
             throw new InputException(
@@ -96,14 +115,21 @@ final class ChangeEventDecoder {
     if (!hasSchemaKey || record.getKeyLength() <= 0) {
       return false;
     }
-    int start = record.getKeyStart();
-    if (JsonDecoder.startsWith(
-            record.getData(), start, start + record.getKeyLength(), STRING_CONVERTER_PREFIX)
-        && keyColumns.length > 0) {
-      throw new InputException(
-          "the tombstone's key was written by StringConverter, and cannot be parsed; set tombstones: skip, since delete events name their rows");
+    if (keyColumns.length == 0) {
+      return true;
     }
-    return keyColumns.length == 0 || !recordKeys.isStructure(record) || hasKeyColumns(record);
+    if (hasStringConverterKey(record)) {
+      throw new InputException(
+          "the tombstone's key was written by StringConverter, and cannot be parsed; set tombstones: skip, since delete events name their rows, and on a compacted topic the partition then stops at any gap");
+    }
+    // With full_before, a key without a field name may be that of any column.
+    return recordKeys.isStructure(record) ? hasKeyColumns(record) : !options.trustsBefore();
+  }
+
+  private static boolean hasStringConverterKey(SourceRecord record) {
+    int start = record.getKeyStart();
+    return JsonDecoder.startsWith(
+        record.getData(), start, start + record.getKeyLength(), STRING_CONVERTER_PREFIX);
   }
 
   private boolean hasKeyColumns(SourceRecord record) {
@@ -142,13 +168,9 @@ final class ChangeEventDecoder {
     }
     int row = output.getRowCount();
     appendRow(record, Operation.UPDATE_AFTER, output, vnodes);
-    if (hasOldKey
-        && !Arrays.stream(keyColumns)
-            .allMatch(
-                column ->
-                    Objects.deepEquals(
-                        scratch.getColumn(column).getObject(0),
-                        output.getColumn(column).getObject(row)))) {
+    if (!hasOldKey) {
+      checkScalarKey(record, output);
+    } else if (!matchesScratchKey(output)) {
       output.removeRows(row, row + 1);
       appendRow(record, Operation.DELETE, output, vnodes);
       appendRow(record, Operation.INSERT, output, vnodes);
@@ -163,15 +185,86 @@ final class ChangeEventDecoder {
     row.endRow(operation, vnodes);
     if (operation != Operation.DELETE) {
       options.unavailableValues().checkRow(output, output.getRowCount() - 1);
+      placeholders.checkRecord(record);
     }
   }
 
   /** By default an event has no old values outside the table's key, so it names no other key. */
   private void checkRecordKey(SourceRecord record) {
-    if (!options.trustsBefore() && recordKeys.isStructure(record) && !hasKeyColumns(record)) {
-      throw new InputException(
-          "the schema's key is not within the table's key, so the event may not identify its row; set debezium.full_before: true if events hold whole old rows, as with REPLICA IDENTITY FULL");
+    if (!options.trustsBefore()
+        && keyColumns.length > 0
+        && (hasStringConverterKey(record)
+            ? !namesKeyFields(record)
+            : recordKeys.isStructure(record) && !hasKeyColumns(record))) {
+      throw createKeyError();
     }
+  }
+
+  private boolean namesKeyFields(SourceRecord record) {
+    FieldNames names =
+        new FieldNames(
+            STRUCT_FIELD_PATTERN
+                .matcher(
+                    new String(
+                        record.getData(),
+                        record.getKeyStart(),
+                        record.getKeyLength(),
+                        StandardCharsets.UTF_8))
+                .results()
+                .map(match -> match.group(1))
+                .toList());
+    return keyFieldNames.stream().allMatch(name -> names.findColumn(name) != FieldNames.UNKNOWN);
+  }
+
+  /**
+   * A record key without a field name is the schema's key only if it equals that of the last row.
+   */
+  private void checkScalarKey(SourceRecord record, RowBatch output) {
+    if (needsScalarKey(record)
+        && !(keyColumns.length == 1 && hasKeyColumns(record) && matchesScratchKey(output))) {
+      throw createKeyError();
+    }
+  }
+
+  /**
+   * Otherwise a later tombstone would delete another row, once the rejected delete event is skipped
+   * or compacted.
+   */
+  private void checkInsertedKey(SourceRecord record, RowBatch output) {
+    try {
+      if (keyColumns.length != 1 || !needsScalarKey(record) || !hasKeyColumns(record)) {
+        return;
+      }
+    } catch (InputException _) {
+      // A tombstone with this key is rejected too.
+      return;
+    }
+    if (!matchesScratchKey(output)) {
+      throw createKeyError();
+    }
+  }
+
+  private boolean needsScalarKey(SourceRecord record) {
+    return !options.trustsBefore()
+        && keyColumns.length > 0
+        && record.getKeyLength() > 0
+        && !hasStringConverterKey(record)
+        && !recordKeys.isStructure(record);
+  }
+
+  private boolean matchesScratchKey(RowBatch output) {
+    int row = output.getRowCount() - 1;
+    return Arrays.stream(keyColumns)
+        .allMatch(
+            column ->
+                Objects.deepEquals(
+                    scratch.getColumn(column).getObject(0),
+                    output.getColumn(column).getObject(row)));
+  }
+
+  private static InputException createKeyError() {
+    return new InputException(
+        "the schema's key is not within the table's key, so the event may not identify its row; set debezium.full_before: true if events hold whole old rows, as with REPLICA IDENTITY FULL");
   }
 
   private static void decodeValue(PayloadDecoder decoder, RowBuilder row, SourceRecord record) {
@@ -193,7 +286,7 @@ final class ChangeEventDecoder {
     return format.createValueDecoder(schema, target);
   }
 
-  private static FieldTarget selectFields(Map<String, FieldTarget> fields) {
+  static FieldTarget selectFields(Map<String, FieldTarget> fields) {
     return new FieldTarget.Container("", fields, Map.of(), /* ignoresOthers= */ true);
   }
 }

@@ -37,6 +37,7 @@ final class ColumnWriter {
   private final Schema schema;
   private final Kind[] kinds;
   private final TimeOptions times;
+  private final boolean hasEnvelope;
   private final ValueParser values;
   private final UnavailableValues unavailableValues;
 
@@ -44,6 +45,7 @@ final class ColumnWriter {
     this.schema = schema;
     kinds = schema.columns().stream().map(column -> column.type().kind()).toArray(Kind[]::new);
     times = format.getMapping().times();
+    hasEnvelope = format.hasEnvelope();
     values = new ValueParser(schema, times);
     unavailableValues = format.getDebezium().unavailableValues();
   }
@@ -82,6 +84,9 @@ final class ColumnWriter {
   void setInteger(RowBuilder row, int column, long value, LogicalType type) {
     Kind kind = kinds[column];
     if (isInteger(kind)) {
+      if (hasEnvelope && type.category() != LogicalType.Category.NONE) {
+        checkFinite(value, type.category() == LogicalType.Category.DATE);
+      }
       row.setLong(column, value);
     } else if (type.category() != LogicalType.Category.NONE) {
       setTemporal(row, column, value, type);
@@ -167,6 +172,16 @@ final class ColumnWriter {
     return kind == Kind.INT64 || kind == Kind.INT32 || kind == Kind.INT16 || kind == Kind.INT8;
   }
 
+  /** Throws if {@code count} is Debezium's encoding of an infinite date or timestamp. */
+  static void checkFinite(long count, boolean isDate) {
+    if (isDate && (count < MIN_FINITE_EPOCH_DAY || count > MAX_FINITE_EPOCH_DAY)) {
+      throw InputException.createMismatch("a finite date");
+    }
+    if (count > MAX_FINITE_COUNT || count < -MAX_FINITE_COUNT) {
+      throw InputException.createMismatch("a finite time");
+    }
+  }
+
   private void setTemporal(RowBuilder row, int column, long count, LogicalType type) {
     Kind expectedKind =
         switch (type.category()) {
@@ -177,13 +192,7 @@ final class ColumnWriter {
     if (kinds[column] != expectedKind) {
       throw createTypeError(type.describeType());
     }
-    if (expectedKind == Kind.DATE
-        && (count < MIN_FINITE_EPOCH_DAY || count > MAX_FINITE_EPOCH_DAY)) {
-      throw InputException.createMismatch("a finite date");
-    }
-    if (count > MAX_FINITE_COUNT || count < -MAX_FINITE_COUNT) {
-      throw InputException.createMismatch("a finite time");
-    }
+    checkFinite(count, expectedKind == Kind.DATE);
     switch (type.category()) {
       case DATE -> row.setLong(column, count);
       case TIME -> row.setString(column, formatTime(times.convertToMicros(count, type.unit())));

@@ -6,6 +6,7 @@ import io.epochlog.connector.text.JsonObjectParser;
 import io.epochlog.connector.text.JsonObjectParser.RawValueDecoder;
 import io.epochlog.connector.text.JsonText;
 import io.epochlog.core.row.RowBuilder;
+import io.epochlog.core.schema.ColumnType.Kind;
 import io.epochlog.core.schema.Schema;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,6 +50,37 @@ final class ConnectJsonDecoder implements PayloadDecoder {
     int schemaStart = findSchema(data, start, end);
     JsonDecoder decoder = schemaStart < 0 ? schemaless : getDecoder(data, schemaStart, end);
     decoder.decodePayload(row, data, start, end);
+  }
+
+  @Override
+  public boolean isNull(byte[] data, int prefixStart, int end) {
+    int start = JsonDecoder.skipPrefix(data, prefixStart, end);
+    int lastEnd = JsonDecoder.trimEnd(data, start, JsonDecoder.trimEnd(data, start, end) - 1);
+    // This spares most records a scan of their schema.
+    boolean mayBeNull =
+        (lastEnd > start && data[lastEnd - 1] == 'l')
+            || JsonText.matchField(data, start, end, '{', "\"payload\"") >= 0;
+    if (!mayBeNull) {
+      return false;
+    }
+    int payloadStart = findPayload(data, start, end);
+    return payloadStart < 0
+        ? schemaless.isNull(data, start, end)
+        : data[payloadStart] == 'n'
+            && JsonText.findValueEnd(data, start, end) == JsonDecoder.trimEnd(data, start, end);
+  }
+
+  /** Returns the index of the envelope's payload, or -1 if the text is no envelope. */
+  static int findPayload(byte[] data, int start, int end) {
+    int schemaStart = findSchema(data, start, end);
+    if (schemaStart < 0) {
+      return -1;
+    }
+    int payloadStart = JsonText.matchField(data, start, end, '{', "\"payload\"");
+    return payloadStart >= 0
+        ? payloadStart
+        : JsonText.matchField(
+            data, JsonText.findValueEnd(data, schemaStart, end), end, ',', "\"payload\"");
   }
 
   /** Returns the index of the envelope's schema, or -1. A tool may have sorted the two fields. */
@@ -126,9 +158,13 @@ final class ConnectJsonDecoder implements PayloadDecoder {
     if (!type.isObject()) {
       return values.findSchemalessDecoder(column);
     }
-    LogicalType logicalType =
-        LogicalType.fromConnectName(
-            type.path("name").asString(""), type.path("parameters").path("scale").asInt(0));
+    if (schema.getColumn(column).type().kind() == Kind.JSON && NestedDecimals.hasDecimal(type)) {
+      return (row, _, json, start, end) -> {
+        row.setBytes(column, NestedDecimals.convertValue(json, start, end, type));
+        return true;
+      };
+    }
+    LogicalType logicalType = LogicalType.fromConnectType(type);
     return type.path("type").asString("").equals("string")
         ? values.findStringDecoder(column, logicalType)
         : values.findDecoder(column, logicalType);

@@ -21,9 +21,6 @@ import tools.jackson.databind.json.JsonMapper;
 final class ConnectValues {
   private static final int MAX_STRUCTURE_BYTES = 4096;
 
-  /** Random base64 of this length is also lowercase hexadecimal with a probability of 2^-32. */
-  private static final int MIN_SCHEMALESS_HEX_DIGIT_COUNT = 16;
-
   private final Schema schema;
   private final DebeziumOptions options;
   private final ColumnWriter writer;
@@ -49,10 +46,7 @@ final class ConnectValues {
           };
       case DATE, TIME, TIMESTAMP, LOCAL_TIMESTAMP ->
           (row, _, json, start, end) -> {
-            Long count =
-                end - start > 20
-                    ? null
-                    : Longs.tryParse(new String(json, start, end - start, UTF_8));
+            Long count = parseCount(json, start, end);
             if (count != null) {
               writer.setInteger(row, column, count, type);
             }
@@ -71,32 +65,44 @@ final class ConnectValues {
       case DATE -> findDecoder(column, LogicalType.DATE);
       case JSON -> findDecoder(column, LogicalType.JSON);
       case DECIMAL -> this::decodeUndeclaredDecimal;
-      case BYTES -> findHexDecoder(MIN_SCHEMALESS_HEX_DIGIT_COUNT);
+      case BYTES -> findHexDecoder();
+      case TIMESTAMP -> ConnectValues::rejectInfiniteTimestamp;
       default -> null;
     };
   }
 
   /** Like {@link #findDecoder}, for a field whose Kafka Connect type is {@code string}. */
   @Nullable RawValueDecoder findStringDecoder(int column, LogicalType type) {
-    return writer.getKind(column) == Kind.BYTES ? findHexDecoder(1) : findDecoder(column, type);
+    return writer.getKind(column) == Kind.BYTES ? findHexDecoder() : findDecoder(column, type);
   }
 
   /** The output of {@code binary.handling.mode=hex} is also valid base64. */
-  private @Nullable RawValueDecoder findHexDecoder(int minAmbiguousDigitCount) {
+  private @Nullable RawValueDecoder findHexDecoder() {
     Boolean hasHexBytes = options.hasHexBytes();
     if (hasHexBytes != null) {
       return hasHexBytes ? ConnectValues::decodeHexBytes : null;
     }
     return (_, _, json, start, end) -> {
-      if (json[start] == '"'
-          && end - start - 2 >= minAmbiguousDigitCount
-          && isLowercaseHex(json, start + 1, end - 1)) {
+      if (json[start] == '"' && end - start > 2 && isLowercaseHex(json, start + 1, end - 1)) {
         throw new InputException(
             "the value is both hexadecimal and base64; set %s to true if the connector has binary.handling.mode=hex, and otherwise to false"
                 .formatted(DebeziumOptions.HEX_BYTES));
       }
       return false;
     };
+  }
+
+  private static @Nullable Long parseCount(byte[] json, int start, int end) {
+    return end - start > 20 ? null : Longs.tryParse(new String(json, start, end - start, UTF_8));
+  }
+
+  private static boolean rejectInfiniteTimestamp(
+      RowBuilder row, int column, byte[] json, int start, int end) {
+    Long count = parseCount(json, start, end);
+    if (count != null) {
+      ColumnWriter.checkFinite(count, /* isDate= */ false);
+    }
+    return false;
   }
 
   private static boolean isLowercaseHex(byte[] text, int start, int end) {

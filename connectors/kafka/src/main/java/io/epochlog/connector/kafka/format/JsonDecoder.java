@@ -16,6 +16,8 @@ import java.util.Arrays;
 final class JsonDecoder implements PayloadDecoder {
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
 
+  private static final byte[] NULL_LITERAL = "null".getBytes(UTF_8);
+
   private final JsonObjectParser parser;
 
   JsonDecoder(Schema schema, TimeOptions times, FieldTarget target) {
@@ -38,6 +40,35 @@ final class JsonDecoder implements PayloadDecoder {
     return prefix.length <= end - start
         && data[start] == prefix[0]
         && Arrays.equals(data, start, start + prefix.length, prefix, 0, prefix.length);
+  }
+
+  /** Returns {@code end} without the whitespace that precedes it. */
+  static int trimEnd(byte[] data, int start, int end) {
+    int index = end;
+    while (index > start && isWhitespace(data[index - 1])) {
+      index--;
+    }
+    return index;
+  }
+
+  /** Returns the first index from {@code start} that is no whitespace, or {@code end}. */
+  static int trimStart(byte[] data, int start, int end) {
+    int index = start;
+    while (index < end && isWhitespace(data[index])) {
+      index++;
+    }
+    return index;
+  }
+
+  private static boolean isWhitespace(byte value) {
+    return value == ' ' || value == '\n' || value == '\r' || value == '\t';
+  }
+
+  @Override
+  public boolean isNull(byte[] data, int prefixStart, int end) {
+    int start = trimStart(data, skipPrefix(data, prefixStart, end), end);
+    return startsWith(data, start, end, NULL_LITERAL)
+        && trimEnd(data, start, end) == start + NULL_LITERAL.length;
   }
 
   JsonObjectParser getParser() {

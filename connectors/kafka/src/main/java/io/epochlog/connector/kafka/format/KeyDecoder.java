@@ -63,7 +63,7 @@ final class KeyDecoder {
     switch (selectFormat(data, start, end)) {
       case AVRO, PROTOBUF -> registered.decodePayload(row, data, start, end);
       case JSON ->
-          (isObject(data, start, end) ? jsonStructures : jsonScalars)
+          (hasJsonFields(data, start, end) ? jsonStructures : jsonScalars)
               .decodePayload(row, data, start, end);
       case BINARY -> setBinary(row, data, start, end);
       case TEXT -> setText(row, data, start, end);
@@ -80,7 +80,7 @@ final class KeyDecoder {
     return start < end
         && switch (selectFormat(record.getData(), start, end)) {
           case AVRO, PROTOBUF -> registered.isStructure(record.getData(), start, end);
-          case JSON -> isObject(record.getData(), start, end);
+          case JSON -> hasJsonFields(record.getData(), start, end);
           default -> false;
         };
   }
@@ -93,9 +93,23 @@ final class KeyDecoder {
         && RegistryDecoder.hasHeader(data, start, end)) {
       return KeyFormat.AVRO;
     }
-    return scalarColumn == NO_COLUMN || (acceptsStructure && isObject(data, start, end))
+    return scalarColumn == NO_COLUMN
+            || (acceptsStructure && isObject(data, start, end))
+            || findPayload(data, start, end) >= 0
         ? KeyFormat.JSON
         : KeyFormat.AUTO;
+  }
+
+  private boolean hasJsonFields(byte[] data, int start, int end) {
+    int payloadStart = findPayload(data, start, end);
+    return payloadStart < 0 ? isObject(data, start, end) : data[payloadStart] == '{';
+  }
+
+  /** Returns the index of the payload, if the key is in Kafka Connect's envelope; otherwise -1. */
+  private int findPayload(byte[] data, int start, int end) {
+    return format.hasEnvelope()
+        ? ConnectJsonDecoder.findPayload(data, JsonDecoder.skipPrefix(data, start, end), end)
+        : -1;
   }
 
   private static boolean isObject(byte[] data, int prefixStart, int end) {

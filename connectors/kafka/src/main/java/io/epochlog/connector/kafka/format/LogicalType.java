@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.avro.LogicalTypes;
+import tools.jackson.databind.JsonNode;
 
 /**
  * What a writer's schema says that a primitive value means.
@@ -65,6 +66,12 @@ record LogicalType(Category category, int scale, TimestampUnit unit) {
           createTemporal(Category.LOCAL_TIMESTAMP, TimestampUnit.NANOSECONDS);
       default -> NONE;
     };
+  }
+
+  /** Returns the type of a schema in Kafka Connect's JSON envelope. */
+  static LogicalType fromConnectType(JsonNode type) {
+    return fromConnectName(
+        type.path("name").asString(""), type.path("parameters").path("scale").asInt(0));
   }
 
   /** Returns the type that an Avro schema states, or else that of its Kafka Connect origin. */

@@ -12,4 +12,14 @@ interface PayloadDecoder {
    * @throws DecoderUnavailableException if that cannot be decided now
    */
   void decodePayload(RowBuilder row, byte[] data, int start, int end);
+
+  /** Returns whether {@code data[start, end)} is the format's encoding of null. */
+  default boolean isNull(byte[] data, int start, int end) {
+    return false;
+  }
+
+  /** Returns whether {@code data[start, end)} shows that Kafka Connect has written it. */
+  default boolean isFromConnect(byte[] data, int start, int end) {
+    return false;
+  }
 }

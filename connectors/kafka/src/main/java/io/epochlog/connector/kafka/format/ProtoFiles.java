@@ -1,7 +1,13 @@
 package io.epochlog.connector.kafka.format;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Iterables;
 import com.google.protobuf.AnyProto;
+import com.google.protobuf.ApiProto;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.DescriptorProtos;
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
@@ -11,9 +17,29 @@ import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DurationProto;
 import com.google.protobuf.EmptyProto;
 import com.google.protobuf.FieldMaskProto;
+import com.google.protobuf.SourceContextProto;
 import com.google.protobuf.StructProto;
+import com.google.protobuf.TextFormat;
 import com.google.protobuf.TimestampProto;
+import com.google.protobuf.TypeProto;
 import com.google.protobuf.WrappersProto;
+import com.google.type.CalendarPeriodProto;
+import com.google.type.ColorProto;
+import com.google.type.DateProto;
+import com.google.type.DateTimeProto;
+import com.google.type.DayOfWeekProto;
+import com.google.type.DecimalProto;
+import com.google.type.ExprProto;
+import com.google.type.FractionProto;
+import com.google.type.IntervalProto;
+import com.google.type.LatLngProto;
+import com.google.type.LocalizedTextProto;
+import com.google.type.MoneyProto;
+import com.google.type.MonthProto;
+import com.google.type.PhoneNumberProto;
+import com.google.type.PostalAddressProto;
+import com.google.type.QuaternionProto;
+import com.google.type.TimeOfDayProto;
 import com.squareup.wire.Syntax;
 import com.squareup.wire.schema.Field.Label;
 import com.squareup.wire.schema.Location;
@@ -47,20 +73,34 @@ final class ProtoFiles {
           FieldMaskProto.getDescriptor(),
           StructProto.getDescriptor(),
           TimestampProto.getDescriptor(),
-          WrappersProto.getDescriptor());
+          WrappersProto.getDescriptor(),
+          ApiProto.getDescriptor(),
+          DescriptorProtos.getDescriptor(),
+          SourceContextProto.getDescriptor(),
+          TypeProto.getDescriptor(),
+          CalendarPeriodProto.getDescriptor(),
+          ColorProto.getDescriptor(),
+          DateProto.getDescriptor(),
+          DateTimeProto.getDescriptor(),
+          DayOfWeekProto.getDescriptor(),
+          DecimalProto.getDescriptor(),
+          ExprProto.getDescriptor(),
+          FractionProto.getDescriptor(),
+          IntervalProto.getDescriptor(),
+          LatLngProto.getDescriptor(),
+          LocalizedTextProto.getDescriptor(),
+          MoneyProto.getDescriptor(),
+          MonthProto.getDescriptor(),
+          PhoneNumberProto.getDescriptor(),
+          PostalAddressProto.getDescriptor(),
+          QuaternionProto.getDescriptor(),
+          TimeOfDayProto.getDescriptor());
 
-  /** The messages of other files that a registry lets a schema import without a reference. */
-  private static final Map<String, String> IMPLICIT_MESSAGES =
-      Map.of(
-          "confluent/type/decimal.proto",
-              "Decimal { bytes value = 1; uint32 precision = 2; int32 scale = 3; }",
-          "google/type/date.proto", "Date { int32 year = 1; int32 month = 2; int32 day = 3; }",
-          "google/type/decimal.proto", "Decimal { string value = 1; }",
-          "google/type/latlng.proto", "LatLng { double latitude = 1; double longitude = 2; }",
-          "google/type/money.proto",
-              "Money { string currency_code = 1; int64 units = 2; int32 nanos = 3; }",
-          "google/type/timeofday.proto",
-              "TimeOfDay { int32 hours = 1; int32 minutes = 2; int32 seconds = 3; int32 nanos = 4; }");
+  /** A registry lets a schema import this and the standard files without a reference. */
+  private static final String DECIMAL_PATH = "confluent/type/decimal.proto";
+
+  private static final String DECIMAL_TEXT =
+      "syntax = \"proto3\"; package confluent.type; message Decimal { bytes value = 1; uint32 precision = 2; int32 scale = 3; }";
 
   private static final Pattern SCALAR_PATTERN =
       Pattern.compile("double|float|bool|string|bytes|([us]?int|s?fixed)(32|64)");
@@ -96,10 +136,8 @@ final class ProtoFiles {
     file.getOptionsBuilder().setJavaStringCheckUtf8(true);
     List<FileDescriptor> dependencies = new ArrayList<>();
     for (String path : Iterables.concat(parsed.getImports(), parsed.getPublicImports())) {
-      String message = IMPLICIT_MESSAGES.get(path);
-      if (message != null) {
-        String packageName = path.substring(0, path.lastIndexOf('/')).replace('/', '.');
-        addFile(path, "syntax = \"proto3\"; package " + packageName + "; message " + message);
+      if (path.equals(DECIMAL_PATH)) {
+        addFile(path, DECIMAL_TEXT);
       }
       // A missing file may define only options. If it defines a type in use, the build names that.
       FileDescriptor dependency = filesByName.get(path);
@@ -192,9 +230,20 @@ final class ProtoFiles {
       field.setLabel(FieldDescriptorProto.Label.LABEL_REQUIRED);
     }
     if (parsed.getDefaultValue() != null) {
-      field.setDefaultValue(parsed.getDefaultValue());
+      field.setDefaultValue(convertDefault(parsed.getDefaultValue(), type));
     }
     return field;
+  }
+
+  /** Wire turns each octal or hexadecimal escape into a character, where it denotes a byte. */
+  private static String convertDefault(String text, String type) {
+    boolean mayBeEscaped = text.chars().allMatch(character -> character <= 0xFF);
+    ByteString bytes = ByteString.copyFrom(text, mayBeEscaped ? ISO_8859_1 : UTF_8);
+    return switch (type) {
+      case "bytes" -> TextFormat.escapeBytes(bytes);
+      case "string" -> bytes.isValidUtf8() ? bytes.toStringUtf8() : text;
+      default -> text;
+    };
   }
 
   private static FieldDescriptorProto.Builder addTypedField(

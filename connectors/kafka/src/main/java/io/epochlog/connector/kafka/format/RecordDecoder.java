@@ -26,6 +26,7 @@ public final class RecordDecoder {
   private final FieldTarget target;
   private final MetadataColumns metadata;
   private final PayloadDecoder values;
+  private final PlaceholderCheck placeholders;
   private final @Nullable ChangeEventDecoder changeEvents;
 
   /** The key columns that the mapping takes from the value. */
@@ -41,23 +42,30 @@ public final class RecordDecoder {
     target = mapping.createTarget(schema, FieldPath.VALUE_ROOT);
     metadata = new MetadataColumns(schema, format);
     values = format.createValueDecoder(schema, target);
+    placeholders = new PlaceholderCheck(schema, format);
     valueKeyColumns =
         Arrays.stream(mapping.findColumns(schema, FieldPath.VALUE_ROOT))
             .filter(column -> Ints.contains(schema.getKeyIndexes(), column))
             .toArray();
     changeEvents =
         format.hasChangeEvents()
-            ? new ChangeEventDecoder(schema, format, metadata, valueKeyColumns)
+            ? new ChangeEventDecoder(schema, format, metadata, placeholders, valueKeyColumns)
             : null;
+  }
+
+  /** Returns whether the record has no value, or one that encodes null. */
+  public boolean isTombstone(SourceRecord record) {
+    checkSize(record.getValueLength());
+    int start = record.getValueStart();
+    return record.getValueLength() < 0
+        || values.isNull(record.getData(), start, start + record.getValueLength());
   }
 
   /** Appends the row of a record that has a value, or two rows if it changes a row's key. */
   public void appendValue(SourceRecord record, RowBatch output, VnodeRange vnodes) {
     checkSize(record.getValueLength());
     if (changeEvents == null) {
-      int start = record.getValueStart();
-      appendInsert(
-          record, values, record.getData(), start, start + record.getValueLength(), output, vnodes);
+      appendInsert(record, output, vnodes);
     } else {
       changeEvents.appendRows(record, output, vnodes);
     }
@@ -67,14 +75,7 @@ public final class RecordDecoder {
   public void appendReplacement(
       SourceRecord record, byte[] json, RowBatch output, VnodeRange vnodes) {
     checkSize(json.length);
-    appendInsert(
-        record,
-        new JsonDecoder(schema, format.getMapping().times(), target),
-        json,
-        0,
-        json.length,
-        output,
-        vnodes);
+    new ReplacementDecoder(schema, format, metadata).appendRow(record, json, output, vnodes);
   }
 
   /** Appends the deletion of a tombstone's key. */
@@ -101,20 +102,23 @@ public final class RecordDecoder {
     }
   }
 
-  private void appendInsert(
-      SourceRecord record,
-      PayloadDecoder decoder,
-      byte[] data,
-      int start,
-      int end,
-      RowBatch output,
-      VnodeRange vnodes) {
+  /** Debezium's placeholders also occur here, after a transform has flattened its events. */
+  private void appendInsert(SourceRecord record, RowBatch output, VnodeRange vnodes) {
+    int start = record.getValueStart();
+    int end = start + record.getValueLength();
+    int rowIndex = output.getRowCount();
     RowBuilder row = output.beginRow();
     try {
-      decoder.decodePayload(row, data, start, end);
+      values.decodePayload(row, record.getData(), start, end);
       metadata.setColumns(row, record);
       row.endRow(Operation.INSERT, vnodes);
-    } catch (InvalidValueException e) {
+      format.getDebezium().unavailableValues().checkRow(output, rowIndex);
+      if (placeholders.hasFieldsToCheck()
+          && (format.hasEnvelope() || values.isFromConnect(record.getData(), start, end))) {
+        placeholders.checkRecord(record);
+      }
+    } catch (InputException | InvalidValueException e) {
+      output.removeRows(rowIndex, output.getRowCount());
       throw new InputException(String.valueOf(e.getMessage()));
     }
   }

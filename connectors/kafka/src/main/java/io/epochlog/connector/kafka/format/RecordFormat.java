@@ -98,6 +98,10 @@ public final class RecordFormat {
     return envelope == Envelope.DEBEZIUM;
   }
 
+  boolean hasEnvelope() {
+    return envelope != Envelope.NONE;
+  }
+
   FieldMapping getMapping() {
     return mapping;
   }

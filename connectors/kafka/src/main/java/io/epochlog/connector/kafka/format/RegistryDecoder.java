@@ -38,6 +38,20 @@ final class RegistryDecoder implements PayloadDecoder {
 
   @Override
   public void decodePayload(RowBuilder row, byte[] data, int start, int end) {
+    getDecoder(data, start, end).decodePayload(row, data, start + HEADER_BYTES, end);
+  }
+
+  @Override
+  public boolean isNull(byte[] data, int start, int end) {
+    return getDecoder(data, start, end).isNull(data, start + HEADER_BYTES, end);
+  }
+
+  @Override
+  public boolean isFromConnect(byte[] data, int start, int end) {
+    return getDecoder(data, start, end).isFromConnect(data, start + HEADER_BYTES, end);
+  }
+
+  private PayloadDecoder getDecoder(byte[] data, int start, int end) {
     int id = readSchemaId(data, start, end);
     PayloadDecoder decoder = decodersById.get(id);
     if (decoder == null) {
@@ -47,7 +61,7 @@ final class RegistryDecoder implements PayloadDecoder {
       }
       decodersById.put(id, decoder);
     }
-    decoder.decodePayload(row, data, start + HEADER_BYTES, end);
+    return decoder;
   }
 
   /** Returns whether the schema of {@code data[start, end)} has fields. */

@@ -3,6 +3,7 @@ package io.epochlog.connector.kafka.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.epochlog.connector.text.InputException;
+import io.epochlog.connector.text.JsonText;
 import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.RowBatch;
 import java.util.Arrays;
@@ -24,6 +25,7 @@ final class UnavailableValues {
   UnavailableValues(String text) {
     placeholder = text.getBytes(UTF_8);
     String base64 = Base64.getEncoder().encodeToString(placeholder);
+    String hstore = "{\"" + text + "\":\"" + text + "\"}";
     jsonPlaceholders =
         Stream.of(
                 base64,
@@ -32,7 +34,8 @@ final class UnavailableValues {
                 "[\"" + base64 + "\"]",
                 "[\"" + UUID.nameUUIDFromBytes(placeholder) + "\"]",
                 Arrays.toString(placeholder).replace(" ", ""),
-                "{\"" + text + "\":\"" + text + "\"}",
+                hstore,
+                "\"" + hstore.replace("\"", "\\\"") + "\"",
                 "\"" + text + "\"")
             .map(json -> json.getBytes(UTF_8))
             .toList();
@@ -40,6 +43,9 @@ final class UnavailableValues {
 
   /** Throws if {@code data[start, end)} is a placeholder. */
   void checkValue(byte[] data, int start, int end) {
+    if (end - start < placeholder.length) {
+      return;
+    }
     boolean isPlaceholder = Arrays.equals(data, start, end, placeholder, 0, placeholder.length);
     for (byte[] json : jsonPlaceholders) {
       isPlaceholder |= Arrays.equals(data, start, end, json, 0, json.length);
@@ -47,6 +53,22 @@ final class UnavailableValues {
     if (isPlaceholder) {
       throw new InputException(
           "the event lacks this unchanged TOAST value; for later events, set REPLICA IDENTITY FULL on the table or enable Debezium's reselect post processor");
+    }
+  }
+
+  /** Throws if a member of the valid JSON object in {@code json[start, end)} is a placeholder. */
+  void checkMembers(byte[] json, int start, int end) {
+    int index = JsonDecoder.trimStart(json, start, end);
+    if (index == end || json[index] != '{') {
+      return;
+    }
+    index = JsonDecoder.trimStart(json, index + 1, end);
+    while (index < end && json[index] == '"') {
+      int colonIndex = JsonDecoder.trimStart(json, JsonText.findValueEnd(json, index, end), end);
+      int valueStart = JsonDecoder.trimStart(json, colonIndex + 1, end);
+      int valueEnd = JsonText.findValueEnd(json, valueStart, end);
+      checkValue(json, valueStart, valueEnd);
+      index = JsonDecoder.trimStart(json, JsonDecoder.trimStart(json, valueEnd, end) + 1, end);
     }
   }
 

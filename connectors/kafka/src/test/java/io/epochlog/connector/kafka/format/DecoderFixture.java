@@ -33,6 +33,7 @@ final class DecoderFixture {
   private final Schema schema;
   private ConnectorOptions options = ConnectorOptions.create("kafka", Path.of("."));
   private @Nullable RecordDecoder decoder;
+  private byte @Nullable [] replacement;
 
   private record TestRecord(byte[] data, int keyLength, int valueLength) implements SourceRecord {
     @Override
@@ -111,6 +112,12 @@ final class DecoderFixture {
     return this;
   }
 
+  /** Sets the JSON object that replaces the value of each later record. */
+  DecoderFixture setReplacement(String json) {
+    replacement = encodeText(json);
+    return this;
+  }
+
   DecoderFixture setRegistry(String format, SchemaRegistryServer registry) {
     return setOption("format", format).setOption("schema_registry.url", registry.getUrl());
   }
@@ -139,7 +146,9 @@ final class DecoderFixture {
     RowBatch rows = new RowBatch(schema);
     while (true) {
       try {
-        if (value == null) {
+        if (replacement != null) {
+          decoder.appendReplacement(record, replacement, rows, VNODES);
+        } else if (decoder.isTombstone(record)) {
           decoder.appendDeletion(record, rows, VNODES);
         } else {
           decoder.appendValue(record, rows, VNODES);

@@ -96,7 +96,11 @@ class JsonRecordTest {
       string @ 'Pw==' @ debezium.unavailable_value_placeholder @ ? @ REPLICA IDENTITY FULL
       bytes @ '00112233deadbeef' @ @ @ set debezium.hex_bytes
       bytes @ 'dead' @ debezium.hex_bytes @ true @ |dead
-      bytes @ 'dead' @ @ @ |75e69d
+      bytes @ 'dead' @ @ @ set debezium.hex_bytes
+      bytes @ 'dead' @ debezium.hex_bytes @ false @ |75e69d
+      timestamp @ 9223372036854775807 @ timestamp_unit.v @ microseconds @ expected a finite time
+      timestamp @ -9223372036832400000 @ timestamp_unit.v @ microseconds @ expected a finite time
+      timestamp @ 1000000 @ timestamp_unit.v @ microseconds @ |1970-01-01T00:00:01Z
       bytes @ 'deaddeaddeaddead' @ debezium.hex_bytes @ false @ |75e69d75e69d
       bytes @ '3q2+796tvu/erb7v' @ @ @ |deadbeefdeadbeefdeadbeef
       date @ -2147472692 @ @ @ expected a finite date

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.SchemaRegistryServer;
 import java.io.IOException;
 import java.util.HashSet;
@@ -50,6 +51,7 @@ class ProtobufFormatTest {
       google.type.Money v = 2; @ 12021005 @ int64 v.units @ 1|5
       google.type.Money v = 2; @ 12021805 @ int64 v.units @ in "v": unknown field "nanos"
       repeated google.type.Money v = 2; @ 12021005 @ json @ 1|[{"currency_code":"","units":"5","nanos":0}]
+      google.type.PostalAddress v = 2; @ 120412024348 @ string v.region_code @ 1|CH
       repeated int32 v = 2; @ 120201021003 @ json @ 1|[1,2,3]
       map<string, bytes> v = 2; @ 12060a016b120161 @ json @ 1|{"k":"YQ=="}
       map<string, string> v = 2; @ 12060a016b120161 @ string v.k @ 1|a
@@ -100,6 +102,45 @@ class ProtobufFormatTest {
     for (String indexes : List.of("0204", "01", "040204", "feffffff0f0200020202")) {
       assertThat(fixture.decodeRecord(null, encodeRecord(id, indexes))).contains("message indexes");
     }
+  }
+
+  @Test
+  void readsEscapesInDefaultsAsBytes() {
+    int id =
+        registry.registerSchema(
+            "events",
+            "PROTOBUF",
+            """
+        message Event {
+          optional int64 id = 1;
+          optional string escaped = 2 [default = "Z\\303\\274rich"];
+          optional string literal = 3 [default = "Zürich"];
+          optional bytes data = 4 [default = "\\001\\377\\\\"];
+        }
+        """);
+    assertThat(
+            createFixture("escaped string", "literal string", "data bytes")
+                .decodeRecord(null, encodeRecord(id, "000801")))
+        .isEqualTo("INSERT 1|Zürich|Zürich|01ff5c");
+  }
+
+  @Test
+  void readsAMessageIndexThatCountsAMapEntryType() {
+    int id =
+        registry.registerSchema(
+            "events",
+            "PROTOBUF",
+            """
+        syntax = "proto3";
+        message Events {
+          map<string, string> labels = 1;
+          message Payment { int64 id = 1; int64 v = 2; }
+          message Refund { int64 v = 1; int64 id = 2; }
+        }
+        """);
+    String row =
+        createFixture("v int64").decodeRecord(null, encodeRecord(id, "040002" + "08011007"));
+    ExpectedFailure.assertFailsWith("INSERT 7|1", () -> assertThat(row).doesNotContain("INSERT 7"));
   }
 
   @Test
@@ -168,6 +209,7 @@ class ProtobufFormatTest {
         import "google/protobuf/wrappers.proto";
         import "google/type/date.proto";
         import "google/type/money.proto";
+        import "google/type/postal_address.proto";
         message Event { int64 id = 1; %s }
         """
             .formatted(fields));

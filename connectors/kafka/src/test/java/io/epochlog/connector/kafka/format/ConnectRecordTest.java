@@ -1,0 +1,231 @@
+package io.epochlog.connector.kafka.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.testing.ExpectedFailure;
+import io.epochlog.testing.SchemaRegistryServer;
+import java.io.IOException;
+import java.util.HexFormat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Output of Kafka Connect and Debezium that is not a value, or not the one that it resembles. */
+class ConnectRecordTest {
+  private static final String TOAST_ERROR = "unchanged TOAST value";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "null",
+        " null\n",
+        "{'schema':{'type':'struct'},'payload':null}",
+        "{ 'payload': null, 'schema': null }"
+      })
+  void nullRootIsATombstone(String value) {
+    for (String envelope : new String[] {"connect", "debezium"}) {
+      assertThat(
+              new DecoderFixture("id int64 $key.id", "v string")
+                  .setOption("envelope", envelope)
+                  .decodeText("{'id':1}", value))
+          .isEqualTo("DELETE 1|null");
+    }
+  }
+
+  @Test
+  void nullFieldIsNoTombstone() {
+    DecoderFixture fixture =
+        new DecoderFixture("id int64 $key.id", "v string").setOption("envelope", "connect");
+    assertThat(fixture.decodeText("{'id':1}", "{'v':null}")).isEqualTo("INSERT 1|null");
+    assertThat(fixture.decodeText("{'id':1}", "{'schema':null,'payload':{'v':null}}"))
+        .isEqualTo("INSERT 1|null");
+    assertThat(fixture.decodeText("{'id':1}", "")).contains("the value is empty");
+  }
+
+  @Test
+  void readsAvroThatKafkaConnectHasFlattened() throws IOException {
+    try (SchemaRegistryServer registry = new SchemaRegistryServer(null)) {
+      int id =
+          registry.registerSchema(
+              "events",
+              "AVRO",
+              """
+          ["null", {"type": "record", "name": "Value", "connect.name": "Value", "fields": [
+            {"name": "v", "type": {"type": "array", "items": "int"}},
+            {"name": "amounts", "type": {"type": "array", "items": {"type": "record",
+              "name": "io.debezium.data.VariableScaleDecimal",
+              "fields": [{"name": "scale", "type": "int"}, {"name": "value", "type": "bytes"}]}}}]}]""");
+      DecoderFixture fixture =
+          new DecoderFixture("id int64 $key", "v int32 v[0]", "amounts json")
+              .setRegistry("avro", registry)
+              .setOption("debezium.unavailable_value_placeholder", "?");
+      assertThat(decodeAvro(fixture, id, "00")).isEqualTo("DELETE 1|null|null");
+      assertThat(decodeAvro(fixture, id, "02" + "020400" + "02040404e200"))
+          .isEqualTo("INSERT 1|2|[12.50]");
+      assertThat(decodeAvro(fixture, id, "02" + "027e00" + "00")).contains(TOAST_ERROR);
+    }
+  }
+
+  @Test
+  void wholeKeyIsThePayloadOfItsEnvelope() {
+    assertThat(
+            new DecoderFixture("id string $key")
+                .setOption("envelope", "connect")
+                .decodeText("{'schema':{'type':'string'},'payload':'card-1'}", "{}"))
+        .isEqualTo("INSERT card-1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      false @ 7 @ {'op':'d','before':{'id':0}} @ debezium.full_before
+      false @ 7 @ {'op':'u','after':{'id':3}} @ debezium.full_before
+      false @ 7 @ {'op':'c','after':{'id':3}} @ debezium.full_before
+      false @ Struct{serial=7} @ {'op':'d','before':{'id':0}} @ debezium.full_before
+      false @ Struct{tenant=a,id=7} @ {'op':'d','before':{'id':7}} @ DELETE 7
+      false @ 7 @ {'op':'d','before':{'id':7}} @ DELETE 7
+      false @ {'schema':{'type':'int64'},'payload':7} @ {'op':'d','before':{'id':7}} @ DELETE 7
+      false @ {'schema':{'type':'int64'},'payload':7} @ @ DELETE 7
+      true @ 7 @ {'op':'d','before':{'id':3}} @ DELETE 3
+      false @ {'id':7} @ {'op':'d','before':{'id':7,'_id':'a'}} @ DELETE 7
+      """)
+  void deletesOnlyTheRowThatTheRecordKeyNames(
+      String fullBefore, String key, String value, String expected) {
+    assertThat(
+            createEventFixture("_id string")
+                .setOption("debezium.full_before", fullBefore)
+                .decodeText(key, value))
+        .contains(expected);
+  }
+
+  @Test
+  void scalarTombstoneDeletesNothingUnderFullBefore() {
+    assertThat(
+            createEventFixture("v int64")
+                .setOption("debezium.full_before", "true")
+                .decodeText("7", null))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      debezium @ json $value @ '?' @ true
+      debezium @ json $event @ [63] @ true
+      debezium @ json $event.after @ '?' @ true
+      debezium @ json $value @ '{\\'?\\':\\'?\\'}' @ true
+      debezium @ int32 v[0] @ [63] @ true
+      debezium @ int32 $event.after.v[0] @ [63] @ true
+      debezium @ string v.risk @ {'?':'?'} @ true
+      connect @ string v @ '?' @ true
+      connect @ int32 v[0] @ [63] @ true
+      none @ string v @ '?' @ true
+      debezium @ int32 v[0] @ [63,1] @ false
+      debezium @ json $value @ {'a':'?'} @ false
+      debezium @ int64 id @ '?' @ false
+      """)
+  void rejectsAPlaceholderUnderAnyMapping(
+      String envelope, String column, String json, boolean expectsRejection) {
+    String row = "{ 'id': 1, 'v': " + json + " }";
+    String result =
+        new DecoderFixture("id int64", "part " + column)
+            .setOption("envelope", envelope)
+            .setOption("unknown_fields", "ignore")
+            .setOption("debezium.unavailable_value_placeholder", "?")
+            .decodeText(null, envelope.equals("debezium") ? "{'op':'u','after':" + row + "}" : row);
+    assertThat(result).contains(expectsRejection ? TOAST_ERROR : "UPDATE_AFTER");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      json @ 'items':DECIMAL @ ['BOI=',null,'/rs='] @ |[12.50,null,-3.25]
+      json @ 'fields':[{'field':'a','items':DECIMAL}] @ {'a':['BOI='],'b':1.10e2} @ |{"a":[12.50],"b":1.10e2}
+      json @ 'keys':{},'values':DECIMAL @ [[1,'BOI=']] @ |[[1,12.50]]
+      json @ 'items':{'name':'io.debezium.data.VariableScaleDecimal'} @ [{'scale':1,'value':'BOI='}] @ |[125.0]
+      json @ 'items':DECIMAL @ ['*'] @ expected decimals in base64
+      int64 @ 'name':'io.debezium.time.MicroTimestamp' @ 9223372036854775807 @ expected a finite time
+      """)
+  void readsValueByTheEnvelopesSchema(String column, String type, String json, String expected) {
+    String decimal = "{'name':'org.apache.kafka.connect.data.Decimal','parameters':{'scale':'2'}}";
+    assertThat(
+            new DecoderFixture("id int64", "v " + column)
+                .setOption("envelope", "connect")
+                .decodeText(
+                    null,
+                    "{'schema':{'fields':[{'field':'v',%s}]},'payload':{'id':1,'v':%s}}"
+                        .formatted(type.replace("DECIMAL", decimal), json)))
+        .contains(expected);
+  }
+
+  @Test
+  void correctionKeepsOrSuppliesTheEventColumns() {
+    DecoderFixture fixture =
+        createEventFixture("lsn int64 $event.source.lsn").setReplacement("{'id':1}");
+    assertThat(fixture.decodeText(null, "{'op':'u','source':{'lsn':9}}")).isEqualTo("INSERT 1|9");
+    assertThat(fixture.decodeText(null, "malformed")).contains("lsn", "add a field");
+    assertThat(fixture.setReplacement("{'id':1,'lsn':8}").decodeText(null, "malformed"))
+        .isEqualTo("INSERT 1|8");
+    assertThat(
+            createEventFixture("v json $event.after")
+                .setReplacement("{'id':1}")
+                .decodeText(null, "{'op':'u','after':{'id':1}}"))
+        .contains("add a field");
+  }
+
+  /**
+   * Each event has the form that Debezium sends for {@code cause}, and for a correct change too.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      unchanged TOAST array @ {'op':'u','after':{'id':1,'v':null}} @ UPDATE_AFTER 1|null
+      generated column @ {'op':'u','after':{'id':1}} @ UPDATE_AFTER 1|null
+      null replaced by the default @ {'op':'u','after':{'id':1,'v':[500]}} @ UPDATE_AFTER 1|[500]
+      deferrable key @ {'op':'d','before':{'id':1,'v':[2]}} @ DELETE 1
+      replica identity of another index @ {'op':'d','before':{'id':0,'v':[1]}} @ DELETE 0
+      """)
+  void rejectsAnEventThatMisstatesItsRow(String cause, String event, String wrongRow) {
+    DecoderFixture fixture = createEventFixture("v json");
+    assertThat(fixture.decodeText(null, "{'op':'r','after':{'id':1,'v':[1]}}"))
+        .isEqualTo("INSERT 1|[1]");
+
+    String result = fixture.decodeText(null, event);
+
+    ExpectedFailure.assertFailsWith(
+        wrongRow, () -> assertThat(result).as(cause).startsWith("rejected"));
+  }
+
+  @Test
+  void updateWithAnUnchangedToastValueIsApplied() {
+    String result =
+        createEventFixture("v string")
+            .decodeText(null, "{'op':'u','after':{'id':1,'v':'__debezium_unavailable_value'}}");
+
+    ExpectedFailure.assertFailsWith(
+        TOAST_ERROR, () -> assertThat(result).startsWith("UPDATE_AFTER"));
+  }
+
+  private static DecoderFixture createEventFixture(String column) {
+    return new DecoderFixture("id int64", column).setOption("envelope", "debezium");
+  }
+
+  private static String decodeAvro(DecoderFixture fixture, int schemaId, String hex) {
+    return fixture.decodeRecord(
+        DecoderFixture.encodeText("1"),
+        SchemaRegistryServer.addHeader(schemaId, HexFormat.of().parseHex(hex)));
+  }
+}
