@@ -12,7 +12,7 @@ A failover let every vnode start again without progress, because a standby may b
 
 A claim reports whether the target may have rows although the sink has no progress there at all. A failover then keeps the vnodes claimed, and the sink stops at the missing progress.
 
-At a connection's first rejected row, the sink reads the positions of the letters beyond its progress, and skips those. A role without `SELECT` on the dead-letter table cannot, and still inserts them again.
+At a connection's first rejected row, the sink reads the positions of the letters beyond its progress, and skips those. A role without `SELECT` on the dead-letter table cannot, and still inserts them again. That read cannot be split, so it runs without `statement_timeout`; an independent model tester hung the first version with 3 million letters and a timeout of 100 ms.
 
 ## Cost
 

@@ -14,12 +14,14 @@ A claim took the first writable host whose timeline was not below the recorded o
 
 That alone still loses rows: the first confirmation on the former primary releases the last minute before the outage, which a lagging standby needs 5 s later. So while another host is unreachable, a host confirms nothing in its first 60 s after a return. Rows are delivered meanwhile.
 
+An independent model tester of this fix broke its first version twice. That timed the 60 s by the probes of the lane's own host, so probes that could not log in stopped all release. And after a pause it trusted the other host's answer from before the pause, which lost 14,815 of 50,000 rows. `ReturnPeriod` now follows the lanes' own connections, and an answer counts for 10 s.
+
 **Not fixable:** a promoted standby that no worker reaches. The former primary holds no trace of the promotion, so a dead standby and a promoted one behind a partition give the sink the same answers. Only waiting for every host is safe, and then one dead standby stops all release. The former primary gets rows in that time, and after 60 s the log releases them.
 
 ## Cost
 
-One more login for each worker and host at each confirmation, and one for each host at a claim of a URL with several. A silent host delays a claim by 0.5 s, and by up to 2 s when it is new. An answer that takes more than 0.5 s counts one confirmation later. With a host down, the retention lasts up to 60 s longer after each start of a worker or lane. Throughput was not measured.
+One more login for each worker and host at each confirmation, and one for each host at a claim of a URL with several. A silent host delays a claim by 0.5 s, and by up to 2 s when it is new. An answer that takes more than 0.5 s counts one confirmation later. With a host down, the retention lasts up to 60 s longer after each start of a worker, and after each 15 s without a connection. Throughput was not measured.
 
 ## Test
 
-`PostgresFailoverTest`; `SinkFailureTest.deliversButConfirmsNothingWhileAFailoverIsSuspected`. The expected failure is in `confirmsNothingWhileAHostHasNotReturnedFromAnOutage`.
+`PostgresFailoverTest`; `ReturnPeriodTest`; `SinkFailureTest.deliversButConfirmsNothingWhileAFailoverIsSuspected`. The expected failure is in `confirmsNothingWhileAHostHasNotReturnedFromAnOutage`.

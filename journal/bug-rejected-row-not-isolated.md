@@ -10,7 +10,7 @@ Only P0001 counted as a trigger's refusal. The dead letter repeated the characte
 
 ## Fix
 
-Class P0, and any state that `RAISE` chose outside the operational classes, are row errors. An error that merely arises inside a trigger is not: a missing table would make a dead letter of every row. For the same reason a policy's refusal names the row and stops. Dead letters escape other characters than ASCII unless the database stores Unicode.
+Class P0, and any state that `RAISE` chose outside the operational classes, are row errors. An error that merely arises inside a trigger is not: a missing table would make a dead letter of every row. For the same reason a policy's refusal names the row and stops. The first version missed one inside a trigger, and an independent model tester got 500 dead letters for 500 valid rows. Dead letters escape other characters than ASCII unless the database stores Unicode.
 
 A SQLite table that may roll back is written row by row. The lane remembers the row that ended the transaction, and repeats the transaction with its dead letter.
 

@@ -22,8 +22,8 @@ final class HostProber {
   /** A host whose probes take longer counts as slow, until one takes less. */
   private static final long SLOW_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** How much later than a former primary its successor may return from a common outage. */
-  private static final long RETURN_NANOS = Duration.ofSeconds(60).toNanos();
+  /** An older answer says nothing about a host whose present probe is pending. */
+  private static final long MAX_ANSWER_AGE_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** The result of one probe, which has either an identity or a failure. */
   record Answer(
@@ -44,7 +44,7 @@ final class HostProber {
   /** The start of the first probe since the host has last been prompt. */
   private @Nullable Long awaitedSinceNanos;
 
-  private long reachableSinceNanos;
+  private long lastAnswerNanos;
 
   HostProber(String url) {
     this.url = url;
@@ -87,12 +87,9 @@ final class HostProber {
   }
 
   synchronized boolean isReachable() {
-    return lastAnswer != null && lastAnswer.isReachable();
-  }
-
-  /** Returns whether the host was unreachable, or not asked, within the return period. */
-  synchronized boolean hasJustReturned() {
-    return !isReachable() || System.nanoTime() - reachableSinceNanos < RETURN_NANOS;
+    return lastAnswer != null
+        && lastAnswer.isReachable()
+        && System.nanoTime() - lastAnswerNanos < MAX_ANSWER_AGE_NANOS;
   }
 
   private Answer fetchAnswer(Properties credentials, long startNanos) {
@@ -111,22 +108,12 @@ final class HostProber {
 
   private synchronized void recordAnswer(CompletableFuture<Answer> probe, Answer answer) {
     if (lastAnswer == null || answer.startNanos - lastAnswer.startNanos > 0) {
-      if (lastAnswer == null || !lastAnswer.isReachable() || mayHideOutage(lastAnswer, answer)) {
-        reachableSinceNanos = System.nanoTime();
-      }
+      lastAnswerNanos = System.nanoTime();
       lastAnswer = answer;
       if (System.nanoTime() - answer.startNanos <= SLOW_NANOS) {
         awaitedSinceNanos = null;
       }
     }
     probe.complete(answer);
-  }
-
-  /**
-   * A gap counts only after a whole period, so that rare probes do not restart the period for ever.
-   */
-  private synchronized boolean mayHideOutage(Answer previous, Answer next) {
-    return next.startNanos - previous.startNanos > RETURN_NANOS
-        && previous.startNanos - reachableSinceNanos > RETURN_NANOS;
   }
 }

@@ -230,7 +230,7 @@ final class PostgresSession implements SqlSession {
 
   @Override
   public boolean isFailoverSuspected() {
-    return hosts.isReturnIncomplete(requireNonNull(server).url());
+    return hosts.isReturnIncomplete(requireNonNull(server));
   }
 
   @Override
@@ -293,6 +293,13 @@ final class PostgresSession implements SqlSession {
   @Override
   public Violation classifyViolation(SQLException error) throws SQLException {
     return RowErrors.classifyViolation(requireNonNull(connection), options.sql().mode(), error);
+  }
+
+  @Override
+  public void setStatementTimeoutEnabled(boolean isEnabled) throws SQLException {
+    Statements.executeSql(
+        requireNonNull(connection),
+        "SET LOCAL statement_timeout TO " + (isEnabled ? "DEFAULT" : "0"));
   }
 
   @Override

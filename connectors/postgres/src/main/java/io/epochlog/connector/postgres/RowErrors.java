@@ -56,6 +56,9 @@ final class RowErrors {
   /** In mode append no row gives up a unique value, so a duplicate is one in any order. */
   static Violation classifyViolation(Connection connection, WriteMode mode, SQLException error)
       throws SQLException {
+    if (hasRoutine(error, POLICY_ROUTINE) && "42501".equals(error.getSQLState())) {
+      return Violation.ROW_SECURITY;
+    }
     if (!isFromStatement(error)) {
       return Violation.OTHER;
     }
@@ -66,7 +69,7 @@ final class RowErrors {
           isSelfReference(connection, findMessage(error).orElseThrow())
               ? Violation.CROSS_KEY
               : Violation.OTHER;
-      case "42501" -> Violation.ROW_SECURITY;
+
       default -> Violation.OTHER;
     };
   }

@@ -48,6 +48,7 @@ final class ShardHosts {
   private record Primary(String url, ServerIdentity identity) {}
 
   private final List<HostProber> hosts;
+  private final ReturnPeriod returnPeriod = new ReturnPeriod();
 
   private ShardHosts(String url) {
     Matcher parts = HOST_LIST_PATTERN.matcher(url);
@@ -117,10 +118,13 @@ final class ShardHosts {
             });
   }
 
-  /** Returns whether {@code hostUrl} has only just become reachable, and another host has not. */
-  boolean isReturnIncomplete(String hostUrl) {
-    return hosts.stream().anyMatch(host -> !host.getUrl().equals(hostUrl) && !host.isReachable())
-        && hosts.stream().anyMatch(host -> host.getUrl().equals(hostUrl) && host.hasJustReturned());
+  /**
+   * Returns whether the host of {@code connected} has only just returned, and another host has not.
+   */
+  boolean isReturnIncomplete(PrimaryServer connected) {
+    return returnPeriod.recordContact(connected.url(), connected.connectNanos(), System.nanoTime())
+        && hosts.stream()
+            .anyMatch(host -> !host.getUrl().equals(connected.url()) && !host.isReachable());
   }
 
   /** Waits for every host, except for slow ones once there is a usable primary. */

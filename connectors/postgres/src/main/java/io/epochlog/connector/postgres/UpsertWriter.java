@@ -23,6 +23,13 @@ import java.util.Optional;
  * boundaries fall.
  */
 final class UpsertWriter implements RowWriter {
+  /** The bits of tgtype are 1 for each row, 2 for BEFORE, 4 for INSERT and 16 for UPDATE. */
+  private static final String INSERT_ONLY_TRIGGERS_SQL =
+      """
+      SELECT FROM pg_trigger WHERE tgrelid IN (SELECT id FROM tree) AND tgenabled <> 'D' AND tgtype & 3 = 3
+      GROUP BY tgrelid, tgfoid HAVING bit_or(tgtype) & 20 = 4
+      """;
+
   private final Connection connection;
   private final KeyedTarget target;
   private final SqlSinkOptions options;
@@ -60,9 +67,20 @@ final class UpsertWriter implements RowWriter {
    */
   @Override
   public Optional<RowWriter> findFallback(SQLException error) {
-    return RowErrors.isValueError(error)
-        ? Optional.of((rows, rowIndexes) -> writeRows(rows, rowIndexes, updateFirstSql))
-        : Optional.empty();
+    if (!RowErrors.isValueError(error)) {
+      return Optional.empty();
+    }
+    RowWriter updates = (rows, rowIndexes) -> writeRows(rows, rowIndexes, updateFirstSql);
+    RowWriter trial =
+        RowWriter.createTrialWriter(updates, error, "let that trigger fire on UPDATE too");
+    return Optional.of(
+        (rows, rowIndexes) ->
+            (hasInsertOnlyTrigger() ? trial : updates).writeRows(rows, rowIndexes));
+  }
+
+  private boolean hasInsertOnlyTrigger() throws SQLException {
+    return !guard.isPlainTable()
+        && hasRows(Relation.buildTreeSql(List.of(target.name())) + INSERT_ONLY_TRIGGERS_SQL);
   }
 
   private void writeRows(RowBuffer rows, int[] rowIndexes, String upsertSql) throws SQLException {

@@ -38,7 +38,8 @@ final class PostgresFailoverTest extends PostgresFixture {
     ConnectorOptions options = createOptions(primary.getPort(), standby.getPort());
     SinkConnection connection = openDriver(options, 1).getConnection();
     assertThat(connection.readClaimedProgress()).isNotEmpty();
-    assertThat(connection.isFailoverSuspected()).isFalse();
+    waitUntil(
+        () -> !connection.readClaimedProgress().isEmpty() && !connection.isFailoverSuspected());
 
     standby.promoteStandby();
 

@@ -2,6 +2,7 @@ package io.epochlog.connector.postgres;
 
 import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.core.schema.Schema;
@@ -11,6 +12,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.List;
 import java.util.Map;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -131,6 +133,75 @@ abstract class PostgresRejectionContract extends PostgresLockContract {
 
     openDriver(COUNTER_SCHEMA, Map.of("mode", mode)).addRow(0, 7, 1).commitRows();
     assertThat(queryText("SELECT * FROM events")).containsExactly("7|1");
+  }
+
+  @Test
+  void deadLettersNoRowThatAPolicyRefusesInsideATrigger() throws Exception {
+    executeSql(
+        """
+        CREATE ROLE audited; GRANT ALL ON SCHEMA public TO audited;
+        CREATE TABLE events (id bigint, name text); CREATE TABLE audit (id bigint);
+        GRANT ALL ON events, audit TO audited; ALTER TABLE audit ENABLE ROW LEVEL SECURITY
+        """);
+    createTrigger("AFTER INSERT", "INSERT INTO audit VALUES (NEW.id)");
+    Map<String, String> options =
+        Map.of(
+            "url",
+            getServer().getUrl() + "?options=-c%20role=audited",
+            "dead_letter_table",
+            "rejects");
+    assertFailure(REJECTED, () -> openDriver(SCHEMA, options).addRow(0, 1, "a").commitRows())
+        .contains("a policy that admits the row");
+  }
+
+  @Test
+  void sendsNoUpdatePastAnInsertTrigger() throws Exception {
+    executeSql(
+        """
+        CREATE TABLE events (id bigint PRIMARY KEY, name text, maximum integer DEFAULT 1, CHECK (id <= maximum));
+        INSERT INTO events VALUES (1, 'old', 9), (2, 'old', 9)
+        """);
+    createTrigger("BEFORE INSERT", "NEW.name = 'masked'");
+    ThrowingCallable attempt =
+        () ->
+            openDriver(SCHEMA, createDeadLetterOptions("upsert"))
+                .addRow(0, 1, "a")
+                .addRow(0, 3, "c")
+                .addRow(0, 2, "b")
+                .commitRows();
+    assertFailure(REJECTED, attempt).contains("sequence 2", "fire on UPDATE too");
+
+    executeSql(
+        "CREATE TRIGGER on_update BEFORE UPDATE ON events FOR EACH ROW EXECUTE FUNCTION on_row()");
+
+    assertThatCode(attempt).doesNotThrowAnyException();
+    assertThat(queryText("SELECT name FROM events")).containsExactly("masked", "masked");
+    assertThat(queryText("SELECT _seq FROM rejects")).containsExactly("1");
+  }
+
+  /** The view shows the stored letter only to a statement without a timeout. */
+  @Test
+  void readsDeadLettersWithoutTheStatementTimeout() throws Exception {
+    executeSql(
+        "CREATE TABLE events (id bigint CHECK (id > 0), name text, timeout text DEFAULT current_setting('statement_timeout'))");
+    openDriver(SCHEMA, createDeadLetterOptions("append")).close();
+    executeSql(
+        """
+        INSERT INTO rejects SELECT sink_id, 1, 0, 0, 'insert', '', '' FROM epochlog_progress;
+        ALTER TABLE rejects RENAME TO letters;
+        CREATE VIEW rejects AS SELECT * FROM letters WHERE current_setting('statement_timeout') = '0'
+        """);
+    Map<String, String> options =
+        Map.of(
+            "url",
+            getServer().getUrl() + "?options=-c%20statement_timeout=1min",
+            "dead_letter_table",
+            "rejects");
+
+    openDriver(SCHEMA, options).addRow(0, -1, "a").addRow(0, 1, "b").commitRows();
+
+    assertThat(queryText("SELECT _seq FROM letters")).containsExactly("0");
+    assertThat(queryText("SELECT timeout FROM events")).containsExactly("1min");
   }
 
   @Test

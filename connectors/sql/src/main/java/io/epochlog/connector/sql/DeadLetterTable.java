@@ -27,6 +27,7 @@ final class DeadLetterTable {
   private final TableName table;
   private final SinkClaim claim;
   private final ProgressStore progress;
+  private final SqlSession session;
   private final boolean storesUnicode;
   private boolean isReadable;
 
@@ -42,8 +43,10 @@ final class DeadLetterTable {
       TableName table,
       SinkClaim claim,
       ProgressStore progress,
-      boolean storesUnicode) {
-    this.storesUnicode = storesUnicode;
+      SqlSession session)
+      throws SQLException {
+    this.session = session;
+    storesUnicode = session.storesUnicode();
     this.connection = connection;
     this.table = table;
     this.claim = claim;
@@ -124,7 +127,9 @@ final class DeadLetterTable {
 
   private boolean hasLetter(int vnode, long sequence) throws SQLException {
     if (storedSequences == null) {
+      session.setStatementTimeoutEnabled(false);
       storedSequences = readStoredSequences();
+      session.setStatementTimeoutEnabled(true);
     }
     long[] sequences = storedSequences.get(vnode);
     return sequences != null && Arrays.binarySearch(sequences, sequence) >= 0;

@@ -127,6 +127,12 @@ public interface SqlSession {
     return Optional.empty();
   }
 
+  /**
+   * Switches the database's timeout within the open transaction, around a statement that cannot be
+   * split.
+   */
+  default void setStatementTimeoutEnabled(boolean isEnabled) throws SQLException {}
+
   /** Returns whether the database's encoding has every character. */
   default boolean storesUnicode() throws SQLException {
     return true;

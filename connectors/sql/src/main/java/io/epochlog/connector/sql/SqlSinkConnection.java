@@ -243,8 +243,7 @@ public final class SqlSinkConnection implements SinkConnection {
     DeadLetterTable deadLetters = null;
     if (options.deadLetterTable() != null) {
       deadLetterTable = catalog.resolveName(options.deadLetterTable());
-      deadLetters =
-          new DeadLetterTable(opened, deadLetterTable, claim, store, session.storesUnicode());
+      deadLetters = new DeadLetterTable(opened, deadLetterTable, claim, store, session);
       catalog.createTableIfMissing(deadLetterTable, deadLetters.getCreateTableSql());
       deadLetters.checkReadAccess();
     }

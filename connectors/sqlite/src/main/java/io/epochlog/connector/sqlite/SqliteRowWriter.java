@@ -114,9 +114,15 @@ final class SqliteRowWriter implements RowWriter {
             ? failure.getResultCode() == SQLiteErrorCode.SQLITE_CONSTRAINT_CHECK
                 || failure.getResultCode() == SQLiteErrorCode.SQLITE_CONSTRAINT_NOTNULL
             : error.getCause() instanceof SQLiteException;
-    return options.mode() == WriteMode.UPSERT && mayConcernDefaults
-        ? Optional.of((rows, rowIndexes) -> writeRows(rows, rowIndexes, buildUpdateSql()))
-        : Optional.empty();
+    if (options.mode() != WriteMode.UPSERT || !mayConcernDefaults) {
+      return Optional.empty();
+    }
+    RowWriter updates = (rows, rowIndexes) -> writeRows(rows, rowIndexes, buildUpdateSql());
+    return Optional.of(
+        table.hasBeforeInsertTrigger()
+            ? RowWriter.createTrialWriter(
+                updates, error, "replace that trigger with AFTER INSERT and AFTER UPDATE triggers")
+            : updates);
   }
 
   /** Inserts a row only if {@code firstSql} is null or changes nothing. */

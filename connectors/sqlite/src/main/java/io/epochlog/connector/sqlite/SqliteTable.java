@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 record SqliteTable(
     TableName name,
     boolean hasTriggers,
+    boolean hasBeforeInsertTrigger,
     boolean discardsOnConflict,
     boolean mayRollBack,
     @Nullable String rowIdColumn,
@@ -41,6 +42,10 @@ record SqliteTable(
       Pattern.compile("(?is)\\bCONFLICT\\b.*\\b(IGNORE|REPLACE)\\b");
 
   private static final Pattern ROLLBACK_PATTERN = Pattern.compile("(?i)\\bROLLBACK\\b");
+
+  /** BEFORE is the default. */
+  private static final Pattern BEFORE_INSERT_PATTERN =
+      Pattern.compile("(?i)(?<!\\bAFTER\\s{1,99})\\bINSERT\\s+ON\\b");
 
   private static final String INDEXES_SQL =
       """
@@ -85,7 +90,8 @@ record SqliteTable(
                 .computeIfAbsent(row.getString(1), _ -> new HashMap<>())
                 .put(row.getString(2), row.getString(3)),
         table.name());
-    boolean hasTriggers = !readDefinitions(connection, table, "trigger").isEmpty();
+    List<String> triggers = readDefinitions(connection, table, "trigger");
+    boolean hasTriggers = !triggers.isEmpty();
     List<String> definitions = readDefinitions(connection, table, "table");
     // A trigger can reach any other table and its triggers.
     List<String> reachableDefinitions =
@@ -98,6 +104,7 @@ record SqliteTable(
     return new SqliteTable(
         table,
         hasTriggers,
+        triggers.stream().anyMatch(BEFORE_INSERT_PATTERN.asPredicate()),
         definitions.stream().anyMatch(DISCARDING_CLAUSE_PATTERN.asPredicate()),
         reachableDefinitions.stream().anyMatch(ROLLBACK_PATTERN.asPredicate()),
         Statements.queryRows(connection, ROW_ID_SQL, row -> row.getString(1), table.name()).stream()

@@ -280,6 +280,21 @@ final class SqliteSinkTest extends SqlValidRowContract {
     assertThat(queryText("SELECT _seq FROM rejects")).containsExactly("1", "3");
   }
 
+  @ParameterizedTest
+  @CsvSource({"BEFORE,true", "'',true", "AFTER,false"})
+  void sendsNoUpdatePastAnInsertTrigger(String timing, boolean stops) throws Exception {
+    executeSql("CREATE TABLE events (id bigint PRIMARY KEY, name text, maximum integer NOT NULL)");
+    executeSql("INSERT INTO events VALUES (1, 'old', 9)");
+    executeSql("CREATE TRIGGER on_row " + timing + " INSERT ON events BEGIN SELECT 1; END");
+    SinkDriver driver = openDriver(SCHEMA, createDeadLetterOptions("upsert")).addRow(0, 1, "new");
+    if (stops) {
+      assertFailure(REJECTED, driver::commitRows).contains("BEFORE INSERT trigger");
+    } else {
+      driver.commitRows();
+    }
+    assertThat(queryText("SELECT name FROM events")).containsExactly(stops ? "old" : "new");
+  }
+
   @Test
   void keepsLatestValuesOfEqualKeys() throws Exception {
     assertKeepsLatestValuesOfEqualKeys("text COLLATE NOCASE");

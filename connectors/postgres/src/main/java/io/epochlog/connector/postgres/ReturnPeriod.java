@@ -1,0 +1,32 @@
+package io.epochlog.connector.postgres;
+
+import java.time.Duration;
+
+/**
+ * The time after an outage or a pause in which a host may be a former primary whose successor has
+ * not returned yet. It follows the lanes' own connections, because probes may fail while those
+ * work. Thread-safe.
+ */
+final class ReturnPeriod {
+  private static final long DURATION_NANOS = Duration.ofSeconds(60).toNanos();
+
+  /** It exceeds the interval at which the lane of a finished sink connects. */
+  private static final long MAX_GAP_NANOS = Duration.ofSeconds(15).toNanos();
+
+  private String hostUrl = "";
+  private long startNanos;
+  private long lastContactNanos;
+
+  /**
+   * Records that a connection from {@code connectNanos} still works at {@code nowNanos}, and
+   * returns whether the period is running.
+   */
+  synchronized boolean recordContact(String connectedUrl, long connectNanos, long nowNanos) {
+    if (!connectedUrl.equals(hostUrl) || connectNanos - lastContactNanos > MAX_GAP_NANOS) {
+      hostUrl = connectedUrl;
+      startNanos = connectNanos;
+    }
+    lastContactNanos = nowNanos;
+    return nowNanos - startNanos < DURATION_NANOS;
+  }
+}

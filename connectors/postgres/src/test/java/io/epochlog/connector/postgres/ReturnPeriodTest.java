@@ -1,0 +1,39 @@
+package io.epochlog.connector.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+final class ReturnPeriodTest {
+  private final ReturnPeriod period = new ReturnPeriod();
+
+  @Test
+  void endsOnAConnectionThatIsRarelyChecked() {
+    assertThat(recordContact("a", 0, 0)).isTrue();
+    assertThat(recordContact("a", 0, 300)).isFalse();
+    assertThat(recordContact("a", 0, 600)).isFalse();
+  }
+
+  @Test
+  void endsAcrossBriefConnections() {
+    for (int second = 0; second < 90; second += 5) {
+      assertThat(recordContact("a", second, second)).isEqualTo(second < 60);
+    }
+  }
+
+  @Test
+  void startsAgainAfterEachPauseAndOnAnotherHost() {
+    recordContact("a", 0, 10);
+    assertThat(recordContact("a", 80, 139)).isTrue();
+    assertThat(recordContact("a", 80, 140)).isFalse();
+    assertThat(recordContact("a", 200, 200)).isTrue();
+    assertThat(recordContact("a", 200, 260)).isFalse();
+    assertThat(recordContact("b", 261, 261)).isTrue();
+  }
+
+  private boolean recordContact(String host, long connectSecond, long nowSecond) {
+    return period.recordContact(
+        host, TimeUnit.SECONDS.toNanos(connectSecond), TimeUnit.SECONDS.toNanos(nowSecond));
+  }
+}
