@@ -12,4 +12,4 @@ Two cases remain, and lose no stored row of a correct application. A job that co
 
 **Cost.** One more Raft entry for each checkpoint, not timed. `createCheckpoint` now calls the cluster. A start without state is refused if its predecessor ended between a prepare and the commit, until that job is restored or the checkpoint is given up. New clients need new coordinators.
 
-**Test.** `CheckpointOwnershipTest`, `OwnershipIT`.
+**Test.** `CheckpointOwnershipTest`, `OwnershipIT`. The expected failure is `batchJobCommitsAfterAnotherHasEnteredBetweenItsStages`: the log cannot tell a batch job that waits for a slot from one that has failed, whose rows the next commit must free.

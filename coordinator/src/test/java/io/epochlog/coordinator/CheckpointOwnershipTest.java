@@ -14,6 +14,7 @@ import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.OpenWriterRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.StagedCutMessage;
+import io.epochlog.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -134,6 +135,19 @@ class CheckpointOwnershipTest {
 
     assertRows(7, 0);
     assertThat(coordinator.getJob().getCommittedEpoch()).isEqualTo(2);
+  }
+
+  @Test
+  void batchJobCommitsAfterAnotherHasEnteredBetweenItsStages() {
+    ScriptedAttempt writer = openWriter(FIRST_RUN);
+    StagedCutMessage cut = writer.stageCut(3);
+    writer.closeWriter();
+    commitWholeOutput(SECOND_RUN, 4);
+    ExternalCheckpoint output = createNext(fetchStart(FIRST_RUN), cut);
+
+    ExpectedFailure.assertFailsWith("attempt 1 were discarded", () -> commit(output));
+
+    assertRows(4, 0);
   }
 
   @Test
