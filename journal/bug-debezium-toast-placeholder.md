@@ -8,8 +8,8 @@
 
 **Fix.** Finished columns are compared under every envelope. If a column takes a part of a field or the whole row, `PlaceholderCheck` decodes those fields again as JSON. It runs with an `envelope`, and for Avro schemas that have `connect.name`.
 
-For several array types Debezium sends null in place of a placeholder. That event equals the one of an update to null, so no decoder can tell them apart. A stop at each such null would refuse every table with a nullable array, so it stays a known issue. The stop at a placeholder stays too: a log row has no way to say that a column is unchanged.
+For several array types Debezium sends null in place of a placeholder. That event equals the one of an update to null, so no decoder can tell them apart. If the event's schema shows such a type and the update has no old row, `NullToastCheck` stops the partition, until `debezium.real_nulls` declares the nulls real. Without a schema, or in a flattened event, the type or the operation is unknown, and a stop at every null would refuse every nullable column; that stays a known issue. The stop at a placeholder stays too: a log row has no way to say that a column is unchanged.
 
-**Cost.** A second decoding for those mappings; not measured.
+**Cost.** A second decoding for those mappings, and for updates of those types; not measured. A table with real nulls in such a column needs the option or `REPLICA IDENTITY FULL`.
 
-**Test.** `ConnectRecordTest.rejectsAPlaceholderUnderAnyMapping`. Expected failures: `rejectsAnEventThatMisstatesItsRow`, `updateWithAnUnchangedToastValueIsApplied`.
+**Test.** `ConnectRecordTest.rejectsAPlaceholderUnderAnyMapping` and `rejectsANullThatMayStandForAToastValue`. Expected failures: `rejectsAnEventThatMisstatesItsRow`, `updateWithAnUnchangedToastValueIsApplied`.

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class AvroDecoder implements PayloadDecoder {
   private final ColumnWriter writer;
   private final Schema rootType;
+  private final NullToastFields nullToastFields;
   private final ValueReader root;
 
   private interface ValueReader {
@@ -36,6 +37,7 @@ final class AvroDecoder implements PayloadDecoder {
   AvroDecoder(Schema type, FieldTarget target, ColumnWriter writer) {
     this.writer = writer;
     rootType = type;
+    nullToastFields = NullToastFields.fromAvro(type);
     root = createReader(type, target);
   }
 
@@ -69,6 +71,11 @@ final class AvroDecoder implements PayloadDecoder {
     return rootType.isUnion()
         ? rootType.getTypes().stream().anyMatch(AvroDecoder::hasConnectName)
         : hasConnectName(rootType);
+  }
+
+  @Override
+  public NullToastFields getNullToastFields(byte[] data, int start, int end) {
+    return nullToastFields;
   }
 
   private static boolean hasConnectName(Schema type) {

@@ -33,6 +33,7 @@ final class ChangeEventDecoder {
   private final DebeziumOptions options;
   private final MetadataColumns metadata;
   private final PlaceholderCheck placeholders;
+  private final NullToastCheck nullToasts;
   private final boolean hasSchemaKey;
   private final int[] keyColumns;
   private final List<String> keyFieldNames;
@@ -54,6 +55,7 @@ final class ChangeEventDecoder {
       PlaceholderCheck placeholders,
       int[] keyColumns) {
     this.placeholders = placeholders;
+    nullToasts = new NullToastCheck(schema, format);
     this.metadata = metadata;
     this.keyColumns = keyColumns;
     options = format.getDebezium();
@@ -163,6 +165,12 @@ final class ChangeEventDecoder {
    */
   private void appendUpdate(SourceRecord record, RowBatch output, VnodeRange vnodes) {
     boolean hasOldKey = hasScratchKey();
+    if (!hasOldKey || keyColumns.length == 0) {
+      int start = record.getValueStart();
+      nullToasts.checkUpdate(
+          record,
+          newRows.getNullToastFields(record.getData(), start, start + record.getValueLength()));
+    }
     if (!hasOldKey) {
       checkRecordKey(record);
     }

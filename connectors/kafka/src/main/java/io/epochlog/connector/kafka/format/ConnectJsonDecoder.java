@@ -31,7 +31,7 @@ final class ConnectJsonDecoder implements PayloadDecoder {
   private final JsonDecoder schemaless;
   private final List<Version> versions = new ArrayList<>();
 
-  private record Version(byte[] schemaText, JsonDecoder decoder) {}
+  private record Version(byte[] schemaText, JsonDecoder decoder, NullToastFields nullToastFields) {}
 
   ConnectJsonDecoder(Schema schema, RecordFormat format, FieldTarget target) {
     this.schema = schema;
@@ -48,7 +48,8 @@ final class ConnectJsonDecoder implements PayloadDecoder {
   public void decodePayload(RowBuilder row, byte[] data, int prefixStart, int end) {
     int start = JsonDecoder.skipPrefix(data, prefixStart, end);
     int schemaStart = findSchema(data, start, end);
-    JsonDecoder decoder = schemaStart < 0 ? schemaless : getDecoder(data, schemaStart, end);
+    JsonDecoder decoder =
+        schemaStart < 0 ? schemaless : getVersion(data, schemaStart, end).decoder();
     decoder.decodePayload(row, data, start, end);
   }
 
@@ -68,6 +69,14 @@ final class ConnectJsonDecoder implements PayloadDecoder {
         ? schemaless.isNull(data, start, end)
         : data[payloadStart] == 'n'
             && JsonText.findValueEnd(data, start, end) == JsonDecoder.trimEnd(data, start, end);
+  }
+
+  @Override
+  public NullToastFields getNullToastFields(byte[] data, int prefixStart, int end) {
+    int schemaStart = findSchema(data, JsonDecoder.skipPrefix(data, prefixStart, end), end);
+    return schemaStart < 0
+        ? NullToastFields.NONE
+        : getVersion(data, schemaStart, end).nullToastFields();
   }
 
   /** Returns the index of the envelope's payload, or -1 if the text is no envelope. */
@@ -96,10 +105,10 @@ final class ConnectJsonDecoder implements PayloadDecoder {
         : -1;
   }
 
-  private JsonDecoder getDecoder(byte[] data, int schemaStart, int end) {
+  private Version getVersion(byte[] data, int schemaStart, int end) {
     for (Version version : versions) {
       if (JsonDecoder.startsWith(data, schemaStart, end, version.schemaText())) {
-        return version.decoder();
+        return version;
       }
     }
     int schemaEnd = JsonText.findValueEnd(data, schemaStart, end);
@@ -116,15 +125,17 @@ final class ConnectJsonDecoder implements PayloadDecoder {
             /* ignoresOthers= */ false);
     JsonDecoder decoder = new JsonDecoder(schema, format.getMapping().times(), envelope);
     try {
-      assignDecoders(decoder.getParser(), target, JsonMapper.shared().readTree(schemaText));
+      JsonNode type = JsonMapper.shared().readTree(schemaText);
+      assignDecoders(decoder.getParser(), target, type);
+      versions.addFirst(new Version(schemaText, decoder, NullToastFields.fromConnect(type)));
     } catch (JacksonException e) {
       throw new InputException("the envelope's schema is not a Kafka Connect schema");
     }
-    versions.addFirst(new Version(schemaText, decoder));
+
     if (versions.size() > MAX_VERSION_COUNT) {
       versions.removeLast();
     }
-    return decoder;
+    return versions.getFirst();
   }
 
   /** Columns whose type the envelope does not state are read as if it had no schema. */

@@ -16,14 +16,17 @@ import org.jspecify.annotations.Nullable;
  * @param scalesByColumn the scales of base64 decimals in JSON without a schema
  * @param hasHexBytes whether binary values are hexadecimal instead of base64, or null if unknown
  * @param trustsBefore whether {@code before} holds real values outside the table's key
+ * @param trustsNulls whether a null in one of the {@link NullToastFields} is a real null
  */
 record DebeziumOptions(
     Map<String, Integer> scalesByColumn,
     boolean hasDecimalStrings,
     @Nullable Boolean hasHexBytes,
     boolean trustsBefore,
+    boolean trustsNulls,
     UnavailableValues unavailableValues) {
   static final String HEX_BYTES = "debezium.hex_bytes";
+  static final String REAL_NULLS = "debezium.real_nulls";
   private static final String DECIMAL_SCALE = "debezium.decimal_scale";
 
   static DebeziumOptions parse(ConnectorOptions options) {
@@ -34,6 +37,7 @@ record DebeziumOptions(
         options.getBoolean("debezium.decimal_strings", false),
         options.findString(HEX_BYTES).map(_ -> options.getBoolean(HEX_BYTES, false)).orElse(null),
         options.getBoolean("debezium.full_before", false),
+        options.getBoolean(REAL_NULLS, false),
         new UnavailableValues(
             options.getString(
                 "debezium.unavailable_value_placeholder", "__debezium_unavailable_value")));

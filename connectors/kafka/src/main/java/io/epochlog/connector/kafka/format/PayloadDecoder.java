@@ -22,4 +22,11 @@ interface PayloadDecoder {
   default boolean isFromConnect(byte[] data, int start, int end) {
     return false;
   }
+
+  /**
+   * Returns what the schema of the change event in {@code data[start, end)} states, if it has one.
+   */
+  default NullToastFields getNullToastFields(byte[] data, int start, int end) {
+    return NullToastFields.NONE;
+  }
 }

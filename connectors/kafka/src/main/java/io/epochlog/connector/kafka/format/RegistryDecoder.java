@@ -51,6 +51,11 @@ final class RegistryDecoder implements PayloadDecoder {
     return getDecoder(data, start, end).isFromConnect(data, start + HEADER_BYTES, end);
   }
 
+  @Override
+  public NullToastFields getNullToastFields(byte[] data, int start, int end) {
+    return getDecoder(data, start, end).getNullToastFields(data, start + HEADER_BYTES, end);
+  }
+
   private PayloadDecoder getDecoder(byte[] data, int start, int end) {
     int id = readSchemaId(data, start, end);
     PayloadDecoder decoder = decodersById.get(id);

@@ -168,6 +168,54 @@ class ConnectRecordTest {
         .contains(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      json v @ 'type':'array','items':{'type':'double'} @ null @ null @ debezium.real_nulls
+      json $value @ 'type':'array','items':{'type':'double'} @ null @ null @ debezium.real_nulls
+      float64 v[0] @ 'type':'array','items':{'type':'double'} @ null @ null @ debezium.real_nulls
+      bytes v @ 'type':'string' @ null @ null @ debezium.real_nulls
+      float64 v[0] @ 'type':'array','items':{'type':'double'} @ null @ [] @ UPDATE_AFTER
+      json v @ 'type':'array','items':{'type':'double'} @ {'id':1} @ null @ UPDATE_AFTER
+      json v @ 'type':'array','items':{'type':'int32'} @ null @ null @ UPDATE_AFTER
+      string v @ 'type':'string' @ null @ null @ UPDATE_AFTER
+      int64 id @ 'type':'array','items':{'type':'double'} @ null @ null @ UPDATE_AFTER
+      """)
+  void rejectsANullThatMayStandForAToastValue(
+      String column, String type, String before, String value, String expected) {
+    String event =
+        "{'schema':{'fields':[{'field':'after','fields':[{'field':'id'},{'field':'v',%s}]}]},'payload':{'op':'u','before':%s,'after':{'id':1,'v':%s}}}"
+            .formatted(type, before, value);
+    DecoderFixture fixture =
+        createEventFixture("part " + column).setOption("unknown_fields", "ignore");
+
+    assertThat(fixture.decodeText(null, event)).contains(expected);
+    assertThat(fixture.setOption("debezium.real_nulls", "true").decodeText(null, event))
+        .startsWith("UPDATE_AFTER");
+  }
+
+  @Test
+  void rejectsANullArrayInAnAvroUpdate() throws IOException {
+    try (SchemaRegistryServer registry = new SchemaRegistryServer(null)) {
+      int id =
+          registry.registerSchema(
+              "events",
+              "AVRO",
+              """
+          {"type": "record", "name": "Envelope", "fields": [{"name": "op", "type": "string"},
+            {"name": "after", "type": ["null", {"type": "record", "name": "Value", "fields": [
+              {"name": "id", "type": "long"},
+              {"name": "v", "type": ["null", {"type": "array", "items": ["null", "double"]}]}]}]}]}""");
+      DecoderFixture fixture = createEventFixture("v json").setRegistry("avro", registry);
+
+      assertThat(decodeAvro(fixture, id, "0275" + "0202" + "00")).contains("debezium.real_nulls");
+      assertThat(decodeAvro(fixture, id, "0275" + "0202" + "0200")).isEqualTo("UPDATE_AFTER 1|[]");
+    }
+  }
+
   @Test
   void correctionKeepsOrSuppliesTheEventColumns() {
     DecoderFixture fixture =
@@ -192,7 +240,7 @@ class ConnectRecordTest {
       quoteCharacter = '`',
       textBlock =
           """
-      unchanged TOAST array @ {'op':'u','after':{'id':1,'v':null}} @ UPDATE_AFTER 1|null
+      unchanged TOAST array without a schema @ {'op':'u','after':{'id':1,'v':null}} @ UPDATE_AFTER 1|null
       generated column @ {'op':'u','after':{'id':1}} @ UPDATE_AFTER 1|null
       null replaced by the default @ {'op':'u','after':{'id':1,'v':[500]}} @ UPDATE_AFTER 1|[500]
       deferrable key @ {'op':'d','before':{'id':1,'v':[2]}} @ DELETE 1

@@ -1,0 +1,109 @@
+package io.epochlog.connector.kafka.format;
+
+import io.epochlog.connector.text.FieldNames;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The fields of an event's {@code after}, and whether Debezium has no placeholder for each, and so
+ * sends an unchanged TOAST value as null. Immutable.
+ */
+record NullToastFields(List<Field> fields) {
+  static final NullToastFields NONE = new NullToastFields(List.of());
+
+  private static final String BITS_NAME = "io.debezium.data.Bits";
+
+  /** The elements of the arrays that have a placeholder, as Kafka Connect and Avro name them. */
+  private static final Set<String> PLACEHOLDER_ELEMENTS =
+      Set.of(
+          "string",
+          "bytes",
+          "int32",
+          "int64",
+          "int",
+          "long",
+          "io.debezium.data.Json",
+          "io.debezium.data.Uuid",
+          "io.debezium.time.Date");
+
+  record Field(String name, Risk risk) {}
+
+  /** When a null in a field may stand for an unchanged value. */
+  enum Risk {
+    NONE,
+    /**
+     * A string, which is the type of a bytea unless {@code binary.handling.mode} is {@code bytes}.
+     */
+    BYTES_COLUMN,
+    ANY_COLUMN
+  }
+
+  static NullToastFields fromConnect(JsonNode event) {
+    return new NullToastFields(
+        event
+            .path("fields")
+            .valueStream()
+            .filter(part -> part.path("field").asString("").equals("after"))
+            .flatMap(after -> after.path("fields").valueStream())
+            .map(
+                field ->
+                    new Field(
+                        field.path("field").asString(""),
+                        getRisk(getTypeName(field), getTypeName(field.path("items")))))
+            .toList());
+  }
+
+  static NullToastFields fromAvro(Schema root) {
+    Schema event = selectBranch(root);
+    Schema.Field after = event.getType() == Schema.Type.RECORD ? event.getField("after") : null;
+    if (after == null || selectBranch(after.schema()).getType() != Schema.Type.RECORD) {
+      return NONE;
+    }
+    List<Field> fields = new ArrayList<>();
+    for (Schema.Field field : selectBranch(after.schema()).getFields()) {
+      Schema type = selectBranch(field.schema());
+      String elementType =
+          type.getType() == Schema.Type.ARRAY
+              ? getTypeName(selectBranch(type.getElementType()))
+              : "";
+      fields.add(new Field(field.name(), getRisk(getTypeName(type), elementType)));
+    }
+    return new NullToastFields(fields);
+  }
+
+  /** Returns the field that a path's {@code name} denotes, if there is one. */
+  @Nullable Field findField(String name) {
+    int index = new FieldNames(fields.stream().map(Field::name).toList()).findColumn(name);
+    return index == FieldNames.UNKNOWN ? null : fields.get(index);
+  }
+
+  private static Risk getRisk(String type, String elementType) {
+    if (type.equals(BITS_NAME)
+        || (type.equals("array") && !PLACEHOLDER_ELEMENTS.contains(elementType))) {
+      return Risk.ANY_COLUMN;
+    }
+    return type.equals("string") ? Risk.BYTES_COLUMN : Risk.NONE;
+  }
+
+  private static String getTypeName(JsonNode type) {
+    return type.path("name").asString(type.path("type").asString(""));
+  }
+
+  private static String getTypeName(Schema type) {
+    return Objects.requireNonNullElse(
+        type.getProp("connect.name"),
+        Objects.requireNonNullElse(type.getProp("connect.type"), type.getType().getName()));
+  }
+
+  /** Returns the type of an optional value. */
+  private static Schema selectBranch(Schema type) {
+    return type.isUnion()
+        ? type.getTypes().stream().filter(branch -> !branch.isNullable()).findFirst().orElse(type)
+        : type;
+  }
+}
