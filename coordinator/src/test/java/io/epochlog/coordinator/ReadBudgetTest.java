@@ -6,6 +6,7 @@ import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
 import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +72,15 @@ class ReadBudgetTest {
     Request.Builder poll =
         Request.newBuilder().setPollLog(PollLogRequest.newBuilder().setLane(lane));
     assertThat(coordinator.call(poll).getPollLog().getFirstTailEpoch()).isGreaterThan(savedEpoch);
+  }
+
+  @Test
+  void limitsHistoricalReadsByDefault() {
+    ScriptedCoordinator coordinator = new ScriptedCoordinator(job -> job);
+    long budgetBytes = coordinator.getStatus().getHistoricalReadBudget();
+
+    ExpectedFailure.assertFailsWith(
+        "no default limit", () -> assertThat(budgetBytes).as("no default limit").isPositive());
   }
 
   private long sumGrantedBytes() {

@@ -37,6 +37,8 @@ import io.epochlog.simulation.raft.RaftSimulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -128,15 +130,34 @@ final class Simulation {
    * Runs a seed. A negative one has jobs with external checkpoints, and the others have sources.
    */
   static SeedResult runSeed(long seed) {
+    return runWorld(
+        seed,
+        world -> {
+          if (seed >= RaftSimulation.FIRST_SEED) {
+            RaftSimulation.runSeed(world);
+          } else {
+            new Simulation(world, seed).runPhases();
+          }
+        });
+  }
+
+  /** Runs the cluster and the job of a seed of {@link WorkerFaults}, with a scripted fault. */
+  static SeedResult runScript(long seed, WorkerFaults.Script script) {
+    return runWorld(
+        seed,
+        world -> {
+          Simulation simulation = new Simulation(world, seed);
+          simulation.startHosts();
+          Objects.requireNonNull(simulation.workerFaults).runScript(simulation.recovery, script);
+        });
+  }
+
+  static SeedResult runWorld(long seed, Consumer<World> scenario) {
     World world = new World(seed);
     FakeCluster clock = world.getCluster();
     CURRENT_CLOCK.set(clock);
     try {
-      if (seed >= RaftSimulation.FIRST_SEED) {
-        RaftSimulation.runSeed(world);
-      } else {
-        new Simulation(world, seed).runPhases();
-      }
+      scenario.accept(world);
     } catch (RuntimeException | Error failure) {
       world.recordViolation("a task threw " + Throwables.getStackTraceAsString(failure));
     } finally {
@@ -151,9 +172,13 @@ final class Simulation {
         world.getCoverage());
   }
 
-  private void runPhases() {
+  private void startHosts() {
     world.getCluster().getNetwork().setObserver(this::observeResponse);
     cluster.getHosts().forEach(SimulatedHost::startIfStopped);
+  }
+
+  private void runPhases() {
+    startHosts();
     if (workerFaults != null) {
       workerFaults.runScenario(recovery);
       return;

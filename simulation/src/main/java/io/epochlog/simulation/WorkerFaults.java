@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +25,11 @@ import org.slf4j.LoggerFactory;
 final class WorkerFaults {
   /** Seeds from this one on run this scenario. */
   static final long FIRST_SEED = 4_000_000_000L;
+
+  /** Applies a fault to a healthy cluster, and measures the load. */
+  interface Script {
+    void runFault(SimulatedCluster cluster, LastingFaults faults, SteadyLoad load);
+  }
 
   private enum Kind {
     KILLED,
@@ -72,6 +78,12 @@ final class WorkerFaults {
     kind = getKind(seed);
   }
 
+  static LongStream streamSlowProcessorSeeds() {
+    return LongStream.iterate(
+        FIRST_SEED + List.of(Kind.values()).indexOf(Kind.SLOW_PROCESSOR),
+        seed -> seed + getKindCount());
+  }
+
   static int getKindCount() {
     return Kind.values().length;
   }
@@ -108,11 +120,25 @@ final class WorkerFaults {
 
   /** Submits the job, runs the fault and the checks, and verifies the output. */
   void runScenario(RecoveryCheck recovery) {
+    submitJob(recovery);
+    runFault();
+    recovery.checkRecovery(false);
+  }
+
+  /** Like {@link #runScenario}, with {@code script} in place of the seed's fault. */
+  void runScript(RecoveryCheck recovery, Script script) {
+    submitJob(recovery);
+    SteadyLoad load = new SteadyLoad(world, admin, /* hasHotSplit= */ false);
+    load.runFor(SETTLING_TIME);
+    script.runFault(cluster, faults, load);
+    faults.endFaults();
+    recovery.checkRecovery(false);
+  }
+
+  private void submitJob(RecoveryCheck recovery) {
     SteadyLoad.submitJob(world, admin, cluster.workers.size());
     recovery.waitUntil(
         "JobsAreAccepted", () -> world.getMetadata().getLogs().isEmpty() ? "no job" : "");
-    runFault();
-    recovery.checkRecovery(false);
   }
 
   private void runFault() {

@@ -3,6 +3,7 @@ package io.epochlog.coordinator.blobs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.coordinator.blobs.DiskBudget.Usage;
+import io.epochlog.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -125,6 +126,20 @@ class DiskBudgetTest {
 
     assertThat(budget.getAllocation(0).availableBytes()).isZero();
     assertThat(budget.getAllocation(1).availableBytes()).isEqualTo(250);
+  }
+
+  /** One of four shards is down, and its rows keep the blobs with the other shards' rows. */
+  @Test
+  void reachesTheCapWhileOneShardIsDown() {
+    Usage sharded = new Usage(2000, 2500, /* undeliveredBytes= */ 625, 0, 0, 0, 0, false);
+    DiskBudget budget = divideDisks(createUsage(Long.MAX_VALUE, 0, 0), sharded);
+
+    ExpectedFailure.assertFailsWith(
+        "throttled below the cap",
+        () ->
+            assertThat(budget.getAllocation(1).availableBytes())
+                .as("throttled below the cap")
+                .isPositive());
   }
 
   @Test

@@ -97,6 +97,14 @@ final class DegradedLeadership {
     }
   }
 
+  void checkLossyLeader(double lossFraction) {
+    RaftHost leader = group.getLeader();
+    setConditions(leader, Duration.ZERO, lossFraction);
+    if (!cluster.runUntil(() -> !leader.equals(group.getLeader()), MOVE_DEADLINE)) {
+      group.world.recordViolation("DegradedMemberDoesNotLead: a loss of " + lossFraction);
+    }
+  }
+
   /** Returns the time since which the leader has committed an entry and answered every node. */
   private long getLastServiceNanos(Kind kind) {
     return clients.stream()

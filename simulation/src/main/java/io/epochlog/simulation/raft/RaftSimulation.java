@@ -27,6 +27,28 @@ public final class RaftSimulation {
     new RaftSimulation(world).runPhases();
   }
 
+  /** Requires that a leader with {@code lossFraction} of packet loss is replaced in time. */
+  public static void runLossyLeader(World world, double lossFraction) {
+    RaftSimulation simulation = new RaftSimulation(world);
+    DegradedLeadership degradation = new DegradedLeadership(simulation.group);
+    simulation.group.hosts.forEach(RaftHost::startIfStopped);
+    simulation.requireCommitsAfter(SETTLING_DURATION, "the start");
+    degradation.checkLossyLeader(lossFraction);
+  }
+
+  /** Requires that a bare majority commits again after one of its members has crashed. */
+  public static void runCrashInBareMajority(World world) {
+    RaftSimulation simulation = new RaftSimulation(world);
+    List<RaftHost> hosts = simulation.group.hosts;
+    hosts.forEach(RaftHost::startIfStopped);
+    simulation.requireCommitsAfter(RESTART_DURATION, "the start");
+    simulation.stopMinority();
+    simulation.requireCommitsAfter(RESTART_DURATION, "the loss of a minority");
+    hosts.getFirst().getProcess().node.losePower();
+    hosts.getFirst().startIfStopped();
+    simulation.requireCommitsAfter(SETTLING_DURATION, "a crash in a bare majority");
+  }
+
   private void runPhases() {
     group.hosts.forEach(RaftHost::startIfStopped);
     requireCommitsAfter(Duration.ofSeconds(2), "the start");
@@ -46,10 +68,14 @@ public final class RaftSimulation {
     }
   }
 
-  private void restartBareMajority() {
+  private void stopMinority() {
     group.hosts.stream()
         .skip(group.getMajorityCount())
         .forEach(host -> host.getProcess().node.losePower());
+  }
+
+  private void restartBareMajority() {
+    stopMinority();
     for (RaftHost host : group.hosts.subList(0, group.getMajorityCount())) {
       host.getProcess().leaveGroup();
       group.world.getCluster().runUntil(host.getProcess()::isStopped, RESTART_DURATION);

@@ -1,0 +1,130 @@
+package io.epochlog.simulation;
+
+import static io.epochlog.testing.ExpectedFailure.assertFailsWith;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.simulation.raft.RaftSimulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Expected failures for the bounds of docs/guarantees.md that do not hold. */
+class TimeBoundIssuesTest {
+  private static final long MAX_CHECKPOINT_MILLIS = 3000;
+  private static final Duration ROLLBACK_WINDOW = Duration.ofMinutes(10);
+
+  /** The cluster of this seed has six workers. */
+  private static final long SEED = WorkerFaults.FIRST_SEED + 2;
+
+  @Test
+  void completesCheckpointsInTimeWhileEveryDiskIsSlow() {
+    assertSlowCheckpoint(
+        (cluster, faults) ->
+            cluster.blobNodes.forEach(
+                node -> {
+                  faults.slowDisk(node);
+                  node.getDisk().setSyncDelay(Duration.ofMillis(1600));
+                }));
+  }
+
+  @Test
+  void completesCheckpointsInTimeWhileMostWorkersAreFrozen() {
+    assertSlowCheckpoint(
+        (cluster, faults) -> cluster.workers.stream().skip(2).forEach(faults::freezeHost));
+  }
+
+  @Test
+  void rollsBackAtMostTwiceForAWorkerThatFreezesEveryThreeMinutes() {
+    assertManyRollbacks(
+        (cluster, faults) ->
+            faults.repeatFreezes(
+                cluster.workers.getFirst(), Duration.ofSeconds(5), Duration.ofSeconds(175)));
+  }
+
+  @Test
+  void rollsBackAtMostTwiceForACrashLoopAmongThreeWorkers() {
+    assertManyRollbacks(
+        (cluster, faults) -> {
+          for (WorkerHost spare : cluster.workers.subList(3, cluster.workers.size())) {
+            spare.getProcess().close();
+            faults.addEnd(spare::startIfStopped);
+          }
+          WorkerHost worker = cluster.workers.getFirst();
+          for (int minute = 1; minute < ROLLBACK_WINDOW.toMinutes(); minute++) {
+            faults.scheduleStep(Duration.ofMinutes(minute), () -> worker.getProcess().close());
+            faults.scheduleStep(Duration.ofMinutes(minute).plusSeconds(2), worker::startIfStopped);
+          }
+        });
+  }
+
+  @Test
+  void excludesAWorkerWithASlowProcessorWithinTenSeconds() {
+    assertViolation(
+        "CheckpointsSettle",
+        WorkerFaults.streamSlowProcessorSeeds().limit(100),
+        Simulation::runSeed);
+  }
+
+  @Test
+  void replacesALeaderThatLosesThreePercentOfItsPacketsWithinNineSeconds() {
+    assertViolation(
+        "DegradedMemberDoesNotLead",
+        LongStream.range(0, 1000),
+        seed -> Simulation.runWorld(seed, world -> RaftSimulation.runLossyLeader(world, 0.03)));
+  }
+
+  @Test
+  void electsALeaderAfterACrashInABareMajority() {
+    assertViolation(
+        "after a crash in a bare majority",
+        LongStream.of(1),
+        seed -> Simulation.runWorld(seed, RaftSimulation::runCrashInBareMajority));
+  }
+
+  private static void assertSlowCheckpoint(BiConsumer<SimulatedCluster, LastingFaults> fault) {
+    SteadyLoad.Period period = measureFault(fault, Duration.ofSeconds(30));
+    assertThat(period.maxCheckpointMillis()).isLessThan(20_000);
+    assertFailsWith(
+        "longest checkpoint",
+        () ->
+            assertThat(period.maxCheckpointMillis())
+                .as("longest checkpoint")
+                .isLessThanOrEqualTo(MAX_CHECKPOINT_MILLIS));
+  }
+
+  private static void assertManyRollbacks(BiConsumer<SimulatedCluster, LastingFaults> fault) {
+    SteadyLoad.Period period = measureFault(fault, ROLLBACK_WINDOW);
+    assertFailsWith(
+        "rollbacks",
+        () -> assertThat(period.rollbackCount()).as("rollbacks").isLessThanOrEqualTo(2));
+  }
+
+  /** Every invariant must hold, and every row arrive. */
+  private static SteadyLoad.Period measureFault(
+      BiConsumer<SimulatedCluster, LastingFaults> fault, Duration duration) {
+    List<SteadyLoad.Period> periods = new ArrayList<>();
+    SeedResult result =
+        Simulation.runScript(
+            SEED,
+            (cluster, faults, load) -> {
+              fault.accept(cluster, faults);
+              periods.add(load.runFor(duration));
+            });
+    assertThat(result.violation()).isNull();
+    return periods.getFirst();
+  }
+
+  /** Searches the seeds, because any change of the code changes which of them fail. */
+  private static void assertViolation(
+      String symptom, LongStream seeds, LongFunction<SeedResult> runner) {
+    Optional<String> violation =
+        seeds.mapToObj(runner).map(SeedResult::violation).filter(Objects::nonNull).findFirst();
+    assertFailsWith(symptom, () -> assertThat(violation).isEmpty());
+  }
+}
