@@ -10,6 +10,6 @@
 
 That alone would throttle a fast job with a small cap on empty disks, because another job with a huge cap is assigned all other space. A job's share therefore includes its retained rows of the last 60 s.
 
-**Cost.** A job writes at most its disk limit in about 75 s. `SmallDisksIT` wrote four times a node's size within two minutes only by giving up the retention, so its healthy jobs now set `retention: 1s`; its sizes and deadlines are unchanged. The simulator no longer excuses a gap after an early release.
+**Cost.** A job writes at most its disk limit in about 75 s. `SmallDisksIT` wrote four times a node's size within two minutes only by giving up the retention, so its healthy jobs now set `retention: 1s`; its sizes and deadlines are unchanged, and a new case covers the default. A fast job with a small cap now takes space from a neighbor whose cap exceeds an equal share. The simulator no longer excuses a gap after an early release.
 
 **Tests.** `ShortDisksTest.keepsTheDefaultRetentionOfAHealthySinkOnFullDisks`, `DiskBudgetTest.addsTheDefaultRetentionToAShareBesideAJobThatCouldTakeAllOtherSpace`.

@@ -31,6 +31,18 @@ class MetadataBudgetTest {
   }
 
   @Test
+  void reservesMemoryForTheMarksOfALongRetention() {
+    ScriptedCoordinator coordinator = createCoordinator(12 << 20);
+    Request.Builder submission = createSubmission(coordinator, 1);
+    submission
+        .getSubmitJobBuilder()
+        .getJobBuilder()
+        .setRetentionMs(Duration.ofHours(36).toMillis());
+
+    assertThatThrownBy(() -> coordinator.call(submission)).hasMessageContaining("needs 30.4 MiB");
+  }
+
+  @Test
   void throttlesAJobWhoseBacklogFillsTheBlobTableUntilItIsDelivered() {
     ScriptedCoordinator coordinator = createCoordinator(SMALL_LIMIT_BYTES);
     int maxBlobCount = computeMaxBlobCount(coordinator);
@@ -102,6 +114,7 @@ class MetadataBudgetTest {
             .setJob(
                 coordinator.getJob().getSpec().toBuilder()
                     .setName("j" + number)
+                    .clearRetentionMs()
                     .setVnodeCount(32_768))
             .addSplitIds("split");
     submission

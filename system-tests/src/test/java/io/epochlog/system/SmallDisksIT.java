@@ -99,6 +99,21 @@ class SmallDisksIT {
   }
 
   @Test
+  void throttlesAJobUntilItsDefaultRetentionHasPassed() throws Exception {
+    long startNanos = System.nanoTime();
+    submitJob("retaining", "32MiB", "60s");
+    waitForJob(
+        "retaining", job -> job.getBackpressured() && job.getRetainedBytes() > 0.9 * NODE_BYTES);
+
+    waitForJob("retaining", job -> job.getSavedBytes() > 1.5 * NODE_BYTES);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .as("no row is released early")
+        .isGreaterThan(Duration.ofSeconds(60));
+    assertExactOutput("retaining");
+  }
+
+  @Test
   void oneBacklogLeavesOtherJobsRunningWhileNodesAreLostAndAdded() throws Exception {
     assertThat(submitJob("stalled", "1GiB", "60s"))
         .contains("the backlog caps exceed the disk space");

@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.state;
 
+import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import java.util.List;
 
@@ -23,6 +24,9 @@ public final class MetadataSize {
   /** The state, its snapshot and an assignment each hold a split's id and offset. */
   private static final int SPLIT_COPY_COUNT = 3;
 
+  /** About 40 marks of 10 bytes, in the state and in its snapshot. */
+  private static final int MARK_BYTES_PER_VNODE = 800;
+
   private MetadataSize() {}
 
   /** Returns the bytes of all jobs, without their blobs. */
@@ -35,7 +39,8 @@ public final class MetadataSize {
     int vnodeCount = submission.getJob().getVnodeCount();
     return BYTES_PER_JOB
         + (long) vnodeCount * BYTES_PER_VNODE
-        + submission.getSinksCount() * estimateSinkBytes(vnodeCount)
+        + submission.getSinksCount()
+            * (estimateSinkBytes(vnodeCount) + estimateMarkBytes(submission.getJob()))
         + (long) CheckpointHistory.CAPACITY * BYTES_PER_CHECKPOINT
         + estimateSplitBytes(submission.getSplitIdsList());
   }
@@ -54,7 +59,11 @@ public final class MetadataSize {
             + log.getSplits().getContentBytes() * SPLIT_COPY_COUNT
             + log.getAttempts().estimateHeapBytes();
     for (SinkState sink : log.getSinks()) {
-      byteCount += estimateSinkBytes(vnodeCount) + 2 * sink.getRetention().getMarkBytes();
+      byteCount +=
+          estimateSinkBytes(vnodeCount)
+              + Math.max(
+                  2 * sink.getRetention().getMarkBytes(),
+                  running ? estimateMarkBytes(log.getSpec()) : 0);
     }
     return byteCount;
   }
@@ -62,6 +71,11 @@ public final class MetadataSize {
   /** Returns the bytes that a new sink adds. */
   public static long estimateSinkBytes(int vnodeCount) {
     return (long) vnodeCount * BYTES_PER_SINK_VNODE;
+  }
+
+  /** A long retention gathers its marks over hours, so they count from the start. */
+  private static long estimateMarkBytes(JobSpec job) {
+    return Retention.exceedsDefault(job) ? (long) job.getVnodeCount() * MARK_BYTES_PER_VNODE : 0;
   }
 
   /** Returns the bytes that new splits add. */
