@@ -8,6 +8,6 @@ Found by an independent model tester of the Flink sink and the embedded writer. 
 
 Not fixed: a barrier cannot help a sharded sink, since the key changes its shard. Writers of different `LogClient`s share only their cuts, so a check would need every key in each cut, and in the checkpoint to outlast a restart; a sample missed one row in 300,001 (`flink-changelogs.md`). The same bound applies after a client's first million keys.
 
-**Cost.** Sinks with key order wait for their slowest lane once for each such start. A sharded or coordinated sink with key order cannot be added from before it.
+**Cost.** Sinks with key order and one shard wait for their slowest lane, and commit, once for each such start. In the first version a sink passed only one barrier for each `commit_interval`, and one stopped shard held up the others; an independent model tester found both (`OrderBarrierDelayTest`).
 
 **Test.** `CheckpointOwnershipTest.startWithoutStateAddsAnOrderBarrier`; the expected failure is `ChangelogModelIT.writersOfTwoClientsRefuseAKeyInTwoVnodes`.

@@ -8,7 +8,9 @@ Found by an independent model tester of the Flink sink and the embedded writer. 
 
 Rejected by reasoning: refusing while any rows are staged, since nearly every cancelled or failed job leaves some; and fencing at the restore, since each process of one embedded application may restore.
 
-Two cases remain, and lose no stored row of a correct application. A job that commits between the stages of a batch job makes that job fail with nothing committed. If a resumed instance overwrites its successor's checkpoint in the application's store, the log cannot know which write came last; that needs a compare-and-set in the store.
+An independent model tester then showed that a job from a savepoint that only empty epochs follow replaced a completed checkpoint. That is now refused while another run has a prepared one. It is not refused if the restored state is the direct predecessor, which includes a second embedded application at the initial checkpoint. The log sees the same requests as after a crash between a prepare and the store, where that state is the newest. The new run reads its input from there, so rows are lost only if its input differs (`runFromThePredecessorOfAStoredCheckpointIsRefused`).
+
+Two more cases remain. A job that commits between the stages of a batch job makes that job fail with nothing committed. If a resumed instance overwrites its successor's checkpoint in the application's store, the log cannot know which write came last; that needs a compare-and-set in the store.
 
 **Cost.** One more Raft entry for each checkpoint, not timed. `createCheckpoint` now calls the cluster. A start without state is refused if its predecessor ended between a prepare and the commit, until that job is restored or the checkpoint is given up. New clients need new coordinators.
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.coordinator.state.CheckpointHistory;
 import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.OrderBarriers;
 import io.epochlog.rpc.proto.CheckpointId;
 import io.epochlog.rpc.proto.CheckpointSender;
 import io.epochlog.rpc.proto.DescribeLogRequest;
@@ -25,7 +26,7 @@ class CheckpointOwnershipTest {
   private static final long FIRST_RUN = 1;
   private static final long SECOND_RUN = 2;
 
-  private final ScriptedCoordinator coordinator =
+  private ScriptedCoordinator coordinator =
       new ScriptedCoordinator(job -> job.clearSource().setBacklogCapBytes(10_000));
   private int writerCount;
 
@@ -174,6 +175,31 @@ class CheckpointOwnershipTest {
   }
 
   @Test
+  void olderCheckpointCannotReplaceAnotherRunsPreparedOneThroughEmptyEpochs() {
+    ExternalCheckpoint savepoint = prepareAndClose(FIRST_RUN, fetchStart(FIRST_RUN), 1);
+    commit(savepoint);
+    ExternalCheckpoint empty = prepareAndClose(FIRST_RUN, savepoint, 0);
+    commit(empty);
+
+    prepareAndClose(FIRST_RUN, empty, 5);
+
+    assertThat(describeLog(SECOND_RUN).getMinContinuableEpoch()).isEqualTo(2);
+    assertThat(describeLog(FIRST_RUN).getMinContinuableEpoch()).isEqualTo(1);
+  }
+
+  /** The first run may as well have failed before it stored that checkpoint. */
+  @Test
+  void runFromThePredecessorOfAStoredCheckpointIsRefused() {
+    ExternalCheckpoint predecessor = prepareAndClose(FIRST_RUN, fetchStart(FIRST_RUN), 1);
+    commit(predecessor);
+    prepareAndClose(FIRST_RUN, predecessor, 5);
+
+    ExpectedFailure.assertFailsWith(
+        "Expecting code to raise a throwable",
+        () -> assertRefused(() -> verifyRestore(markStored(predecessor, SECOND_RUN)), "stored"));
+  }
+
+  @Test
   void restoreRepeatsMoreCommitsThanTheHistoryHolds() {
     StagedCutMessage cut = openWriter(FIRST_RUN).stageCut(1);
     ExternalCheckpoint first = createNext(fetchStart(FIRST_RUN), cut);
@@ -199,6 +225,19 @@ class CheckpointOwnershipTest {
     commit(prepareAndClose(SECOND_RUN, second, 1));
 
     assertThat(getLog().getSpec().getOrderBarrierEpochsList()).containsExactly(1L);
+  }
+
+  @Test
+  void shardedSinkWaitsAtNoBarrierOfAStartWithoutState() {
+    coordinator =
+        new ScriptedCoordinator(
+            job -> job.clearSource(),
+            sink -> sink.addInputRequirements("KEY_ORDER").setShardCount(2));
+    commitWholeOutput(FIRST_RUN, 1);
+    commitWholeOutput(SECOND_RUN, 1);
+
+    assertThat(OrderBarriers.getLastReadableEpoch(getLog(), getLog().getSinks().iterator().next()))
+        .isEqualTo(2);
   }
 
   @Test

@@ -90,6 +90,7 @@ final class CheckpointChains {
         PreparedCheckpoints.newBuilder()
             .setChainId(checkpoint.getChainId())
             .setOwner(checkpoint.getSender().getOwner())
+            .setRunId(checkpoint.getRunId())
             .setFirstEpoch(firstEpoch)
             .setLastEpoch(epoch)
             .addAllAttempts(attempts)
@@ -130,6 +131,10 @@ final class CheckpointChains {
   boolean isPrepared(Attempt attempt) {
     return prepared.stream()
         .anyMatch(entry -> entry.getAttemptsList().contains(attempt.getNumber()));
+  }
+
+  boolean hasPreparedOfOtherRun(long runId) {
+    return prepared.stream().anyMatch(entry -> entry.getRunId() != runId);
   }
 
   /** Returns the default instance for a run that has committed nothing. */

@@ -71,10 +71,7 @@ public final class ExternalLog {
         .setRequiresKeyOrder(sinks.stream().anyMatch(ExternalLog::hasKeyOrderRequirement))
         .setRequiresPairedUpdates(sinks.stream().anyMatch(sink -> hasMode(sink, "upsert")))
         .setRunEnded(chains.getRun(runId).getEnded())
-        .setMinContinuableEpoch(
-            runId == 0
-                ? log.getCommittedEpoch().value()
-                : Math.min(chains.findLastChainEpoch(runId), findLastEpochWithRows()))
+        .setMinContinuableEpoch(findMinContinuableEpoch(runId))
         .build();
   }
 
@@ -255,6 +252,15 @@ public final class ExternalLog {
         && epoch > 0
         && epoch <= chains.getRun(checkpoint.getRunId()).getLastEpoch()
         && log.getHistory().isEvictedAfter(new Epoch(epoch - 1));
+  }
+
+  /** Empty epochs are no evidence while another run may have stored a checkpoint with rows. */
+  private long findMinContinuableEpoch(long runId) {
+    return Math.min(
+        chains.findLastChainEpoch(runId),
+        runId == 0 || chains.hasPreparedOfOtherRun(runId)
+            ? log.getCommittedEpoch().value()
+            : findLastEpochWithRows());
   }
 
   /** Returns the epoch before the oldest of the history if none of those has rows. */

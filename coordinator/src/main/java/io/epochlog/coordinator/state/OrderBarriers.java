@@ -29,7 +29,9 @@ public final class OrderBarriers {
   public static long getLastReadableEpoch(LogState log, SinkState sink) {
     List<Long> barriers = log.getSpec().getOrderBarrierEpochsList();
     long headEpoch = log.getCommittedEpoch().value();
-    if (barriers.isEmpty() || !waitsAtBarriers(sink.getSpec())) {
+    if (barriers.isEmpty()
+        || !waitsAtBarriers(sink.getSpec())
+        || ignoresBarriers(log, sink.getSpec())) {
       return headEpoch;
     }
     VnodeRange vnodes = log.getAllVnodes();
@@ -126,6 +128,9 @@ public final class OrderBarriers {
 
   /** Refuses a new sink that would start before a barrier that it cannot pass. */
   static void checkStart(LogState log, TruncationPoints start, SinkSpec sink) {
+    if (ignoresBarriers(log, sink)) {
+      return;
+    }
     for (long epoch : log.getSpec().getOrderBarrierEpochsList()) {
       require(
           !requiresFixedVnodes(sink)
@@ -142,6 +147,14 @@ public final class OrderBarriers {
   private static boolean waitsAtBarriers(SinkSpec sink) {
     List<String> requirements = sink.getInputRequirementsList();
     return !sink.getCoordinated() && (requirements.isEmpty() || requirements.contains(KEY_ORDER));
+  }
+
+  /**
+   * An outside engine's barrier marks each start without state, at which keys rarely move. A sink
+   * that could not follow them gains nothing from it.
+   */
+  private static boolean ignoresBarriers(LogState log, SinkSpec sink) {
+    return !log.getSpec().hasSource() && requiresFixedVnodes(sink);
   }
 
   /** A moved key would be in two shards, or twice in one unordered coordinated commit. */

@@ -206,7 +206,11 @@ public final class Combiner {
 
   /** Needs a boundary. */
   public Urgency getUrgency() {
-    if (full || hasStopped() || backlog.hasSealedTables() || hasTablesOfEarlierPass()) {
+    if (full
+        || hasStopped()
+        || backlog.hasSealedTables()
+        || hasTablesOfEarlierPass()
+        || (log.isHeldAtBarrier() && !hasUnreadRows())) {
       return Urgency.BLOCKED;
     }
     return isCatchingUp() ? Urgency.CATCHING_UP : Urgency.CURRENT;

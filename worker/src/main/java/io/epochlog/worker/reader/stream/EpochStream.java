@@ -200,6 +200,7 @@ public final class EpochStream {
   public boolean canBufferEpochs() {
     return needsEpochs()
         && !prefetcher.isFull()
+        && !log.isHeldAtBarrier()
         && !epochs.isEmpty()
         && !log.isHistorical(epochs.getLast().epoch);
   }

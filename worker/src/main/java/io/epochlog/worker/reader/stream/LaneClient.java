@@ -113,6 +113,11 @@ public final class LaneClient {
     return lastReadableEpoch < 0 ? OptionalLong.empty() : OptionalLong.of(lastReadableEpoch);
   }
 
+  /** Returns whether the last poll showed committed epochs behind an order barrier. */
+  public boolean isHeldAtBarrier() {
+    return lastReadableEpoch >= 0 && lastReadableEpoch < headEpoch;
+  }
+
   /** Returns the sum of sequences that the sink's store must hold before the lane commits. */
   public long getMinSequenceSum() {
     return minSequenceSum;
