@@ -96,6 +96,32 @@ class KafkaTopicChangesIT {
     }
   }
 
+  @Test
+  void addsNoKeyedSinkBeforeAGrowthThatTheJobReadWithoutOne() throws Exception {
+    try (KafkaTopic topic = new KafkaTopic(kafka, 2)) {
+      cluster.runCommand("job", "submit", writeJob("events", topic, "", "mode: append"));
+      cluster.runCommand("job", "set", "events", "--retention", "1h");
+      sendVersion(topic, 1);
+      topic.addPartitions(3);
+      sendVersion(topic, 2);
+      waitForJob("events", job -> job.getSavedRows() == 2 * KEY_COUNT);
+      cluster.runCommand(
+          "job", "update", writeJob("events", topic, ", partitions: 3", "mode: append"));
+      String file =
+          Files.writeString(
+                  cluster.getDirectory().resolve("keyed.yaml"), formatSink("keyed", UPSERT))
+              .toString();
+
+      assertThat(cluster.tryCommand("sink", "add", "events", file, "--from", "retained").errors())
+          .contains("KEY_ORDER", "--from latest");
+      cluster.runCommand("sink", "add", "events", file, "--from", "latest");
+      sendVersion(topic, 3);
+      waitForJob("events", job -> job.getSavedRows() == 3 * KEY_COUNT);
+      cluster.runCommand("sink", "wait", "events", "keyed", "--timeout", "2m");
+      assertThat(queryLongs("SELECT v FROM keyed")).hasSize(KEY_COUNT).containsOnly(3L);
+    }
+  }
+
   /** At the submission no key is in two partitions yet, so no scan can find one. */
   @Test
   void keysThatMoveAfterTheSubmissionOfAGrownTopicEndAtTheirLastVersion() throws Exception {

@@ -10,7 +10,10 @@ import io.epochlog.cli.jobfile.JobUpdateParser.ParsedUpdate;
 import io.epochlog.cli.jobfile.StoredJob;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ChangeJobRequest;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.UpdateJobRequest;
 import java.time.Duration;
 import java.util.function.Consumer;
 
@@ -22,7 +25,7 @@ record JobUpdater(
   void updateJob(AdminClient admin, Duration stepTimeout, Consumer<String> printer) {
     Stopwatch stepStopwatch = Stopwatch.createStarted();
     for (boolean isFirstStep = true; ; isFirstStep = false) {
-      ParsedUpdate step = CatalogTransaction.runTransaction(admin, this::applyStep);
+      ParsedUpdate step = runStep(admin, printer);
       String jobName = step.job().getName();
       if (!step.changes().isEmpty()) {
         printer.accept("%s job %s:".formatted(dryRun ? "Would update" : "Updated", jobName));
@@ -46,7 +49,32 @@ record JobUpdater(
     }
   }
 
-  private ParsedUpdate applyStep(CatalogTransaction transaction) {
+  /**
+   * An update that depends on the offsets may never apply while they advance, so it pauses the job.
+   */
+  private ParsedUpdate runStep(AdminClient admin, Consumer<String> printer) {
+    String jobName = root.getField("name").getName();
+    UpdateJobRequest.Builder pause = UpdateJobRequest.newBuilder().setJobName(jobName);
+    Runnable offsetConflictHandler =
+        () -> {
+          if (!pause.getPaused() && !admin.getJobStatus(jobName).getState().equals("paused")) {
+            printer.accept(
+                "Pausing job %s for this update. If the command is interrupted, run job resume."
+                    .formatted(jobName));
+            admin.updateJob(pause.setPaused(true).build());
+          }
+        };
+    try {
+      return CatalogTransaction.runTransaction(
+          admin, transaction -> applyStep(transaction, offsetConflictHandler));
+    } finally {
+      if (pause.getPaused()) {
+        admin.updateJob(pause.setPaused(false).build());
+      }
+    }
+  }
+
+  private ParsedUpdate applyStep(CatalogTransaction transaction, Runnable offsetConflictHandler) {
     StoredJob job = transaction.getJob(root.getField("name").getName());
     ParsedUpdate parsed = JobUpdateParser.parseUpdate(connectors, root, job);
     if (!parsed.changes().isEmpty()) {
@@ -54,7 +82,18 @@ record JobUpdater(
         transaction.createGuard(connectors).checkUpdate(job, parsed);
       }
       if (!dryRun) {
-        transaction.commitChange(ChangeJobRequest.newBuilder().setUpdateJob(parsed.update()));
+        try {
+          transaction.commitChange(
+              ChangeJobRequest.newBuilder()
+                  .setUpdateJob(parsed.update())
+                  .addAllUnprovenRequirements(
+                      job.findUnprovenRequirements(connectors, parsed.update().getSinksList())));
+        } catch (RpcException e) {
+          if (e.getCode() == ErrorCode.FENCED && parsed.update().getCheckedOffsetsCount() > 0) {
+            offsetConflictHandler.run();
+          }
+          throw e;
+        }
       }
     }
     return parsed;

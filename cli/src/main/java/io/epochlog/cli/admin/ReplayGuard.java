@@ -7,11 +7,13 @@ import io.epochlog.cli.jobfile.SinkTargets;
 import io.epochlog.cli.jobfile.StoredJob;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.SplitState;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.proto.TargetRecord;
 import java.io.IOException;
@@ -88,9 +90,49 @@ final class ReplayGuard {
           boolean hasEnded = shared.job().getDropped() && shared.job().getDrained();
           if (!hasEnded || !isEmpty.get()) {
             checkInput(shared, request.getJob(), request.getSplitIdsList());
+            checkSplitLayout(shared, request, sink);
           }
         }
       }
+    }
+  }
+
+  /**
+   * A key's shard follows from its split's vnodes, which follow from the submission's split count.
+   */
+  private void checkSplitLayout(SharedTarget shared, SubmitJobRequest request, SinkSpec sink) {
+    if (!request.getJob().hasSource()
+        || sink.getShardCount() == 1
+        || !sink.getInputRequirementsList().contains(InputRequirement.KEY_ORDER.name())) {
+      return;
+    }
+    int vnodeCount = request.getJob().getVnodeCount();
+    long rangeCount = Math.clamp(request.getSplitIdsCount(), 1, vnodeCount);
+    JobRecord other = detailFinder.apply(shared.job().getLogId()).orElse(shared.job());
+    long otherRangeCount =
+        other.getSplitsList().stream().map(SplitState::getVnodes).distinct().count();
+    int otherShardCount = shared.target().getSpec().getShardCount();
+    if (otherRangeCount > 0
+        && (otherRangeCount != rangeCount
+            || other.getSpec().getVnodeCount() != vnodeCount
+            || otherShardCount != sink.getShardCount())) {
+      throw new CommandException(
+          ("job %s (%d splits, %d vnodes, %d shards) would send keys to other shards of %s than"
+                  + " job %s (%d splits at its submission, %d vnodes, %d shards), so updates and"
+                  + " deletes would miss their rows. Submit it with those counts and add further"
+                  + " input with job update, or load the input again into new tables. Pass %s only"
+                  + " if the jobs have no key in common")
+              .formatted(
+                  request.getJob().getName(),
+                  rangeCount,
+                  vnodeCount,
+                  sink.getShardCount(),
+                  shared.id(),
+                  other.getSpec().getName(),
+                  otherRangeCount,
+                  other.getSpec().getVnodeCount(),
+                  otherShardCount,
+                  OPTION));
     }
   }
 

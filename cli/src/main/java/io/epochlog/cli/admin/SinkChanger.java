@@ -18,6 +18,7 @@ import io.epochlog.rpc.proto.SinkAddition;
 import io.epochlog.rpc.proto.SinkStart;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -113,6 +114,8 @@ record SinkChanger(ConnectorRegistry connectors, String jobName, Path file, bool
                           sink.getSpec(),
                           job.findTarget(getPredecessorName(change)),
                           hasCommittedRows(admin, change.getUpdateSink().getSinkName()));
+          change.addAllUnprovenRequirements(
+              job.findUnprovenRequirements(connectors, List.of(sink.getSpec())));
           written.ifPresent(shared -> change.setWrittenEpoch(shared.target().getLastEpoch()));
           try {
             transaction.commitChange(change, wait);

@@ -76,12 +76,20 @@ public final class JobUpdateParser {
       compareSinks();
     } else {
       SourceEntry source = SourceEntry.parseSource(connectors, root);
-      SourceState state = stored.getSourceState();
       ConnectorSection section = source.section();
-      // Before the schema, which may follow from an option that cannot change.
+      // A source that reads records needs the new columns. A default schema is compared later,
+      // because it may follow from an option that cannot change.
+      boolean declaresSchema = root.findField("schema").isPresent();
+      if (declaresSchema) {
+        compareSchema(source.parseSchema(root));
+      }
+      SourceState state =
+          stored.getSourceState(declaresSchema ? job.getSchema() : stored.getSpec().getSchema());
       SourceUpdate resolved =
           section.callConnector(() -> source.factory().resolveUpdate(state, section.getOptions()));
-      compareSchema(source.parseSchema(root));
+      if (!declaresSchema) {
+        compareSchema(source.parseSchema(root));
+      }
       compareSource(source, state, resolved);
       checkInput(source, compareSinks());
       pendingWork = resolved.pendingWork();
@@ -187,6 +195,9 @@ public final class JobUpdateParser {
       update.setSource(job.getSource());
     }
     update.setOrderBarrier(resolved.orderBarrier());
+    if (resolved.dependsOnOffsets()) {
+      state.splits().forEach(split -> update.addCheckedOffsets(split.offset()));
+    }
     Set<String> addedIds = new LinkedHashSet<>(resolved.addedSplitIds());
     state.getSplitIds().forEach(addedIds::remove);
     if (!addedIds.isEmpty()) {
@@ -296,7 +307,12 @@ public final class JobUpdateParser {
     entry.section().runConnector(() -> SourceEntry.checkKeyOrder(spec, source, splitCount, sinks));
     if (stored.gainsRequirement(connectors, update.getSinksList())) {
       entry.section().runConnector(source::checkInput);
-    } else if (update.hasSource() || update.getAddedSplitIdsCount() > 0) {
+      return;
+    }
+    if (update.getAddedColumnsCount() > 0) {
+      entry.section().runConnector(source::checkAddedColumns);
+    }
+    if (update.hasSource() || update.getAddedSplitIdsCount() > 0) {
       entry
           .section()
           .runConnector(() -> source.checkUpdatedInput(stored.getSourceState().options()));

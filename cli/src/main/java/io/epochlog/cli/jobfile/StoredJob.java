@@ -1,10 +1,12 @@
 package io.epochlog.cli.jobfile;
 
+import com.google.common.collect.Sets;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.ErrorMessages;
 import io.epochlog.client.assignment.JobSources;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.core.schema.Schema;
@@ -12,12 +14,14 @@ import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.JobUpdate;
+import io.epochlog.rpc.proto.SchemaMessage;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.TargetRecord;
 import io.epochlog.rpc.proto.UpdateJobRequest;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** A present or dropped job, from its detailed record in the coordinator's catalog. */
 public record StoredJob(JobRecord record) {
@@ -47,9 +51,35 @@ public record StoredJob(JobRecord record) {
 
   /** Returns whether {@code sinks} require anything of the input that the present sinks do not. */
   boolean gainsRequirement(ConnectorRegistry connectors, List<SinkSpec> sinks) {
+    return !findGainedRequirements(connectors, sinks).isEmpty();
+  }
+
+  /**
+   * Returns the names of the requirements that {@code sinks} add, and that saved rows may not meet.
+   */
+  public List<String> findUnprovenRequirements(ConnectorRegistry connectors, List<SinkSpec> sinks) {
+    Set<InputRequirement> gained = findGainedRequirements(connectors, sinks);
+    if (!getSpec().hasSource() || gained.isEmpty()) {
+      return List.of();
+    }
+    try {
+      return JobSources.createSource(connectors, getSpec(), sinks)
+          .findUnprovenRequirements(gained, getSourceState().splits())
+          .stream()
+          .sorted()
+          .map(Enum::name)
+          .toList();
+    } catch (IOException | InvalidOptionException e) {
+      throw new CommandException("the job's source: " + ErrorMessages.describeFailure(e), e);
+    }
+  }
+
+  private Set<InputRequirement> findGainedRequirements(
+      ConnectorRegistry connectors, List<SinkSpec> sinks) {
     Schema schema = Schemas.fromMessage(getSpec().getSchema());
-    return !JobSources.collectRequirements(connectors, schema, getSinks())
-        .containsAll(JobSources.collectRequirements(connectors, schema, sinks));
+    return Sets.difference(
+        JobSources.collectRequirements(connectors, schema, sinks),
+        JobSources.collectRequirements(connectors, schema, getSinks()));
   }
 
   /** Returns the update of {@code job skip}. */
@@ -73,11 +103,15 @@ public record StoredJob(JobRecord record) {
 
   /** Returns the source's options and offsets. */
   public SourceState getSourceState() {
+    return getSourceState(getSpec().getSchema());
+  }
+
+  SourceState getSourceState(SchemaMessage schema) {
     return new SourceState(
         new ConnectorOptions(getSpec().getSource().getConnector()),
         record.getSplitsList().stream().map(JobSources::createSplit).toList(),
         !record.getDropped() && !record.getInputEnded(),
-        Schemas.fromMessage(getSpec().getSchema()),
+        Schemas.fromMessage(schema),
         record.getDrained());
   }
 }

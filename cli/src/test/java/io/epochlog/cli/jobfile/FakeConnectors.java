@@ -14,8 +14,8 @@ import io.epochlog.core.schema.Schema;
 import java.util.List;
 
 /** The source type {@code list}, whose splits are an option, and the sink type {@code table}. */
-final class FakeConnectors {
-  static final ConnectorRegistry REGISTRY =
+public final class FakeConnectors {
+  public static final ConnectorRegistry REGISTRY =
       new ConnectorRegistry(List.of(new ListSourceFactory()), List.of(new TableSinkFactory()));
 
   private FakeConnectors() {}

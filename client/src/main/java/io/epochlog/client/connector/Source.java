@@ -3,6 +3,7 @@ package io.epochlog.client.connector;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** A replayable input, divided into splits. Thread-safe. */
 public interface Source {
@@ -23,6 +24,18 @@ public interface Source {
    */
   default void checkUpdatedInput(ConnectorOptions previous) throws IOException {
     checkInput();
+  }
+
+  /** Runs if a job gains columns, which may make records valid that no check could read. */
+  default void checkAddedColumns() throws IOException {}
+
+  /**
+   * Returns those of {@code gained} that the rows before the offsets of {@code splits} may not
+   * meet, because they were read without them. No sink that has such a requirement gets those rows.
+   */
+  default Set<InputRequirement> findUnprovenRequirements(
+      Set<InputRequirement> gained, List<Split> splits) throws IOException {
+    return Set.of();
   }
 
   /** Returns whether {@link #discoverSplits} is to be called again while the job runs. */

@@ -11,12 +11,24 @@ import java.util.List;
  *     applies this update and asks the source for the next.
  * @param orderBarrier whether a key may be in another split after the update than before it, so
  *     that a sink that requires key order must not deliver rows of both sides together
+ * @param dependsOnOffsets whether the update becomes invalid if the job reads on, as an earlier end
+ *     does. It then applies only at the offsets of the {@link SourceState}.
  */
 public record SourceUpdate(
     ConnectorOptions options,
     List<String> addedSplitIds,
     String pendingWork,
-    boolean orderBarrier) {
+    boolean orderBarrier,
+    boolean dependsOnOffsets) {
+  /** Creates an update that stays valid while the job reads on. */
+  public SourceUpdate(
+      ConnectorOptions options,
+      List<String> addedSplitIds,
+      String pendingWork,
+      boolean orderBarrier) {
+    this(options, addedSplitIds, pendingWork, orderBarrier, false);
+  }
+
   /** Creates a complete update after which each key stays in its split. */
   public SourceUpdate(ConnectorOptions options, List<String> addedSplitIds) {
     this(options, addedSplitIds, "", false);

@@ -2,6 +2,7 @@ package io.epochlog.coordinator.state;
 
 import static io.epochlog.coordinator.state.Refusals.require;
 
+import com.google.common.collect.Lists;
 import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.JobSpec;
@@ -9,11 +10,12 @@ import io.epochlog.rpc.proto.JobUpdate;
 import io.epochlog.rpc.proto.SinkAddition;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SinkStart;
+import io.epochlog.rpc.proto.SplitState;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /**
  * Applies the changes that connectors have checked against the {@link JobCatalog}. Each method
@@ -39,24 +41,18 @@ final class JobChanges {
         "the job catalog has version %d; expected version %d",
         catalog.getVersion(),
         request.getExpectedVersion());
-    long writtenEpoch = request.getWrittenEpoch();
     switch (request.getChangeCase()) {
       case SUBMIT_JOB -> jobs.submitJob(request.getSubmitJob());
       case UPDATE_JOB ->
-          changeLog(
-              request.getUpdateJob().getSettings().getJobName(),
-              log -> updateJob(log, request.getUpdateJob()));
-      case ADD_SINK ->
-          changeLog(
-              request.getAddSink().getJobName(),
-              log -> addSink(log, request.getAddSink(), writtenEpoch));
+          changeLog(request.getUpdateJob().getSettings().getJobName(), request, this::updateJob);
+      case ADD_SINK -> changeLog(request.getAddSink().getJobName(), request, this::addSink);
       case UPDATE_SINK ->
-          changeLog(
-              request.getUpdateSink().getJobName(),
-              log -> updateSink(log, request.getUpdateSink(), writtenEpoch));
+          changeLog(request.getUpdateSink().getJobName(), request, this::updateSink);
       case REMOVE_SINK ->
           changeLog(
-              request.getRemoveSink().getJobName(), _ -> jobs.removeSink(request.getRemoveSink()));
+              request.getRemoveSink().getJobName(),
+              request,
+              (_, _) -> jobs.removeSink(request.getRemoveSink()));
       case CHANGE_NOT_SET ->
           throw Refusals.createError(ErrorCode.INVALID_ARGUMENT, "the request has no change");
     }
@@ -75,10 +71,12 @@ final class JobChanges {
   /**
    * Fences the writers with the change, so that no checkpoint follows it from an outdated source.
    */
-  private void changeLog(String jobName, Consumer<LogState> change) {
+  private void changeLog(
+      String jobName, ChangeJobRequest request, BiConsumer<LogState, ChangeJobRequest> change) {
     LogState log = state.getJob(jobName);
     Set<Object> previousArguments = collectSourceArguments(log);
-    change.accept(log);
+    change.accept(log, request);
+    createHistory(log, request).storeEpochs();
     if (log.getSpec().hasSource()
         && !log.hasInputEnded()
         && !collectSourceArguments(log).equals(previousArguments)) {
@@ -100,9 +98,33 @@ final class JobChanges {
     return arguments;
   }
 
-  private void updateJob(LogState log, JobUpdate update) {
+  private static RequirementHistory createHistory(LogState log, ChangeJobRequest request) {
+    return new RequirementHistory(log, request.getUnprovenRequirementsList());
+  }
+
+  private static void checkRequirements(
+      LogState log, ChangeJobRequest request, SinkState current, SinkSpec next) {
+    createHistory(log, request).checkUpdatedSink(current, next);
+    // The entry of an earlier release has no command count, and must keep its result.
+    if (request.hasCheckedCommandCount()) {
+      OrderBarriers.checkUpdate(log, current, next);
+    }
+  }
+
+  private void updateJob(LogState log, ChangeJobRequest request) {
+    JobUpdate update = request.getUpdateJob();
+    require(
+        update.getCheckedOffsetsCount() == 0
+            || update
+                .getCheckedOffsetsList()
+                .equals(Lists.transform(log.getSplits().getSplits(), SplitState::getOffset)),
+        ErrorCode.FENCED,
+        "job %s has saved other offsets than those against which the update was checked",
+        log.getSpec().getName());
     for (SinkSpec sink : update.getSinksList()) {
-      JobCommands.checkReplacement(JobCommands.getSink(log, sink.getName()).getSpec(), sink);
+      SinkState current = JobCommands.getSink(log, sink.getName());
+      JobCommands.checkReplacement(current.getSpec(), sink);
+      checkRequirements(log, request, current, sink);
     }
     boolean changesInput = update.hasSource() || update.getAddedSplitIdsCount() > 0;
     require(
@@ -143,9 +165,11 @@ final class JobChanges {
     }
   }
 
-  private void addSink(LogState log, SinkAddition addition, long writtenEpoch) {
+  private void addSink(LogState log, ChangeJobRequest request) {
+    SinkAddition addition = request.getAddSink();
     TruncationPoints start = StartingPoints.findPoints(log, addition);
-    StartingPoints.checkNoReplay(log, start, writtenEpoch);
+    StartingPoints.checkNoReplay(log, start, request.getWrittenEpoch());
+    createHistory(log, request).checkAddedSink(start, addition.getSink().getSpec());
     OrderBarriers.checkStart(log, start, addition.getSink().getSpec());
     if (addition.getStart() == SinkStart.START_REPLACING_SINK) {
       SinkState replaced = JobCommands.getSink(log, addition.getOtherSinkName());
@@ -162,9 +186,12 @@ final class JobChanges {
     }
   }
 
-  private void updateSink(LogState log, UpdateSinkRequest update, long writtenEpoch) {
+  private void updateSink(LogState log, ChangeJobRequest request) {
+    UpdateSinkRequest update = request.getUpdateSink();
     SinkState sink = JobCommands.getSink(log, update.getSinkName());
-    StartingPoints.checkNoReplay(log, sink.getTruncationPoints(log.getAllVnodes()), writtenEpoch);
+    StartingPoints.checkNoReplay(
+        log, sink.getTruncationPoints(log.getAllVnodes()), request.getWrittenEpoch());
+    checkRequirements(log, request, sink, update.getSpec());
     jobs.updateSink(update);
   }
 }

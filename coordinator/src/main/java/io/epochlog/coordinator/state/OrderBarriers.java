@@ -137,9 +137,17 @@ public final class OrderBarriers {
               || epoch == log.getSpec().getHistoryEndEpoch()
               || !StartingPoints.mayPrecedeRows(log, start, epoch),
           ErrorCode.FAILED_PRECONDITION,
-          "sink %s needs each key in one split, but keys moved between splits after epoch %d; choose a later position with --from",
+          "sink %s needs each key in one split, but keys moved between splits after epoch %d; choose a later position with sink add --from",
           sink.getName(),
           epoch);
+    }
+  }
+
+  /** Refuses an update after which {@code current} could not pass a barrier that it retains. */
+  static void checkUpdate(LogState log, SinkState current, SinkSpec next) {
+    if (current.getSpec().getInputRequirementsCount() > 0
+        && !requiresFixedVnodes(current.getSpec())) {
+      checkStart(log, current.getReleasedPoints(log.getAllVnodes()), next);
     }
   }
 

@@ -2,15 +2,18 @@ package io.epochlog.coordinator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.DropJobRequest;
 import io.epochlog.rpc.proto.GetJobCatalogRequest;
 import io.epochlog.rpc.proto.GetJobCatalogResponse;
+import io.epochlog.rpc.proto.JobUpdate;
 import io.epochlog.rpc.proto.SinkStart;
 import io.epochlog.rpc.proto.TargetRecord;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class JobChangesTest extends StateMachineFixture {
@@ -57,6 +60,55 @@ class JobChangesTest extends StateMachineFixture {
 
     assertRefused(createKeyedAddition(SinkStart.START_AT_RETAINED), "between splits after epoch 1");
     applyCommand(createKeyedAddition(SinkStart.START_AT_LATEST));
+  }
+
+  @Test
+  void refusesAnUpdateThatWasCheckedAgainstOtherOffsets() {
+    commitEpoch();
+    Command.Builder update = createSourceUpdate(0, 100);
+    JobUpdate.Builder change = update.getChangeJobBuilder().getUpdateJobBuilder();
+    change.addCheckedOffsets(ByteString.copyFromUtf8("earlier"));
+    assertRefused(update, "has saved other offsets");
+
+    change.setCheckedOffsets(0, getLog().getSplits().getSplits().getFirst().getOffset());
+    applyCommand(update);
+  }
+
+  @Test
+  void startsNoSinkInEpochsThatMayNotMeetItsRequirement() throws IOException {
+    commitEpoch();
+    Command.Builder early = createKeyedAddition(SinkStart.START_AT_RETAINED);
+    early.getChangeJobBuilder().addUnprovenRequirements("KEY_ORDER");
+    assertRefused(early, "the rows through epoch 1 were saved without it");
+    assertThat(getLog().getSpec().getUnprovenRequirementsList()).isEmpty();
+    early.getChangeJobBuilder().getAddSinkBuilder().setStart(SinkStart.START_AT_LATEST);
+    applyCommand(early);
+    machine.restoreSnapshot(new ByteArrayInputStream(writeSnapshot(machine)));
+
+    Command.Builder second = createKeyedAddition(SinkStart.START_AT_RETAINED);
+    second
+        .getChangeJobBuilder()
+        .getAddSinkBuilder()
+        .getSinkBuilder()
+        .setSinkId(UUID.randomUUID().toString())
+        .getSpecBuilder()
+        .setName("second");
+    assertRefused(second, "the rows through epoch 1 were saved without it");
+  }
+
+  @Test
+  void givesNoSinkARequirementThatItsRetainedRowsMayNotMeet() {
+    commitEpoch();
+    ChangeJobRequest.Builder change =
+        ChangeJobRequest.newBuilder().addUnprovenRequirements("KEY_ORDER");
+    change
+        .getUpdateSinkBuilder()
+        .setJobName("job")
+        .setSinkName(SINK_ID)
+        .setSpec(createSink(SINK_ID).getSpecBuilder().addInputRequirements("KEY_ORDER"));
+
+    assertRefused(Command.newBuilder().setChangeJob(change), "sink add --replace");
+    applyCommand(Command.newBuilder().setChangeJob(change.clearUnprovenRequirements()));
   }
 
   @Test

@@ -264,7 +264,7 @@ final class DeadLetterPublisher {
 
     private String describeRejection(int partition, RecordChunk chunk, int index) {
       try {
-        var _ = decoder.hashKey(partition, chunk, index);
+        var _ = decoder.hashKeys(partition, chunk, index);
         return "the record was rejected under the job's former options or schema";
       } catch (InputException e) {
         return String.valueOf(e.getMessage());

@@ -18,7 +18,6 @@ import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.Cluster;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -297,7 +296,7 @@ final class FetchSession implements AutoCloseable {
                 config.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG),
                 config.getInt(ConsumerConfig.FETCH_MIN_BYTES_CONFIG),
                 partitions)
-            .isolationLevel(IsolationLevel.READ_COMMITTED)
+            .isolationLevel(guard.isolationLevel())
             .rackId(config.getString(ConsumerConfig.CLIENT_RACK_CONFIG))
             .setMaxBytes(
                 (int) Math.min(shareBytes, config.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG)));

@@ -2,28 +2,110 @@ package io.epochlog.connector.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Splitter;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Checks, for a command, that a job's topics can meet what its sinks require. */
 record InputCheck(List<KafkaOptions> topics, Schema schema, Set<InputRequirement> requirements) {
+  /** The options, up to their first dot, that cannot make a rejected record valid. */
+  private static final Set<String> KEYS_WITHOUT_DECODING =
+      Set.of(
+          "accept_loss",
+          "baseline",
+          "bootstrap_servers",
+          "buffer_size",
+          "consumer_group",
+          "consumers",
+          "dead_letter_topic",
+          "delete_retention",
+          "end",
+          "end_offsets",
+          "order_barrier_offsets",
+          "partitions",
+          "properties",
+          "properties_env",
+          "properties_file",
+          "rows_per_second",
+          "stage",
+          "timeout");
+
+  /** A check that reads the topics. */
+  private interface Check {
+    void runCheck() throws IOException;
+  }
+
   /** Throws {@link InvalidOptionException} if they cannot. */
-  void checkTopics(boolean readsRecords) throws IOException {
+  void checkTopics() throws IOException {
+    checkTopics(_ -> true, /* comparesTopics= */ true);
+  }
+
+  /** Reads only the records that the update may add to those of earlier checks. */
+  void checkUpdate(Map<String, KafkaOptions> previous, Set<String> changedKeys) throws IOException {
+    boolean changesDecoding = changedKeys.stream().anyMatch(InputCheck::mayChangeDecoding);
+    checkTopics(
+        topic -> {
+          KafkaOptions stored = previous.get(topic.topic());
+          return addsRecords(stored, topic)
+              || (stored != null && stored.stage().isOpen())
+              || (changesDecoding && mayHaveUnreadHistory(topic));
+        },
+        topics.stream().anyMatch(topic -> addsRecords(previous.get(topic.topic()), topic)));
+  }
+
+  void checkAddedColumns() throws IOException {
+    if (needsKeyOrder()) {
+      translateFailure(() -> checkHistories(InputCheck::mayHaveUnreadHistory));
+    }
+  }
+
+  private static boolean mayChangeDecoding(String key) {
+    return !KEYS_WITHOUT_DECODING.contains(Splitter.on('.').splitToList(key).getFirst());
+  }
+
+  private static boolean addsRecords(@Nullable KafkaOptions stored, KafkaOptions topic) {
+    return stored == null || !stored.topicId().equals(topic.topicId()) || topic.endsAfter(stored);
+  }
+
+  /** A rejected record of the history keeps the job from its barrier or its end. */
+  private static boolean mayHaveUnreadHistory(KafkaOptions topic) {
+    return !topic.barrierOffsets().isEmpty() || topic.isBounded();
+  }
+
+  private boolean needsKeyOrder() {
+    return new TopicGuard(topics.getFirst(), requirements).needsKeyOrder();
+  }
+
+  private void checkTopics(Predicate<KafkaOptions> readsHistory, boolean comparesTopics)
+      throws IOException {
     topics.getFirst().deadLetters().checkTopic(topics);
+    translateFailure(
+        () -> {
+          for (KafkaOptions topic : topics) {
+            checkMetadata(topic);
+          }
+          if (needsKeyOrder()) {
+            checkHistories(readsHistory);
+            if (comparesTopics && topics.size() > 1) {
+              checkSharedKeys();
+            }
+          }
+        });
+  }
+
+  private static void translateFailure(Check check) throws IOException {
     try {
-      for (KafkaOptions topic : topics) {
-        checkMetadata(topic);
-      }
-      if (readsRecords && requirements.contains(InputRequirement.KEY_ORDER)) {
-        checkKeys();
-      }
+      check.runCheck();
     } catch (TopicChangeException e) {
       throw new InvalidOptionException("topic", String.valueOf(e.getMessage()));
     }
@@ -41,68 +123,99 @@ record InputCheck(List<KafkaOptions> topics, Schema schema, Set<InputRequirement
                 .formatted(topic.topic()));
       }
     }
-    if (requirements.contains(InputRequirement.KEY_ORDER)) {
+    if (guard.needsKeyOrder()) {
       guard.checkPartitionCount(TopicAdmin.runQuery(topic, TopicAdmin::fetchPartitionCount));
     }
   }
 
-  /** Only the records show that a topic grew before the submission, or that topics share keys. */
-  private void checkKeys() throws IOException {
-    NavigableMap<Integer, KafkaOptions> topicsByFirstIndex = new TreeMap<>();
-    int partitionCount = 0;
-    try (KeyLocations keys = new KeyLocations(KeyLocations.MAX_MEMORY_KEY_COUNT)) {
-      for (KafkaOptions topic : topics) {
-        int count = topic.baseline().endOffsets().size();
-        if (topic.declaredPartitionCount() == 0 && count * topics.size() > 1) {
-          HistoryCheck history =
-              HistoryCheck.createCheck(topic, schema, HistoryCheck.MIN_RECORD_COUNT);
-          history.addKeys(keys, partitionCount);
+  /**
+   * Only the records show that a topic grew before the submission. A job that was stored without a
+   * baseline has no barrier after those records, so all of its records are checked.
+   */
+  private void checkHistories(Predicate<KafkaOptions> filter) throws IOException {
+    for (KafkaOptions topic : topics) {
+      List<Long> ends = topic.baseline().endOffsets();
+      if (topic.declaredPartitionCount() == 0 && ends.size() != 1 && filter.test(topic)) {
+        HistoryCheck history = new HistoryCheck(topic, schema, ends);
+        try (KeyLocations keys = new KeyLocations(KeyLocations.MAX_MEMORY_KEY_COUNT)) {
+          history.addKeys(keys, 0);
           if (!keys.hasConflict()) {
-            checkFormerCount(topic, history.findFormerPartitionCount());
+            checkFormerCount(topic, history);
           }
-          topicsByFirstIndex.put(partitionCount, topic);
-          partitionCount += count;
+          checkConflict(
+              keys,
+              new TreeMap<>(Map.of(0, topic)),
+              "if the topic has gained partitions, set %s in the source, after which job update delivers the keys in order"
+                  .formatted(
+                      topic.formatSetting(KafkaOptions.PARTITIONS, history.getPartitionCount())));
         }
       }
-      KeyLocations.Conflict conflict = keys.findConflict().orElse(null);
-      if (conflict != null) {
-        throw new TopicChangeException(describeConflict(conflict, topicsByFirstIndex));
-      }
     }
   }
 
-  private void checkFormerCount(KafkaOptions topic, OptionalInt formerCount)
+  /** No barrier separates two topics, so this reads each to its present end. */
+  private void checkSharedKeys() throws IOException {
+    NavigableMap<Integer, KafkaOptions> topicsByFirstIndex = new TreeMap<>();
+    int partitionCount = 0;
+    try (KeyLocations keys =
+        new KeyLocations(
+            KeyLocations.MAX_MEMORY_KEY_COUNT,
+            index -> requireNonNull(topicsByFirstIndex.floorKey(index)))) {
+      for (KafkaOptions topic : topics) {
+        HistoryCheck history = new HistoryCheck(topic, schema, List.of());
+        topicsByFirstIndex.put(partitionCount, topic);
+        history.addKeys(keys, partitionCount);
+        partitionCount += history.getPartitionCount();
+      }
+      checkConflict(
+          keys, topicsByFirstIndex, "topics have no common order, so keep each key in one topic");
+    }
+  }
+
+  private void checkFormerCount(KafkaOptions topic, HistoryCheck history)
       throws TopicChangeException {
+    OptionalInt formerCount = history.findFormerPartitionCount();
+    boolean needsFixedSplits = requirements.contains(InputRequirement.FIXED_SPLIT_PER_KEY);
+    // The old topic's rows have no barrier after them.
+    boolean followsOtherTopic = topic.baseline().recreationLossCount() > 0;
     if (formerCount.isPresent()
         && topic.checksHistory()
-        && requirements.contains(InputRequirement.FIXED_SPLIT_PER_KEY)) {
+        && (needsFixedSplits || followsOtherTopic)) {
       throw new TopicChangeException(
-          ("records of %s are partitioned by key for %d partitions, and the topic has %d, so keys move, which a sharded or coordinated sink cannot follow;"
-                  + " use a sink of one shard, or start after the growth, or set check_history: false if the producers never use the other partitions")
+          "records of %s are partitioned by key for %d partitions, and the topic has %d, so keys move%s"
               .formatted(
-                  topic.topic(), formerCount.orElseThrow(), topic.baseline().endOffsets().size()));
+                  topic.topic(),
+                  formerCount.orElseThrow(),
+                  history.getPartitionCount(),
+                  needsFixedSplits
+                      ? ", which a sharded or coordinated sink cannot follow; use a sink of one shard, or start after the growth, or set check_history: false if the producers never use the other partitions"
+                      : "; set %s in the source"
+                          .formatted(
+                              topic.formatSetting(
+                                  KafkaOptions.PARTITIONS, history.getPartitionCount()))));
     }
   }
 
-  private static String describeConflict(
-      KeyLocations.Conflict conflict, NavigableMap<Integer, KafkaOptions> topicsByFirstIndex) {
+  private static void checkConflict(
+      KeyLocations keys, NavigableMap<Integer, KafkaOptions> topicsByFirstIndex, String advice)
+      throws IOException {
+    KeyLocations.Conflict conflict = keys.findConflict().orElse(null);
+    if (conflict == null) {
+      return;
+    }
     var first = requireNonNull(topicsByFirstIndex.floorEntry(conflict.first().partition()));
     var second = requireNonNull(topicsByFirstIndex.floorEntry(conflict.second().partition()));
     KafkaOptions topic = second.getValue();
-    return "%s has a key that is also in another partition (%s), and a sink needs key order; %s%s"
-        .formatted(
-            topic.describePosition(
-                conflict.second().partition() - second.getKey(), conflict.second().offset()),
-            first
-                .getValue()
-                .describePosition(
-                    conflict.first().partition() - first.getKey(), conflict.first().offset()),
-            first.getKey().equals(second.getKey())
-                ? "if the topic has gained partitions, set %s in the source, after which job update delivers the keys in order"
-                    .formatted(
-                        topic.formatSetting(
-                            KafkaOptions.PARTITIONS, topic.baseline().endOffsets().size()))
-                : "topics have no common order, so keep each key in one topic",
-            topic.describeVersionAlternative());
+    throw new TopicChangeException(
+        "%s has a key that is also in another partition (%s), and a sink needs key order; %s%s"
+            .formatted(
+                topic.describePosition(
+                    conflict.second().partition() - second.getKey(), conflict.second().offset()),
+                first
+                    .getValue()
+                    .describePosition(
+                        conflict.first().partition() - first.getKey(), conflict.first().offset()),
+                advice,
+                topic.describeVersionAlternative()));
   }
 }

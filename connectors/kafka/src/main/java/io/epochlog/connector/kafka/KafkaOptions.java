@@ -151,6 +151,11 @@ record KafkaOptions(
         .normalize();
   }
 
+  /** Returns whether a record can be a delete, which may have only its key columns. */
+  boolean hasDeletes() {
+    return tombstones == Tombstones.DELETE || format.hasChangeEvents();
+  }
+
   boolean isBounded() {
     return !endOffsets.isEmpty();
   }
@@ -201,6 +206,14 @@ record KafkaOptions(
     return isBounded() ? getOrZero(endOffsets, partition) : Long.MAX_VALUE;
   }
 
+  /** Returns whether some partition ends at a higher offset than in {@code other}. */
+  boolean endsAfter(KafkaOptions other) {
+    return other.isBounded()
+        && (!isBounded()
+            || IntStream.range(0, endOffsets.size())
+                .anyMatch(partition -> getEndOffset(partition) > other.getEndOffset(partition)));
+  }
+
   String describePosition(int partition, long offset) {
     return "topic %s, partition %d, offset %d".formatted(topic, partition, offset);
   }
@@ -221,7 +234,7 @@ record KafkaOptions(
    * Returns an alternative to key order, or nothing if tombstones, which have no version, delete.
    */
   String describeVersionAlternative() {
-    if (tombstones == Tombstones.DELETE) {
+    if (hasDeletes()) {
       return "";
     }
     return "; or give the sink a version_column"

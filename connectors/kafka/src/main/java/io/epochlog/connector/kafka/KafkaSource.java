@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka;
 
+import com.google.common.collect.Maps;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.MemoryAccount;
@@ -11,6 +12,7 @@ import io.epochlog.client.connector.SplitProgress;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -23,12 +25,14 @@ import java.util.function.Consumer;
 final class KafkaSource implements Source, SourceMonitor {
   private static final int MAX_MONITOR_THREAD_COUNT = 4;
 
+  private final ConnectorOptions options;
   private final TopicSet topicSet;
   private final List<TopicSource> topics;
   private final InputCheck inputCheck;
 
   KafkaSource(ConnectorOptions options, Schema schema, Set<InputRequirement> requirements) {
     TopicSet parsed = TopicSet.parse(options);
+    this.options = options;
     topicSet = parsed;
     topics =
         parsed.names().stream()
@@ -51,20 +55,37 @@ final class KafkaSource implements Source, SourceMonitor {
 
   @Override
   public void checkInput() throws IOException {
-    inputCheck.checkTopics(/* readsRecords= */ true);
+    inputCheck.checkTopics();
   }
 
-  /** Another topic or a later end may include records that the submission did not check. */
   @Override
   public void checkUpdatedInput(ConnectorOptions previous) throws IOException {
-    inputCheck.checkTopics(
-        !TopicSet.parse(previous).equals(topicSet)
-            || topics.stream()
-                .anyMatch(
-                    topic ->
-                        !KafkaOptions.parse(topicSet.selectOptions(previous, topic.getName()))
-                            .endOffsets()
-                            .equals(topic.getOptions().endOffsets())));
+    TopicSet previousTopics = TopicSet.parse(previous);
+    inputCheck.checkUpdate(
+        Maps.toMap(
+            previousTopics.names(),
+            name -> KafkaOptions.parse(previousTopics.selectOptions(previous, name))),
+        options.findChangedKeys(previous));
+  }
+
+  @Override
+  public void checkAddedColumns() throws IOException {
+    inputCheck.checkAddedColumns();
+  }
+
+  @Override
+  public Set<InputRequirement> findUnprovenRequirements(
+      Set<InputRequirement> gained, List<Split> splits) throws IOException {
+    Set<InputRequirement> unproven = EnumSet.noneOf(InputRequirement.class);
+    for (TopicSource topic : topics) {
+      SavedRowsCheck check =
+          new SavedRowsCheck(
+              topic.getOptions(),
+              inputCheck.schema(),
+              topicSet.selectSplits(splits, topic.getName()));
+      unproven.addAll(check.findUnprovenRequirements(gained));
+    }
+    return unproven;
   }
 
   @Override

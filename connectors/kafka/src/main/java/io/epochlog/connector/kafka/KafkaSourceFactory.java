@@ -118,7 +118,8 @@ public final class KafkaSourceFactory implements SourceFactory {
             .filter(work -> !work.isEmpty())
             .findFirst()
             .orElse(""),
-        updates.values().stream().anyMatch(SourceUpdate::orderBarrier));
+        updates.values().stream().anyMatch(SourceUpdate::orderBarrier),
+        updates.values().stream().anyMatch(SourceUpdate::dependsOnOffsets));
   }
 
   /**
@@ -225,7 +226,13 @@ public final class KafkaSourceFactory implements SourceFactory {
           Math.max(
               previous.getStartPosition(partition).offset(),
               next.getStartPosition(partition).offset());
-      long end = Math.min(previous.getEndOffset(partition), next.getEndOffset(partition));
+      // An earlier release could set an end that the job had passed. Without a baseline, a saved
+      // offset beyond the end is only that of the last fetch.
+      long previousEnd =
+          previous.baseline().endOffsets().isEmpty()
+              ? previous.getEndOffset(partition)
+              : Math.max(previous.getEndOffset(partition), positions.get(partition).offset());
+      long end = Math.min(previousEnd, next.getEndOffset(partition));
       if (start < end && (other.active() || start < positions.get(partition).offset())) {
         return Optional.of(
             "topic %s, partition %d from offset %d".formatted(next.topic(), partition, start));

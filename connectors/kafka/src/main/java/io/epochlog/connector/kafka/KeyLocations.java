@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ final class KeyLocations implements Closeable {
   record Conflict(Location first, Location second) {}
 
   private final int maxKeyCount;
+  private final IntUnaryOperator groupFinder;
   private final List<DataOutputStream> spillFiles = new ArrayList<>();
 
   /** Pairs of a key's hash and its packed location, which is never 0. Linear probing. */
@@ -45,6 +47,12 @@ final class KeyLocations implements Closeable {
   private volatile @Nullable Conflict conflict;
 
   KeyLocations(int maxKeyCount) {
+    this(maxKeyCount, IntUnaryOperator.identity());
+  }
+
+  /** Creates a table in which the partitions of one group count as one partition. */
+  KeyLocations(int maxKeyCount, IntUnaryOperator groupFinder) {
+    this.groupFinder = groupFinder;
     this.maxKeyCount = maxKeyCount;
   }
 
@@ -110,11 +118,17 @@ final class KeyLocations implements Closeable {
       if (++keyCount > slots.length / 8 * 3) {
         growTable();
       }
-    } else if (known >>> OFFSET_BITS != location >>> OFFSET_BITS && conflict == null) {
+    } else if (known >>> OFFSET_BITS != location >>> OFFSET_BITS
+        && conflict == null
+        && findGroup(known) != findGroup(location)) {
       conflict =
           new Conflict(
               unpackLocation(Math.min(known, location)), unpackLocation(Math.max(known, location)));
     }
+  }
+
+  private int findGroup(long location) {
+    return groupFinder.applyAsInt(unpackLocation(location).partition());
   }
 
   private void growTable() {

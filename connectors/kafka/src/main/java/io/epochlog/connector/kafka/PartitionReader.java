@@ -21,7 +21,7 @@ final class PartitionReader {
   private static final long RESUME_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final SplitError STAGE_END =
       new SplitError(
-          "keys may move between partitions in the next records, so the sinks must catch up first; job update waits for them and continues",
+          "keys may move between partitions in the next records, so the sinks must catch up first; run job update, which continues behind an order barrier",
           /* inputRejected= */ true);
 
   /** Bounds the time of a poll among records that yield no row. */

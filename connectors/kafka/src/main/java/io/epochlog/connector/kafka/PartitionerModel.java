@@ -1,7 +1,5 @@
 package io.epochlog.connector.kafka;
 
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
@@ -15,7 +13,10 @@ import org.apache.kafka.common.utils.Utils;
  * that it is given. Not thread-safe.
  */
 final class PartitionerModel {
-  /** An unrelated partitioner agrees on this many keys with a probability of about 2^-40. */
+  /**
+   * Lower counts explain this many keys of an unrelated, even partitioner with a probability near
+   * 2^-40.
+   */
   private static final int MIN_KEY_COUNT = 40;
 
   /** The Java client's, librdkafka's and Sarama's default hashes. */
@@ -25,40 +26,43 @@ final class PartitionerModel {
           PartitionerModel::computeCrc32,
           PartitionerModel::computeFnv1a);
 
-  /** What the records say about one hash. The sets stop growing at {@link #MIN_KEY_COUNT}. */
-  private record Evidence(BitSet formerCounts, Set<Long> presentHashes, Set<Long> formerHashes) {}
+  /** What the records that do not fit the present count say about one hash. */
+  private static final class Evidence {
+    /** Stops growing at {@link #MIN_KEY_COUNT}. */
+    private final Set<Long> formerHashes = new HashSet<>();
+
+    /** The highest count that one of them needs, or the present one if none explains it. */
+    private int formerCount = 1;
+  }
 
   private final int partitionCount;
-  private final List<Evidence> evidence = new ArrayList<>();
+  private final List<Evidence> evidence = HASHES.stream().map(_ -> new Evidence()).toList();
   private boolean hasUnkeyedRecord;
 
   PartitionerModel(int partitionCount) {
     this.partitionCount = partitionCount;
-    for (int index = 0; index < HASHES.size(); index++) {
-      BitSet formerCounts = new BitSet();
-      formerCounts.set(1, partitionCount);
-      evidence.add(new Evidence(formerCounts, new HashSet<>(), new HashSet<>()));
-    }
   }
 
   void addRecord(int partition, byte[] key) {
     hasUnkeyedRecord |= key.length == 0;
     for (int index = 0; index < HASHES.size() && !hasUnkeyedRecord; index++) {
       Evidence current = evidence.get(index);
-      BitSet counts = current.formerCounts();
-      if (counts.isEmpty()) {
+      if (current.formerCount == partitionCount) {
         continue;
       }
       long hash = HASHES.get(index).applyAsLong(key);
-      boolean fitsPresent = hash % partitionCount == partition;
-      Set<Long> hashes = fitsPresent ? current.presentHashes() : current.formerHashes();
-      if (hashes.size() < MIN_KEY_COUNT) {
-        hashes.add(hash);
+      if (hash % partitionCount == partition) {
+        continue;
       }
-      for (int count = counts.nextSetBit(0);
-          count > 0 && !fitsPresent;
-          count = counts.nextSetBit(count + 1)) {
-        counts.set(count, hash % count == partition);
+      if (current.formerHashes.size() < MIN_KEY_COUNT) {
+        current.formerHashes.add(hash);
+      }
+      if (hash % current.formerCount != partition) {
+        int count = partition + 1;
+        while (count < partitionCount && hash % count != partition) {
+          count++;
+        }
+        current.formerCount = Math.max(current.formerCount, count);
       }
     }
   }
@@ -66,28 +70,18 @@ final class PartitionerModel {
   void addModel(PartitionerModel other) {
     hasUnkeyedRecord |= other.hasUnkeyedRecord;
     for (int index = 0; index < HASHES.size(); index++) {
-      Evidence added = other.evidence.get(index);
-      evidence.get(index).formerCounts().and(added.formerCounts());
-      evidence.get(index).presentHashes().addAll(added.presentHashes());
-      evidence.get(index).formerHashes().addAll(added.formerHashes());
+      Evidence merged = evidence.get(index);
+      merged.formerCount = Math.max(merged.formerCount, other.evidence.get(index).formerCount);
+      merged.formerHashes.addAll(other.evidence.get(index).formerHashes);
     }
   }
 
-  /** Returns whether a standard partitioner placed all records under the present count. */
-  boolean fitsPresentCount() {
-    return !hasUnkeyedRecord
-        && evidence.stream()
-            .anyMatch(
-                current ->
-                    current.formerHashes().isEmpty()
-                        && current.presentHashes().size() >= MIN_KEY_COUNT);
-  }
-
-  /** Returns a lower count that explains every record which the present count does not. */
+  /** Returns a former count, if lower counts explain every record that the present one does not. */
   OptionalInt findFormerCount() {
     return evidence.stream()
-        .filter(current -> !hasUnkeyedRecord && current.formerHashes().size() >= MIN_KEY_COUNT)
-        .flatMapToInt(current -> current.formerCounts().stream())
+        .filter(current -> !hasUnkeyedRecord && current.formerHashes.size() >= MIN_KEY_COUNT)
+        .mapToInt(current -> current.formerCount)
+        .filter(count -> count < partitionCount)
         .findFirst();
   }
 

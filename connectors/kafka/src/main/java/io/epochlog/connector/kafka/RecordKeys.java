@@ -5,7 +5,7 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Schema;
-import java.util.OptionalLong;
+import java.util.Arrays;
 
 /** Hashes the schema's key of records. Not thread-safe. */
 final class RecordKeys {
@@ -22,16 +22,18 @@ final class RecordKeys {
   }
 
   /**
-   * Returns nothing for a skipped record.
+   * Returns the hash of each row: none for a skipped record, and two for a change of the key.
    *
    * @throws InputException if the record is rejected
    */
-  OptionalLong hashKey(int partition, RecordChunk chunk, int index) {
+  long[] hashKeys(int partition, RecordChunk chunk, int index) {
     row.clear();
     while (true) {
       try {
         handler.appendRow(partition, chunk, index, row, VNODES);
-        return row.isEmpty() ? OptionalLong.empty() : OptionalLong.of(hasher.computeHash(row, 0));
+        long[] hashes = new long[row.getRowCount()];
+        Arrays.setAll(hashes, rowIndex -> hasher.computeHash(row, rowIndex));
+        return hashes;
       } catch (DecoderUnavailableException e) {
         e.waitForRetry();
       }

@@ -1,16 +1,13 @@
 package io.epochlog.connector.kafka;
 
-import com.google.common.collect.Comparators;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,42 +15,56 @@ import org.jspecify.annotations.Nullable;
  * may apply a stage's partitions in any order, provided that they have committed all earlier rows.
  *
  * <p>Kafka does not record at which offsets a topic grew, and each producer adopts the new count at
- * its own time. So the partitions are merged by record timestamp, and the stage ends at the first
- * record whose key it already has in another partition. An instance serves one call.
+ * its own time. So a key's records are ordered by their timestamps, and each range ends at the
+ * first record whose key has an earlier unread record in another partition. An instance serves one
+ * call.
  */
 final class StagePlanner {
   /** Bounds the heap at about 300 MB. More keys take more stages. */
   private static final int MAX_KEY_COUNT = 2_000_000;
 
-  private static final MergeRank NO_END = new MergeRank(Long.MAX_VALUE, Integer.MAX_VALUE, 0);
+  /** A record's position in the order of its key. */
+  private record Rank(long timestampMillis, int partition, long offset) {
+    boolean precedes(Rank other) {
+      return timestampMillis == other.timestampMillis
+          ? partition < other.partition
+          : timestampMillis < other.timestampMillis;
+    }
+  }
 
-  /**
-   * A record's position in the merge.
-   *
-   * @param timestampMillis the highest in the partition so far, so that its order is kept
-   */
-  private record MergeRank(long timestampMillis, int partition, long offset)
-      implements Comparable<MergeRank> {
-    private static final Comparator<MergeRank> ORDER =
-        Comparator.comparingLong(MergeRank::timestampMillis)
-            .thenComparingInt(MergeRank::partition)
-            .thenComparingLong(MergeRank::offset);
+  /** The earliest unread record of a key, and the earliest one in any other partition. */
+  private static final class EarliestRecords {
+    private Rank first;
+    private @Nullable Rank second;
+    private Rank inLowestPartition;
 
-    @Override
-    public int compareTo(MergeRank other) {
-      return ORDER.compare(this, other);
+    EarliestRecords(Rank rank) {
+      first = rank;
+      inLowestPartition = rank;
+    }
+
+    void addRecord(Rank rank) {
+      if (rank.partition() < inLowestPartition.partition()) {
+        inLowestPartition = rank;
+      }
+      if (rank.precedes(first)) {
+        second = rank.partition() == first.partition() ? second : first;
+        first = rank;
+      } else if (rank.partition() != first.partition()
+          && (second == null || rank.precedes(second))) {
+        second = rank;
+      }
+    }
+
+    @Nullable Rank findEarliestOutside(int partition) {
+      return first.partition() == partition ? second : first;
     }
   }
 
   private final KafkaOptions options;
   private final RecordKeys keys;
-  private final Map<Integer, Long> timestampsByPartition = new HashMap<>();
-
-  /** Each key's first record, and once the stage's end is known, its last record in the stage. */
-  private final Map<Long, MergeRank> ranksByKeyHash = new HashMap<>();
-
-  private MergeRank stageEnd = NO_END;
-  private @Nullable String ambiguity;
+  private final Map<Long, EarliestRecords> recordsByKeyHash = new HashMap<>();
+  private String blockedPair = "";
 
   StagePlanner(KafkaOptions options, Schema schema) {
     this.options = options;
@@ -67,104 +78,121 @@ final class StagePlanner {
    * @throws InvalidOptionException if timestamps do not show the order of a key's records
    */
   List<Long> planStage(List<PartitionPosition> starts, List<Long> ends) throws IOException {
-    TopicScan.scanRecords(options, starts, ends, this::lowerStageEnd);
-    if (stageEnd.equals(NO_END)) {
+    List<Long> limits = collectKeys(starts, ends);
+    if (limits.equals(ends)
+        && recordsByKeyHash.values().stream().allMatch(records -> records.second == null)) {
       return List.of();
     }
-    timestampsByPartition.clear();
-    List<Long> stageEnds = new ArrayList<>(ends);
+    List<Long> stageEnds = new ArrayList<>(limits);
+    boolean[] hasRecord = {false};
+    TopicScan.scanRecords(
+        options,
+        starts,
+        limits,
+        (partition, chunk, index) -> {
+          Rank rank = rankRecord(partition, chunk, index);
+          boolean isReleased = canRelease(rank, hashKeys(partition, chunk, index));
+          if (!isReleased) {
+            stageEnds.set(partition, rank.offset());
+          }
+          hasRecord[0] |= isReleased;
+          return isReleased;
+        });
+    if (!hasRecord[0] && !blockedPair.isEmpty()) {
+      throw new InvalidOptionException(
+          KafkaOptions.PARTITIONS,
+          blockedPair
+              + " contradict the order of the offsets, so no order is right for all keys; submit a job that starts after these records, and reload their keys"
+              + options.describeVersionAlternative());
+    }
+    return stageEnds.equals(ends) ? List.of() : stageEnds;
+  }
+
+  /** Returns the offsets below which every key is in the table, with all its unread records. */
+  private List<Long> collectKeys(List<PartitionPosition> starts, List<Long> ends)
+      throws IOException {
+    List<Long> limits = new ArrayList<>(ends);
+    int[] keyCounts = new int[ends.size()];
     TopicScan.scanRecords(
         options,
         starts,
         ends,
         (partition, chunk, index) -> {
-          MergeRank rank = rankRecord(partition, chunk.getEntry(index));
-          if (rank.compareTo(stageEnd) >= 0) {
-            stageEnds.set(partition, rank.offset());
+          Rank rank = rankRecord(partition, chunk, index);
+          if (keyCounts[partition] > MAX_KEY_COUNT / ends.size()) {
+            limits.set(partition, rank.offset());
             return false;
           }
-          hashKey(partition, chunk, index).ifPresent(hash -> ranksByKeyHash.put(hash, rank));
+          for (long hash : hashKeys(partition, chunk, index)) {
+            EarliestRecords known = recordsByKeyHash.putIfAbsent(hash, new EarliestRecords(rank));
+            if (known == null) {
+              keyCounts[partition]++;
+            } else {
+              known.addRecord(rank);
+            }
+          }
           return true;
         });
-    if (!options.trustsTimestamps()) {
-      TopicScan.scanRecords(
-          options, TopicScan.createPositions(stageEnds), ends, this::checkLaterRecord);
+    TopicScan.scanRecords(options, TopicScan.createPositions(limits), ends, this::addLaterRecord);
+    return limits;
+  }
+
+  private boolean addLaterRecord(int partition, RecordChunk chunk, int index) {
+    for (long hash : hashKeys(partition, chunk, index)) {
+      EarliestRecords known = recordsByKeyHash.get(hash);
+      if (known != null) {
+        known.addRecord(rankRecord(partition, chunk, index));
+      }
     }
-    if (ambiguity != null) {
+    return true;
+  }
+
+  /** Returns whether the record precedes all unread ones of its keys in other partitions. */
+  private boolean canRelease(Rank rank, long[] hashes) {
+    for (long hash : hashes) {
+      EarliestRecords records = recordsByKeyHash.get(hash);
+      Rank other = records == null ? null : records.findEarliestOutside(rank.partition());
+      if (records == null || other == null) {
+        continue;
+      }
+      if (other.precedes(rank)) {
+        blockedPair = describePair(rank, other);
+        return false;
+      }
+      int oldCount = options.stage().previousPartitionCount();
+      if (other.timestampMillis() == rank.timestampMillis()) {
+        checkTrust(describePair(rank, other) + " do not show their order");
+      } else if (rank.partition() >= oldCount && records.inLowestPartition.partition() < oldCount) {
+        checkTrust(
+            describePair(rank, records.inLowestPartition)
+                + " put the new partition before the old one, which is expected only if the topic grew more than once");
+      }
+    }
+    return true;
+  }
+
+  private void checkTrust(String ambiguity) {
+    if (!options.trustsTimestamps()) {
       throw new InvalidOptionException(
           KafkaOptions.PARTITIONS,
           ambiguity
               + "; set trust_timestamps: true to order such records by timestamp and then by partition"
               + options.describeVersionAlternative());
     }
-    return stageEnds;
   }
 
-  /** The result does not depend on how the scan interleaves the partitions. */
-  private boolean lowerStageEnd(int partition, RecordChunk chunk, int index) {
-    MergeRank rank = rankRecord(partition, chunk.getEntry(index));
-    if (rank.compareTo(stageEnd) >= 0) {
-      return false;
-    }
-    hashKey(partition, chunk, index)
-        .ifPresent(
-            hash -> {
-              MergeRank other = ranksByKeyHash.putIfAbsent(hash, rank);
-              if (other != null && other.partition() != partition) {
-                ranksByKeyHash.put(hash, Comparators.min(rank, other));
-                stageEnd = Comparators.min(stageEnd, Comparators.max(rank, other));
-              }
-            });
-    if (ranksByKeyHash.size() > MAX_KEY_COUNT) {
-      MergeRank median =
-          ranksByKeyHash.values().stream()
-              .sorted()
-              .skip(MAX_KEY_COUNT / 2)
-              .findFirst()
-              .orElseThrow();
-      stageEnd = Comparators.min(stageEnd, median);
-      ranksByKeyHash.values().removeIf(first -> first.compareTo(stageEnd) >= 0);
-    }
-    return true;
-  }
-
-  /** Checks that a record after the stage is clearly newer than its key's last one in the stage. */
-  private boolean checkLaterRecord(int partition, RecordChunk chunk, int index) {
-    OptionalLong hash = hashKey(partition, chunk, index);
-    MergeRank staged = hash.isPresent() ? ranksByKeyHash.get(hash.getAsLong()) : null;
-    if (staged != null && staged.partition() != partition && staged.compareTo(stageEnd) < 0) {
-      RecordChunk.Entry later = chunk.getEntry(index);
-      int oldCount = options.stage().previousPartitionCount();
-      boolean leavesNewPartition =
-          oldCount > 0 && staged.partition() >= oldCount && partition < oldCount;
-      if (later.timestampMillis() <= staged.timestampMillis() || leavesNewPartition) {
-        ambiguity =
-            "%s and partition %d, offset %d have the same key, and their timestamps %s"
-                .formatted(
-                    describeRank(staged),
-                    partition,
-                    later.offset(),
-                    leavesNewPartition
-                        ? "put the new partition before the old one, which is expected only if the topic grew more than once"
-                        : "do not show their order");
-      }
-    }
-    return ambiguity == null;
-  }
-
-  private MergeRank rankRecord(int partition, RecordChunk.Entry entry) {
-    long timestampMillis =
-        timestampsByPartition.merge(partition, entry.timestampMillis(), Math::max);
-    return new MergeRank(timestampMillis, partition, entry.offset());
+  private static Rank rankRecord(int partition, RecordChunk chunk, int index) {
+    RecordChunk.Entry entry = chunk.getEntry(index);
+    return new Rank(entry.timestampMillis(), partition, entry.offset());
   }
 
   /** Returns nothing for a skipped record. A rejected one has no known key, and ends a plan. */
-  private OptionalLong hashKey(int partition, RecordChunk chunk, int index) {
+  private long[] hashKeys(int partition, RecordChunk chunk, int index) {
     try {
-      return keys.hashKey(partition, chunk, index);
+      return keys.hashKeys(partition, chunk, index);
     } catch (InputException e) {
       if (options.deadLetters().isEnabled()) {
-        return OptionalLong.empty();
+        return new long[0];
       }
       String location = options.describePosition(partition, chunk.getEntry(index).offset());
       throw new InvalidOptionException(
@@ -172,7 +200,11 @@ final class StagePlanner {
     }
   }
 
-  private String describeRank(MergeRank rank) {
-    return options.describePosition(rank.partition(), rank.offset());
+  private String describePair(Rank rank, Rank other) {
+    return "%s and partition %d, offset %d have the same key, and their timestamps"
+        .formatted(
+            options.describePosition(rank.partition(), rank.offset()),
+            other.partition(),
+            other.offset());
   }
 }

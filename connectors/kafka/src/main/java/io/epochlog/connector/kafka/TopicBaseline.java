@@ -17,7 +17,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
  * since. It is stored among the options. Lists are by partition.
  *
  * @param horizon starts at the submission, or at the last accepted loss
- * @param endOffsets the ends of the partitions at the submission
+ * @param endOffsets the high watermarks at the submission, or when a new topic was accepted
  * @param missingCounts the offsets without a record between the job's start and {@code endOffsets},
  *     or {@link #UNKNOWN_COUNT}
  * @param gapRanges where those offsets are, in ascending order
@@ -111,8 +111,7 @@ record TopicBaseline(
       boolean counted = position.offset() >= end;
       counts.add(counted || !compacted ? position.missingCount() : UNKNOWN_COUNT);
     }
-    return measured
-        .withOption(END_OFFSETS, KafkaOptions.formatNumbers(ends))
+    return measureEnds(measured, admin, ends.size())
         .withOption(MISSING_COUNTS, KafkaOptions.formatNumbers(counts))
         .withOption(
             GAP_RANGES,
@@ -120,6 +119,13 @@ record TopicBaseline(
                 .flatMap(partition -> partition.getRanges().stream())
                 .map(GapRange::formatRange)
                 .toArray(String[]::new));
+  }
+
+  /** Sets {@code endOffsets}. A record behind an open transaction precedes the job too. */
+  static ConnectorOptions measureEnds(
+      ConnectorOptions resolved, TopicAdmin admin, int partitionCount) {
+    return resolved.withOption(
+        END_OFFSETS, KafkaOptions.formatNumbers(admin.fetchHighWatermarks(partitionCount)));
   }
 
   /**

@@ -4,11 +4,17 @@ import io.epochlog.client.connector.InputRequirement;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Cluster;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /** Checks what the brokers say about the topic against what the job and its sinks rely on. */
-record TopicGuard(KafkaOptions options, Set<InputRequirement> requirements) {
+record TopicGuard(
+    KafkaOptions options, Set<InputRequirement> requirements, IsolationLevel isolationLevel) {
+  TopicGuard(KafkaOptions options, Set<InputRequirement> requirements) {
+    this(options, requirements, IsolationLevel.READ_COMMITTED);
+  }
+
   /** Throws unless {@code topicId} is the one that the stored offsets refer to. */
   static void checkTopicId(KafkaOptions options, Uuid topicId) throws TopicChangeException {
     if (!options.topicId().isEmpty() && !options.topicId().equals(topicId.toString())) {
@@ -22,14 +28,20 @@ record TopicGuard(KafkaOptions options, Set<InputRequirement> requirements) {
     }
   }
 
+  /** A sink that orders rows by a version still needs the log's order for a delete without one. */
+  boolean needsKeyOrder() {
+    return requirements.contains(InputRequirement.KEY_ORDER)
+        || (requirements.contains(InputRequirement.LATEST_RECORD_PER_KEY) && options.hasDeletes());
+  }
+
   /** Returns whether a record that was written after a growth could break the order of a key. */
   boolean limitsPartitions() {
-    return requirements.contains(InputRequirement.KEY_ORDER) && !endsBeforeGrowth();
+    return needsKeyOrder() && !endsBeforeGrowth();
   }
 
   /** Returns whether the splits end at an order barrier, after which the job continues. */
   boolean endsAtBarrier() {
-    return requirements.contains(InputRequirement.KEY_ORDER)
+    return needsKeyOrder()
         && !requirements.contains(InputRequirement.FIXED_SPLIT_PER_KEY)
         && !options.barrierOffsets().isEmpty();
   }

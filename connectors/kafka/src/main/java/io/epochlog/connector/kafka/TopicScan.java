@@ -19,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.IsolationLevel;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,14 +49,14 @@ final class TopicScan {
 
   /** Creates a scan that advances the elements of {@code starts}. */
   private TopicScan(
-      KafkaOptions options,
+      TopicGuard guard,
       List<PartitionPosition> starts,
       List<Long> ends,
       RecordVisitor visitor,
       long maxBytes) {
     this.ends = ends;
     this.visitor = visitor;
-    fetcher = new Fetcher(new TopicGuard(options, Set.of()));
+    fetcher = new Fetcher(guard);
     positions = starts;
     remainingBytes = new long[starts.size()];
     Arrays.fill(remainingBytes, maxBytes / starts.size());
@@ -66,7 +67,12 @@ final class TopicScan {
       KafkaOptions options, List<PartitionPosition> starts, List<Long> ends, RecordVisitor visitor)
       throws IOException {
     throwFailure(
-        new TopicScan(options, new ArrayList<>(starts), ends, visitor, Long.MAX_VALUE)
+        new TopicScan(
+                new TopicGuard(options, Set.of()),
+                new ArrayList<>(starts),
+                ends,
+                visitor,
+                Long.MAX_VALUE)
             .readPartitions(0, 1, Long.MAX_VALUE));
   }
 
@@ -80,6 +86,16 @@ final class TopicScan {
       List<Long> ends,
       Supplier<RecordVisitor> visitors)
       throws IOException {
+    return scanInParallel(options, IsolationLevel.READ_COMMITTED, starts, ends, visitors);
+  }
+
+  static List<PartitionPosition> scanInParallel(
+      KafkaOptions options,
+      IsolationLevel isolationLevel,
+      List<PartitionPosition> starts,
+      List<Long> ends,
+      Supplier<RecordVisitor> visitors)
+      throws IOException {
     List<PartitionPosition> positions = Collections.synchronizedList(new ArrayList<>(starts));
     int threadCount =
         Math.min(
@@ -88,7 +104,13 @@ final class TopicScan {
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
       for (int index = 0; index < threadCount; index++) {
         int firstPartition = index;
-        TopicScan scan = new TopicScan(options, positions, ends, visitors.get(), Long.MAX_VALUE);
+        TopicScan scan =
+            new TopicScan(
+                new TopicGuard(options, Set.of(), isolationLevel),
+                positions,
+                ends,
+                visitors.get(),
+                Long.MAX_VALUE);
         failures.add(
             CompletableFuture.supplyAsync(
                 () -> scan.readPartitions(firstPartition, threadCount, Long.MAX_VALUE), executor));
@@ -116,7 +138,11 @@ final class TopicScan {
       KafkaOptions options, List<Long> starts, List<Long> ends, RecordVisitor visitor) {
     TopicScan scan =
         new TopicScan(
-            options, new ArrayList<>(createPositions(starts)), ends, visitor, SAMPLE_BYTES);
+            new TopicGuard(options, Set.of()),
+            new ArrayList<>(createPositions(starts)),
+            ends,
+            visitor,
+            SAMPLE_BYTES);
     var _ = scan.readPartitions(0, 1, SAMPLE_TIMEOUT.toNanos());
     return scan.positions;
   }

@@ -1,6 +1,6 @@
 package io.epochlog.connector.kafka;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.SourceFactory;
@@ -50,12 +50,66 @@ final class UpdateResolver {
     }
     resolveEnd();
     KafkaOptions options = KafkaOptions.parse(updated);
+    boolean addsHistory = !options.topicId().equals(stored.topicId()) || options.endsAfter(stored);
     int declaredCount = options.declaredPartitionCount();
+    SourceUpdate update;
     if (declaredCount > 0
-        && (declaredCount != stored.declaredPartitionCount() || stored.stage().isOpen())) {
-      return advanceStage(options);
+        && (declaredCount != stored.declaredPartitionCount()
+            || stored.stage().isOpen()
+            || (addsHistory && hasHistory(options)))) {
+      update = advanceStage(options);
+    } else {
+      if (addsHistory || stored.stage().isOpen()) {
+        requestHistoryBarrier(options);
+      }
+      update = new SourceUpdate(updated, TopicSource.listSplitIds(options.endOffsets().size()));
     }
-    return new SourceUpdate(updated, TopicSource.listSplitIds(options.endOffsets().size()));
+    return new SourceUpdate(
+        update.options(),
+        update.addedSplitIds(),
+        update.pendingWork(),
+        update.orderBarrier(),
+        /* dependsOnOffsets= */ options.isBounded()
+            && (!stored.isBounded() || stored.endsAfter(options)));
+  }
+
+  /** Returns whether records of several partitions precede the submission or the acceptance. */
+  private static boolean hasHistory(KafkaOptions options) {
+    List<Long> ends = options.baseline().endOffsets();
+    return ends.size() > 1
+        && IntStream.range(0, ends.size())
+            .anyMatch(
+                partition -> ends.get(partition) > options.getStartPosition(partition).offset());
+  }
+
+  /**
+   * Requests the barrier after the history, unless the job has passed it under its former end. A
+   * job that ended within the history has had none, or has had it too early.
+   */
+  private void requestHistoryBarrier(KafkaOptions options) throws IOException {
+    List<Long> ends = options.baseline().endOffsets();
+    boolean isOwed =
+        !stored.isBounded()
+            || !options.topicId().equals(stored.topicId())
+            || stored.stage().isOpen()
+            || IntStream.range(0, ends.size())
+                .anyMatch(partition -> stored.getEndOffset(partition) <= ends.get(partition));
+    if (ends.isEmpty() && stored.endOffsets().size() > 1) {
+      setBarrier(options, stored.endOffsets());
+    } else if (isOwed && hasHistory(options)) {
+      setBarrier(options, ends);
+    }
+  }
+
+  /** An offset may lie beyond the end of a log that has lost records. */
+  private void setBarrier(KafkaOptions options, List<Long> offsets) throws IOException {
+    List<Long> watermarks =
+        TopicAdmin.runQuery(options, admin -> admin.fetchHighWatermarks(offsets.size()));
+    updated =
+        updated.withOption(
+            SourceFactory.ORDER_BARRIER_KEY,
+            KafkaOptions.formatNumbers(
+                Streams.zip(offsets.stream(), watermarks.stream(), Math::min).toList()));
   }
 
   private void checkFixedOptions() {
@@ -83,6 +137,10 @@ final class UpdateResolver {
     }
     if (lossCount > storedCount) {
       updated = TopicAdmin.runQuery(parsed, admin -> acceptPresentTopic(admin, lossCount));
+      KafkaOptions accepted = KafkaOptions.parse(updated);
+      if (!accepted.barrierOffsets().isEmpty()) {
+        setBarrier(accepted, accepted.barrierOffsets());
+      }
     }
   }
 
@@ -92,13 +150,6 @@ final class UpdateResolver {
     // A truncated or new log has other records at the offsets that job skip named.
     ConnectorOptions accepted =
         TopicBaseline.acceptLoss(updated, admin, partitionCount).withOption(SkippedRecords.KEY);
-    if (!stored.barrierOffsets().isEmpty()) {
-      // The former offsets may lie beyond the end of a log that has lost records.
-      accepted =
-          accepted.withOption(
-              SourceFactory.ORDER_BARRIER_KEY,
-              KafkaOptions.formatNumbers(TopicBaseline.parse(accepted).acceptedOffsets()));
-    }
     if (topic.topicId().toString().equals(stored.topicId())) {
       return accepted;
     }
@@ -108,7 +159,8 @@ final class UpdateResolver {
           "the new topic has %d partitions, and the job has %d; add partitions to the topic, or submit a second job for it"
               .formatted(partitionCount, current.splits().size()));
     }
-    return accepted
+    return TopicBaseline.measureEnds(accepted, admin, partitionCount)
+        .withOption(SourceFactory.ORDER_BARRIER_KEY)
         .withOption(KafkaOptions.TOPIC_ID, topic.topicId().toString())
         .withOption(TopicBaseline.RECREATION_LOSS_COUNT, Integer.toString(lossCount));
   }
@@ -134,15 +186,6 @@ final class UpdateResolver {
     KafkaOptions resolved = KafkaOptions.parse(updated);
     if (!resolved.endOffsets().equals(stored.endOffsets())) {
       current.splits().forEach(split -> checkEnd(resolved, split));
-      // A job that was to end with the records of its submission has had no barrier after them.
-      if (stored.end() == KafkaOptions.End.LATEST
-          && stored.endOffsets().size() > 1
-          && stored.endOffsets().equals(stored.baseline().endOffsets())
-          && resolved.baseline().getLossCount() == 0) {
-        updated =
-            updated.withOption(
-                SourceFactory.ORDER_BARRIER_KEY, KafkaOptions.formatNumbers(stored.endOffsets()));
-      }
     }
   }
 
@@ -165,7 +208,7 @@ final class UpdateResolver {
     }
   }
 
-  /** Holds the readers until the sinks have committed all rows, and then plans the next stage. */
+  /** Releases the next stage behind an order barrier, once the job has saved the present one. */
   private SourceUpdate advanceStage(KafkaOptions options) throws IOException {
     int partitionCount =
         options.isBounded() ? options.endOffsets().size() : options.declaredPartitionCount();
@@ -190,13 +233,15 @@ final class UpdateResolver {
                 KafkaOptions.Stage.PREVIOUS_PARTITION_COUNT,
                 Integer.toString(
                     stage.isOpen() ? stage.previousPartitionCount() : stored.getPartitionCount()));
-    List<Long> stageEnds =
-        isReading ? stage.endOffsets() : Lists.transform(positions, PartitionPosition::offset);
+    List<Long> stageEnds = stage.endOffsets();
     List<String> splitIds = TopicSource.listSplitIds(partitionCount);
-    if (!isReading && current.drained()) {
+    if (!isReading) {
       List<Long> ends = fetchEnds(options, partitionCount);
-      stageEnds =
-          new StagePlanner(KafkaOptions.parse(staged), current.schema()).planStage(positions, ends);
+      KafkaOptions stagedOptions = KafkaOptions.parse(staged);
+      stageEnds = new StagePlanner(stagedOptions, current.schema()).planStage(positions, ends);
+      if (!stage.isOpen() || stage.endOffsets().equals(stored.startOffsets())) {
+        checkLaterStages(stagedOptions, stageEnds, ends);
+      }
       if (stageEnds.isEmpty()) {
         // A key of the last stage may get its next record in another partition.
         return new SourceUpdate(
@@ -209,8 +254,18 @@ final class UpdateResolver {
     return new SourceUpdate(
         staged.withOption(KafkaOptions.Stage.END_OFFSETS, KafkaOptions.formatNumbers(stageEnds)),
         splitIds,
-        "the sinks must commit each key's rows from its old partition first; the job and its sinks must be running",
+        "the job must save each key's records from its old partition first, so it must be running and below its backlog cap",
         /* orderBarrier= */ true);
+  }
+
+  /** Plans all stages before the first is released, so that a refusal changes nothing. */
+  private void checkLaterStages(KafkaOptions options, List<Long> firstStageEnds, List<Long> ends)
+      throws IOException {
+    for (List<Long> starts = firstStageEnds; !starts.isEmpty(); ) {
+      starts =
+          new StagePlanner(options, current.schema())
+              .planStage(TopicScan.createPositions(starts), ends);
+    }
   }
 
   private static List<Long> fetchEnds(KafkaOptions options, int partitionCount) throws IOException {

@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka;
 
+import io.epochlog.testing.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -46,6 +47,19 @@ class BatchDecoderTest {
     try (BatchDecoder decoder = createDecoder(batch)) {
       assertThat(decoder.decodeChunk().getEnd().offset()).isEqualTo(11);
       assertThat(decoder.getStopCause()).contains("corrupt");
+    }
+  }
+
+  /** The broker lists no aborted transaction, since the next one's commit marker ends it too. */
+  @Test
+  void expectedFailureBrokerHasLostAnAbortMarker() {
+    MemoryRecords aborted =
+        MemoryRecords.withTransactionalRecords(
+            11, Compression.NONE, 7, (short) 0, 0, 0, new SimpleRecord("aborted".getBytes(UTF_8)));
+
+    try (BatchDecoder decoder = createDecoder(aborted)) {
+      int recordCount = decoder.decodeChunk().getRecordCount();
+      ExpectedFailure.assertFailsWith("but was: 1", () -> assertThat(recordCount).isZero());
     }
   }
 

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.SourceUpdate;
 import io.epochlog.client.connector.SplitError;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
@@ -249,11 +250,9 @@ class TopicChangesTest {
         .contains("from 2 to 3 partitions", "partitions: 3");
     assertThat(driver.getLongs(1)).containsOnly(1L);
     assertThatThrownBy(job.createSource()::checkInput).hasMessageContaining("partitions: 3");
-    assertThat(
-            job.updateJob(setup.setOption("partitions", "3"), /* drained= */ false).pendingWork())
-        .isNotEmpty();
-    assertStopsWithoutRows(job, "the sinks must catch up");
-    assertThat(job.updateJob(setup).pendingWork()).isEmpty();
+    SourceUpdate update = job.updateJob(setup.setOption("partitions", "3"), /* drained= */ false);
+    assertThat(update.orderBarrier()).isTrue();
+    assertThat(update.pendingWork()).isEmpty();
     assertThat(job.resumeJob().pollRows(1).getLongs(1)).containsExactly(2L);
   }
 
@@ -321,14 +320,14 @@ class TopicChangesTest {
             createTimedRow(1, 1, 5)));
     setup.setOption("partitions", "3");
 
-    for (List<Long> stage : List.of(List.of(1L), List.of(2L, 3L))) {
+    for (List<Long> stage : List.of(List.of(1L), List.of(2L, 3L, 5L))) {
       assertThat(job.updateJob(setup).pendingWork()).isNotEmpty();
       assertThat(job.resumeJob().pollRows(stage.size()).getLongs(1)).isEqualTo(stage);
       assertStopsWithoutRows(job, "the sinks must catch up");
     }
 
     assertThat(job.updateJob(setup).pendingWork()).isEmpty();
-    assertThat(job.resumeJob().pollRows(2).getLongs(1)).containsExactlyInAnyOrder(4L, 5L);
+    assertThat(job.resumeJob().pollRows(1).getLongs(1)).containsExactly(4L);
   }
 
   @Test
@@ -433,22 +432,15 @@ class TopicChangesTest {
   }
 
   @Test
-  void historyCheckEndsEarlyOnlyUnderAStandardPartitioner() throws Exception {
-    for (boolean hasUnkeyedRecord : List.of(false, true)) {
-      topic.recreateTopic(2);
-      topic.sendRecords(
-          hasUnkeyedRecord ? List.of(createTimedRow(0, 2000, -3_600_000)) : List.of());
-      sendPartitionedRows(startMillis - 3_600_000);
-      sendPartitionedRows(startMillis);
-      sendRows(0, 1000, 1);
-      sendRows(1, 1000, 2);
+  void historyCheckReadsAllRecordsUnderAStandardPartitioner() throws Exception {
+    topic.addPartitions(2);
+    sendPartitionedRows(startMillis - 3_600_000);
+    sendPartitionedRows(startMillis);
+    sendRows(0, 1000, 1);
+    sendRows(1, 1000, 2);
 
-      KafkaOptions options = KafkaOptions.parse(setup.resolveOptions());
-      try (KeyLocations keys = new KeyLocations(1000)) {
-        HistoryCheck.createCheck(options, SourceJob.SCHEMA, 0).addKeys(keys, 0);
-        assertThat(keys.hasConflict()).isEqualTo(hasUnkeyedRecord);
-      }
-    }
+    assertThatThrownBy(() -> submitJob(KEY_ORDER))
+        .hasMessageContaining("also in another partition");
   }
 
   @Test

@@ -1,0 +1,65 @@
+package io.epochlog.cli.admin;
+
+import io.epochlog.rpc.VnodeRanges;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochlog.cli.jobfile.FakeConnectors;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.ColumnMessage;
+import io.epochlog.rpc.proto.JobRecord;
+import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.NewSink;
+import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.SubmitJobRequest;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class ReplayGuardTest {
+  private static final int VNODE_COUNT = 12;
+  private static final SinkSpec SHARDED_SINK =
+      SinkSpec.newBuilder()
+          .setName("latest")
+          .setConnector(
+              ConnectorOptions.create("table", Path.of("/"))
+                  .withOption("table", "cards")
+                  .withOption("url", "first", "second")
+                  .toSpec())
+          .setShardCount(2)
+          .addInputRequirements("KEY_ORDER")
+          .build();
+
+  @Test
+  void refusesASecondJobThatSendsKeysToOtherShards() {
+    JobRecord.Builder first = JobRecord.newBuilder().setSpec(createJob("first")).setDropped(true);
+    first.addTargetsBuilder().setSinkId(UUID.randomUUID().toString()).setSpec(SHARDED_SINK);
+    for (int index = 0; index < 4; index++) {
+      first
+          .addSplitsBuilder()
+          .setSplitId("old-" + index)
+          .setVnodes(VnodeRanges.toMessage(new VnodeRange(0, VNODE_COUNT).getPart(index % 2, 2)));
+    }
+    ReplayGuard guard =
+        new ReplayGuard(
+            FakeConnectors.REGISTRY, List.of(first.build()), _ -> Optional.of(first.build()));
+    SubmitJobRequest.Builder second =
+        SubmitJobRequest.newBuilder()
+            .setJob(createJob("second"))
+            .addSinks(NewSink.newBuilder().setSpec(SHARDED_SINK))
+            .addAllSplitIds(List.of("0", "1"));
+    guard.checkSubmission(second.build());
+
+    assertThatThrownBy(() -> guard.checkSubmission(second.addSplitIds("2").build()))
+        .hasMessageContainingAll("other shards", "3 splits", "2 splits at its submission");
+  }
+
+  private static JobSpec createJob(String name) {
+    JobSpec.Builder job = JobSpec.newBuilder().setName(name).setVnodeCount(VNODE_COUNT);
+    job.getSchemaBuilder().addColumns(ColumnMessage.newBuilder().setName("id").setType("int64"));
+    job.getSourceBuilder().setConnector(ConnectorOptions.create("list", Path.of("/")).toSpec());
+    return job.build();
+  }
+}
