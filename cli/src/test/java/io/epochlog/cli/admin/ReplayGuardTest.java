@@ -1,11 +1,11 @@
 package io.epochlog.cli.admin;
 
-import io.epochlog.rpc.VnodeRanges;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.cli.jobfile.FakeConnectors;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.ColumnMessage;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.JobSpec;

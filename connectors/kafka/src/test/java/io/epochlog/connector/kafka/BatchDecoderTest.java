@@ -1,10 +1,10 @@
 package io.epochlog.connector.kafka;
 
-import io.epochlog.testing.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.Set;
 import org.apache.kafka.common.compress.Compression;

@@ -1,12 +1,11 @@
 package io.epochlog.connector.kafka;
 
-import io.epochlog.client.connector.SplitError;
-import org.apache.kafka.clients.admin.Admin;
-import io.epochlog.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.SplitError;
 import io.epochlog.testing.BlackHoleProxy;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import io.epochlog.testing.SourceDriver;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -115,7 +115,8 @@ class ReplicatedTopicTest {
   }
 
   private static String findAddress(KafkaTopic topic, int brokerId) throws Exception {
-    try (Admin admin = Admin.create(Map.<String, Object>of("bootstrap.servers", topic.getServers()))) {
+    try (Admin admin =
+        Admin.create(Map.<String, Object>of("bootstrap.servers", topic.getServers()))) {
       return admin.describeCluster().nodes().get().stream()
           .filter(node -> node.id() == brokerId)
           .map(node -> node.host() + ":" + node.port())
