@@ -8,6 +8,8 @@
 
 **Fix.** `TopicGuard.needsKeyOrder` is also true for an `upsert` sink if tombstones delete or the values are change events. The job then stops at a growth and continues in stages. The sink need not wait at the barriers, because it orders such a delete by its sequence or epoch.
 
+**Failed attempt.** Requiring order for every key refused a valid job in `KafkaChangelogModelIT`, whose keys without tombstones are spread over all partitions. The check and the planner now order only the keys that have a delete.
+
 **Cost.** Such a job needs a `job update` after a growth, and its submission scans the topic.
 
-**Test.** `KeyOrderTest.versionedSinkStopsAtAGrowthIfTombstonesDelete`.
+**Test.** `KeyOrderTest.versionedSinkStopsAtAGrowthIfTombstonesDelete` and `versionedSinkNeedsOrderOnlyForKeysThatHaveADelete`.

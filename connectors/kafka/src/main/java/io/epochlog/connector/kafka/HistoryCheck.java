@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka;
 
+import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.IsolationLevel;
 
@@ -20,10 +22,19 @@ final class HistoryCheck {
   private final List<Long> starts = new ArrayList<>();
   private final List<Long> ends = new ArrayList<>();
   private final List<PartitionerModel> models = new ArrayList<>();
+
+  /**
+   * If false, versions order the rows, and only a key that has a delete must stay in one partition.
+   */
+  private final boolean ordersAllKeys;
+
   private boolean isComplete = true;
 
   /** Creates a check of the records below {@code limits}, or of all if that list is empty. */
-  HistoryCheck(KafkaOptions options, Schema schema, List<Long> limits) throws IOException {
+  HistoryCheck(
+      KafkaOptions options, Schema schema, Set<InputRequirement> requirements, List<Long> limits)
+      throws IOException {
+    ordersAllKeys = requirements.contains(InputRequirement.KEY_ORDER);
     this.options = options;
     this.schema = schema;
     var _ = TopicAdmin.runQuery(options, admin -> fetchRanges(admin, limits));
@@ -92,8 +103,13 @@ final class HistoryCheck {
               entry.keyStart(),
               entry.keyStart() + Math.max(0, entry.keyLength())));
       try {
-        for (long hash : hasher.hashKeys(partition, chunk, index)) {
-          keys.addRecord(hash, firstIndex + partition, entry.offset());
+        long[] hashes = hasher.hashKeys(partition, chunk, index);
+        for (int row = 0; row < hashes.length; row++) {
+          keys.addRecord(
+              hashes[row],
+              firstIndex + partition,
+              entry.offset(),
+              ordersAllKeys || hasher.isDelete(row));
         }
       } catch (InputException _) {
         // The job stops at this record or skips it. An update that may make it valid checks again.

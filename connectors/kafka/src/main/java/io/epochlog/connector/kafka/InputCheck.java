@@ -136,7 +136,7 @@ record InputCheck(List<KafkaOptions> topics, Schema schema, Set<InputRequirement
     for (KafkaOptions topic : topics) {
       List<Long> ends = topic.baseline().endOffsets();
       if (topic.declaredPartitionCount() == 0 && ends.size() != 1 && filter.test(topic)) {
-        HistoryCheck history = new HistoryCheck(topic, schema, ends);
+        HistoryCheck history = new HistoryCheck(topic, schema, requirements, ends);
         try (KeyLocations keys = new KeyLocations(KeyLocations.MAX_MEMORY_KEY_COUNT)) {
           history.addKeys(keys, 0);
           if (!keys.hasConflict()) {
@@ -162,7 +162,7 @@ record InputCheck(List<KafkaOptions> topics, Schema schema, Set<InputRequirement
             KeyLocations.MAX_MEMORY_KEY_COUNT,
             index -> requireNonNull(topicsByFirstIndex.floorKey(index)))) {
       for (KafkaOptions topic : topics) {
-        HistoryCheck history = new HistoryCheck(topic, schema, List.of());
+        HistoryCheck history = new HistoryCheck(topic, schema, requirements, List.of());
         topicsByFirstIndex.put(partitionCount, topic);
         history.addKeys(keys, partitionCount);
         partitionCount += history.getPartitionCount();
@@ -207,14 +207,19 @@ record InputCheck(List<KafkaOptions> topics, Schema schema, Set<InputRequirement
     var second = requireNonNull(topicsByFirstIndex.floorEntry(conflict.second().partition()));
     KafkaOptions topic = second.getValue();
     throw new TopicChangeException(
-        "%s has a key that is also in another partition (%s), and a sink needs key order; %s%s"
+        "%s has a key that is also in another partition%s, and a sink needs key order; %s%s"
             .formatted(
                 topic.describePosition(
                     conflict.second().partition() - second.getKey(), conflict.second().offset()),
-                first
-                    .getValue()
-                    .describePosition(
-                        conflict.first().partition() - first.getKey(), conflict.first().offset()),
+                conflict.first().partition() == conflict.second().partition()
+                    ? ""
+                    : " ("
+                        + first
+                            .getValue()
+                            .describePosition(
+                                conflict.first().partition() - first.getKey(),
+                                conflict.first().offset())
+                        + ")",
                 advice,
                 topic.describeVersionAlternative()));
   }

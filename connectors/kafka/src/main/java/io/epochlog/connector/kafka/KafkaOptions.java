@@ -52,6 +52,7 @@ record KafkaOptions(
     Duration timeout,
     int declaredPartitionCount,
     boolean trustsTimestamps,
+    boolean isPartitionedByKey,
     Stage stage,
     List<Long> barrierOffsets,
     boolean checksHistory,
@@ -129,6 +130,7 @@ record KafkaOptions(
         timeout,
         (int) options.getLong(PARTITIONS, 0, 0, Integer.MAX_VALUE),
         options.getBoolean("trust_timestamps", false),
+        options.getBoolean("partitioned_by_key", false),
         new Stage(
             parseResolvedNumbers(options, Stage.END_OFFSETS),
             (int) options.getLong(Stage.PREVIOUS_PARTITION_COUNT, 0, 0, Integer.MAX_VALUE)),

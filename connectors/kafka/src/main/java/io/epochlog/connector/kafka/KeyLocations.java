@@ -27,12 +27,23 @@ final class KeyLocations implements Closeable {
   static final int MAX_MEMORY_KEY_COUNT = 3 << 20;
 
   private static final int OFFSET_BITS = 44;
+
+  /** A flag of a packed location: the key has a record for which the order matters. */
+  private static final long NEEDS_ORDER = 1L << 63;
+
+  /** A flag of a packed location: the key is also in another partition. */
+  private static final long IS_SPREAD = 1L << 62;
+
+  private static final long FLAGS = NEEDS_ORDER | IS_SPREAD;
   private static final int FILE_BITS = 9;
   private static final int INITIAL_SLOT_COUNT = 1 << 10;
 
   record Location(int partition, long offset) {}
 
-  /** Two records of one key, in the order of their partitions. */
+  /**
+   * Two records of one key, in the order of their partitions. Both may be in one partition, if the
+   * key was in another before any record needed order.
+   */
   record Conflict(Location first, Location second) {}
 
   private final int maxKeyCount;
@@ -56,8 +67,13 @@ final class KeyLocations implements Closeable {
     this.maxKeyCount = maxKeyCount;
   }
 
-  synchronized void addRecord(long keyHash, int partition, long offset) {
-    insertKey(keyHash, ((partition + 1L) << OFFSET_BITS) | offset);
+  void addRecord(long keyHash, int partition, long offset) {
+    addRecord(keyHash, partition, offset, /* needsOrder= */ true);
+  }
+
+  /** A key in two partitions is a conflict only if one of its records {@code needsOrder}. */
+  synchronized void addRecord(long keyHash, int partition, long offset, boolean needsOrder) {
+    insertKey(keyHash, ((partition + 1L) << OFFSET_BITS) | offset | (needsOrder ? NEEDS_ORDER : 0));
     if (keyCount == maxKeyCount) {
       try {
         spillTable();
@@ -118,12 +134,21 @@ final class KeyLocations implements Closeable {
       if (++keyCount > slots.length / 8 * 3) {
         growTable();
       }
-    } else if (known >>> OFFSET_BITS != location >>> OFFSET_BITS
-        && conflict == null
-        && findGroup(known) != findGroup(location)) {
+    } else {
+      mergeLocation(index + 1, location);
+    }
+  }
+
+  private void mergeLocation(int slotIndex, long location) {
+    long known = slots[slotIndex] & ~FLAGS;
+    long added = location & ~FLAGS;
+    boolean isSpread =
+        known >>> OFFSET_BITS != added >>> OFFSET_BITS && findGroup(known) != findGroup(added);
+    slots[slotIndex] |= (location & FLAGS) | (isSpread ? IS_SPREAD : 0);
+    if ((slots[slotIndex] & FLAGS) == FLAGS && conflict == null) {
       conflict =
           new Conflict(
-              unpackLocation(Math.min(known, location)), unpackLocation(Math.max(known, location)));
+              unpackLocation(Math.min(known, added)), unpackLocation(Math.max(known, added)));
     }
   }
 

@@ -3,6 +3,7 @@ package io.epochlog.connector.kafka;
 import io.epochlog.connector.kafka.format.DecoderUnavailableException;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.KeyHasher;
+import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Schema;
 import java.util.Arrays;
@@ -38,5 +39,10 @@ final class RecordKeys {
         e.waitForRetry();
       }
     }
+  }
+
+  /** Returns whether row {@code rowIndex} of the last record is a delete. */
+  boolean isDelete(int rowIndex) {
+    return row.getOperation(rowIndex) == Operation.DELETE;
   }
 }

@@ -17,7 +17,7 @@ import java.util.Set;
 record SavedRowsCheck(KafkaOptions options, Schema schema, List<Split> splits) {
   Set<InputRequirement> findUnprovenRequirements(Set<InputRequirement> gained) throws IOException {
     Set<InputRequirement> unproven = EnumSet.noneOf(InputRequirement.class);
-    if (new TopicGuard(options, gained).needsKeyOrder() && !hasKeyOrder()) {
+    if (new TopicGuard(options, gained).needsKeyOrder() && !hasKeyOrder(gained)) {
       unproven.add(InputRequirement.KEY_ORDER);
       if (options.hasDeletes()) {
         unproven.add(InputRequirement.LATEST_RECORD_PER_KEY);
@@ -36,7 +36,7 @@ record SavedRowsCheck(KafkaOptions options, Schema schema, List<Split> splits) {
     return unproven;
   }
 
-  private boolean hasKeyOrder() throws IOException {
+  private boolean hasKeyOrder(Set<InputRequirement> gained) throws IOException {
     int partitionCount = TopicAdmin.runQuery(options, TopicAdmin::fetchPartitionCount);
     if (partitionCount == 1) {
       return true;
@@ -50,7 +50,7 @@ record SavedRowsCheck(KafkaOptions options, Schema schema, List<Split> splits) {
         || !options.checksHistory()) {
       return true;
     }
-    HistoryCheck history = new HistoryCheck(options, schema, List.of());
+    HistoryCheck history = new HistoryCheck(options, schema, gained, List.of());
     try (KeyLocations keys = new KeyLocations(KeyLocations.MAX_MEMORY_KEY_COUNT)) {
       history.addKeys(keys, 0);
       // Under a former count, a key may move between this scan and the command's commit.

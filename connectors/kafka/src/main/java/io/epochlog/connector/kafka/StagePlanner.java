@@ -37,6 +37,7 @@ final class StagePlanner {
     private Rank first;
     private @Nullable Rank second;
     private Rank inLowestPartition;
+    private boolean hasDelete;
 
     EarliestRecords(Rank rank) {
       first = rank;
@@ -79,8 +80,7 @@ final class StagePlanner {
    */
   List<Long> planStage(List<PartitionPosition> starts, List<Long> ends) throws IOException {
     List<Long> limits = collectKeys(starts, ends);
-    if (limits.equals(ends)
-        && recordsByKeyHash.values().stream().allMatch(records -> records.second == null)) {
+    if (limits.equals(ends) && recordsByKeyHash.values().stream().noneMatch(this::needsOrder)) {
       return List.of();
     }
     List<Long> stageEnds = new ArrayList<>(limits);
@@ -123,28 +123,40 @@ final class StagePlanner {
             limits.set(partition, rank.offset());
             return false;
           }
-          for (long hash : hashKeys(partition, chunk, index)) {
-            EarliestRecords known = recordsByKeyHash.putIfAbsent(hash, new EarliestRecords(rank));
-            if (known == null) {
-              keyCounts[partition]++;
-            } else {
-              known.addRecord(rank);
-            }
-          }
+          int previousKeyCount = recordsByKeyHash.size();
+          addRecord(partition, chunk, index, /* addsKeys= */ true);
+          keyCounts[partition] += recordsByKeyHash.size() - previousKeyCount;
           return true;
         });
-    TopicScan.scanRecords(options, TopicScan.createPositions(limits), ends, this::addLaterRecord);
+    TopicScan.scanRecords(
+        options,
+        TopicScan.createPositions(limits),
+        ends,
+        (partition, chunk, index) -> {
+          addRecord(partition, chunk, index, /* addsKeys= */ false);
+          return true;
+        });
     return limits;
   }
 
-  private boolean addLaterRecord(int partition, RecordChunk chunk, int index) {
-    for (long hash : hashKeys(partition, chunk, index)) {
-      EarliestRecords known = recordsByKeyHash.get(hash);
-      if (known != null) {
-        known.addRecord(rankRecord(partition, chunk, index));
+  private void addRecord(int partition, RecordChunk chunk, int index, boolean addsKeys) {
+    Rank rank = rankRecord(partition, chunk, index);
+    long[] hashes = hashKeys(partition, chunk, index);
+    for (int row = 0; row < hashes.length; row++) {
+      EarliestRecords records =
+          recordsByKeyHash.computeIfAbsent(
+              hashes[row], _ -> addsKeys ? new EarliestRecords(rank) : null);
+      if (records != null) {
+        records.addRecord(rank);
+        records.hasDelete |= keys.isDelete(row);
       }
     }
-    return true;
+  }
+
+  /** Without {@code partitioned_by_key}, a job with deletes orders its other rows by versions. */
+  private boolean needsOrder(EarliestRecords records) {
+    return records.second != null
+        && (records.hasDelete || options.isPartitionedByKey() || !options.hasDeletes());
   }
 
   /** Returns whether the record precedes all unread ones of its keys in other partitions. */
@@ -152,7 +164,7 @@ final class StagePlanner {
     for (long hash : hashes) {
       EarliestRecords records = recordsByKeyHash.get(hash);
       Rank other = records == null ? null : records.findEarliestOutside(rank.partition());
-      if (records == null || other == null) {
+      if (records == null || other == null || !needsOrder(records)) {
         continue;
       }
       if (other.precedes(rank)) {

@@ -113,6 +113,22 @@ class KeyOrderTest {
   }
 
   @Test
+  void versionedSinkNeedsOrderOnlyForKeysThatHaveADelete() throws Exception {
+    setup.setOption("tombstones", "delete");
+    sendRow(0, 1, 1);
+    sendRow(1, 1, 2);
+    SourceJob job = submitJob(LATEST_RECORD_PER_KEY);
+    SourceJob other = submitJob(LATEST_RECORD_PER_KEY);
+    assertThat(updateJob(other, setup.setOption("partitions", "2")).pendingWork()).isEmpty();
+    topic.sendRecords(List.of(topic.createRecord(0, "1", null)));
+
+    assertThat(updateJob(job, setup).options().getList("stage.end_offsets"))
+        .containsExactly("1", "0");
+    setup.setOption("partitions");
+    assertThatThrownBy(() -> submitJob(LATEST_RECORD_PER_KEY)).hasMessageContaining(CONFLICT);
+  }
+
+  @Test
   void keyOrderOfSavedRowsIsProvenOnlyByACompleteScanOrAnEmptyHistory() throws Exception {
     SourceJob withoutHistory = submitJob(EVERY_RECORD);
     sendRow(0, 1, 1);

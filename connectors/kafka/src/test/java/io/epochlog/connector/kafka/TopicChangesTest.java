@@ -258,7 +258,7 @@ class TopicChangesTest {
 
   @Test
   void recommendsNoVersionColumnIfTombstonesDelete() throws Exception {
-    setup.setOption("tombstones", "delete");
+    setup.setOption("tombstones", "delete").setOption("partitioned_by_key", "true");
     SourceJob job = submitJob(KEY_ORDER);
     topic.addPartitions(2);
     topic.sendRecords(List.of(createTimedRow(0, 1, 2), createTimedRow(1, 1, 1)));
