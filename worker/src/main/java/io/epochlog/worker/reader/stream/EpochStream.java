@@ -194,8 +194,8 @@ public final class EpochStream {
   }
 
   /**
-   * Returns whether the planned epochs reach the tail and fit in memory, so that the consumer may
-   * let them wait.
+   * Returns whether the planned epochs reach the tail, fit in memory and hold back no later ones,
+   * so that the consumer may let them wait.
    */
   public boolean canBufferEpochs() {
     return needsEpochs()
