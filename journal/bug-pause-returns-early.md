@@ -11,7 +11,7 @@ applied it to the backup that was copied over the file.
 **Fix.** The command waits until every lane has reported the pause and has been told to stay paused. That alone does
 not help if the lane has moved from a killed or frozen worker. So a lane first calls `Sink.prepareForRestore`, in which
 SQLite empties the write-ahead log. That fails while a frozen worker has a transaction open, and the command then
-times out with the cause. Only a leader that a majority has just confirmed resumes a paused lane.
+times out with the cause.
 
 **Cost.** The command takes until the lanes' next reports, and fails after a minute if no worker is up. The sink is
 paused in either case.

@@ -11,4 +11,4 @@ is checked. Damage that was read stays in the result, even if it has been repair
 
 **Cost.** One more listing after each round that has met a move.
 
-**Test.** `MaintenanceIT`, which drains and removes a node in the middle of a verification.
+**Test.** `MaintenanceIT`, which drains a stopped node in the middle of a verification.

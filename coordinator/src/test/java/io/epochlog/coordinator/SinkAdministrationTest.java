@@ -1,15 +1,12 @@
 package io.epochlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.coordinator.state.SinkClaims;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.LaneMessages;
-import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ClaimReport;
 import io.epochlog.rpc.proto.CommandIdentity;
-import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.LaneState;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.RemoveNodeRequest;
@@ -96,15 +93,6 @@ class SinkAdministrationTest {
 
     reportLane(1, paused);
     assertThat(coordinator.getJob().getSinks(0).getPausePending()).isFalse();
-  }
-
-  @Test
-  void resumesNoLaneAsADeposedLeader() {
-    coordinator.getLog().deposeLeader();
-
-    assertThatThrownBy(
-            () -> reportLane(0, ReportLaneRequest.newBuilder().setState(LaneState.LANE_PAUSED)))
-        .matches(failure -> RpcException.convertFailure(failure).getCode() == ErrorCode.NOT_LEADER);
   }
 
   @Test

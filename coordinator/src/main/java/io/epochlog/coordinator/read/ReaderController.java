@@ -343,12 +343,6 @@ public final class ReaderController {
     scheduler.recordLaneBytes(report.getMinMemoryBytes());
     lane.recordReport(report, backgroundCommands);
     retention.recordConfirmation(lane.getRange(), report.getConfirmedTimeMs());
-    if (report.getState() == LaneState.LANE_PAUSED
-        && !sink.isPaused()
-        && !isBetweenConfirmations(lane)) {
-      // A deposed leader may have missed the pause, and the target may be under repair.
-      return term.readLinearizably(() -> createLaneResponse(getLane(report.getLane())).build());
-    }
     if (!report.hasClaim()) {
       return completedFuture(createLaneResponse(lane).build());
     }

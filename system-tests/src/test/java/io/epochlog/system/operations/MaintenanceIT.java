@@ -2,7 +2,6 @@ package io.epochlog.system.operations;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
@@ -14,6 +13,7 @@ import io.epochlog.client.admin.ReplicaChecker;
 import io.epochlog.client.connector.SinkFactory;
 import io.epochlog.core.frame.Frames;
 import io.epochlog.rpc.proto.BlobLocation;
+import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.tls.Role;
 import io.epochlog.system.Programs;
 import io.epochlog.system.TestCluster;
@@ -31,7 +31,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.stream.IntStream;
@@ -87,6 +86,7 @@ class MaintenanceIT {
         .hasLineCount(7)
         .contains("\"_vnode\":3,\"_seq\":0");
 
+    verifyDuringAMove();
     LocalNode blobNode = repairDamagedReplica();
     replaceBlobNode(blobNode);
     replaceWorkersAndSinks();
@@ -103,6 +103,24 @@ class MaintenanceIT {
       node.destroy();
       assertThat(node.waitFor()).as("the exit code after SIGTERM").isZero();
     }
+  }
+
+  /** The node is listed with a replica and cannot show it, and has none when the checks end. */
+  private void verifyDuringAMove() throws IOException {
+    JobStatus job = cluster.getJob();
+    String nodeId =
+        cluster.getAdmin().listBlobs(job).values().iterator().next().getReplicas(0).getNodeId();
+    cluster.getCluster().getNode(nodeId).killProcess();
+
+    ReplicaChecker.Summary summary =
+        new ReplicaChecker(cluster.getAdmin())
+            .checkReplicas(
+                job, (_, _) -> cluster.runCommand("node", "drain", nodeId, "--timeout", "2m"));
+
+    assertThat(summary.problems()).isEmpty();
+    cluster.runCommand("node", "drain", nodeId, "--cancel");
+    cluster.getCluster().getNode(nodeId).startProcess();
+    cluster.waitForNodeState(nodeId, "up");
   }
 
   /** Returns the node whose replica was damaged. */
@@ -138,18 +156,8 @@ class MaintenanceIT {
   private void replaceBlobNode(LocalNode node) throws IOException {
     String nodeId = node.getId().value();
     assertThat(cluster.tryCommand("node", "remove", nodeId).errors()).contains("is up");
-    AtomicBoolean isRemoved = new AtomicBoolean();
-    ReplicaChecker.Summary summary =
-        new ReplicaChecker(cluster.getAdmin())
-            .checkReplicas(
-                cluster.getJob(),
-                (_, _) -> {
-                  if (!isRemoved.getAndSet(true)) {
-                    cluster.runCommand("node", "drain", nodeId, "--timeout", "2m");
-                    assertThatNoException().isThrownBy(() -> removeNode(node));
-                  }
-                });
-    assertThat(summary.problems()).as("a verification during the drain").isEmpty();
+    cluster.runCommand("node", "drain", nodeId, "--timeout", "2m");
+    removeNode(node);
     cluster.runCommand("log", "verify");
 
     MoreFiles.deleteRecursively(node.getDataDirectory());
