@@ -21,4 +21,5 @@ because a request that timed out is unknown to the cluster when it arrives.
 **Cost.** One more read for each command, and up to 1,000 ids in the snapshot. Entries and requests have a new field.
 A coordinator of the previous release ignores it, so no command may run while both releases are in one group.
 
-**Tests.** `CommandLedgerTest`, and `SinkAdministrationTest.answersARepeatedRemovalOfANodeWithSuccess`.
+**Tests.** `CommandLedgerTest`, and `SinkAdministrationTest.answersARepeatedRemovalOfANodeWithSuccess`. The simulator
+delays commands too, and `CommandsKeepTheirOrder` catches the planted fault `apply-delayed-command`.

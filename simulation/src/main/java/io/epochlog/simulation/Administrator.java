@@ -4,6 +4,7 @@ import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.SinkState;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.fake.FakeNode;
+import io.epochlog.rpc.CommandSender;
 import io.epochlog.rpc.CoordinatorClient;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.config.ClusterConfig;
@@ -30,6 +31,7 @@ final class Administrator {
   private final World world;
   private final EventLoop loop;
   private final CoordinatorClient client;
+  private final CommandSender commands;
 
   Administrator(World world, ClusterConfig config) {
     this.world = world;
@@ -37,6 +39,7 @@ final class Administrator {
     Endpoint endpoint = node.createEndpoint("admin");
     loop = endpoint.getLoop();
     client = new CoordinatorClient(endpoint, config, node.createRandom());
+    commands = new CommandSender(loop, client, node.createRandom());
   }
 
   long getWallTimeMillis() {
@@ -44,7 +47,9 @@ final class Administrator {
   }
 
   CompletableFuture<Response> sendRequest(Request.Builder request) {
-    return client.call(request.build(), CALL_TIMEOUT);
+    return request.hasGetStatus()
+        ? client.call(request.build(), CALL_TIMEOUT)
+        : commands.sendCommand(request.build(), CALL_TIMEOUT, CommandSender.RetentionWait.NONE);
   }
 
   void updateJob(SimulatedJob job, Consumer<UpdateJobRequest.Builder> change) {

@@ -85,7 +85,7 @@ final class RecoveryCheck {
     world.getJobs().forEach(job -> job.getSinks().forEach(sink -> sink.setMode(mode)));
   }
 
-  /** Repeated on each poll, because a delayed request can bring back an earlier setting. */
+  /** Repeated on each poll, because a command can time out. */
   void removeLimits(SimulatedJob job, long capBytes) {
     LogState log = job.getLog();
     JobSpec spec = log.getSpec();

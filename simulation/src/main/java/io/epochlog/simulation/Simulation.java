@@ -13,6 +13,7 @@ import io.epochlog.simulation.invariant.BarriersFollowTheirRows;
 import io.epochlog.simulation.invariant.ChangesMatchTheirRows;
 import io.epochlog.simulation.invariant.CheckpointsIgnoreSinks;
 import io.epochlog.simulation.invariant.CheckpointsMatchSource;
+import io.epochlog.simulation.invariant.CommandsKeepTheirOrder;
 import io.epochlog.simulation.invariant.CommitsMatchEngineCheckpoints;
 import io.epochlog.simulation.invariant.DeletionsLeaveThreeReplicas;
 import io.epochlog.simulation.invariant.HistoricalReadsObeyBudget;
@@ -109,6 +110,7 @@ final class Simulation {
             new BacklogStaysWithinCap(world),
             new DeletionsLeaveThreeReplicas(world),
             new RepairsKeepTheReserve(world),
+            new CommandsKeepTheirOrder(world),
             new NoInternalErrors(world),
             new RewindOperator(world, admin),
             new CoverageObserver(world))
@@ -263,6 +265,8 @@ final class Simulation {
     JobFaults jobFaults = new JobFaults(world, cluster, admin);
     InfrastructureFaults infrastructure = new InfrastructureFaults(world, cluster);
     List<Fault> faults = new ArrayList<>(jobFaults.listFaults());
+    DelayedCommands delayedCommands = new DelayedCommands(world, admin);
+    faults.add(delayedCommands.createFault());
     jobFaults.startBackgroundFaults();
     if (hasInfrastructureFaults) {
       faults.addAll(infrastructure.listFaults());
@@ -278,7 +282,7 @@ final class Simulation {
         .setInterceptor(
             message -> {
               injector.observeMessage(message);
-              return Duration.ZERO;
+              return delayedCommands.drawDelay(message);
             });
     injector.scheduleNextFault();
     world.getCluster().runUntil(() -> world.getViolation() != null, draws.drawMillis(5000, 30_000));
