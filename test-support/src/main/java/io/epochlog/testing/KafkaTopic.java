@@ -299,9 +299,14 @@ public final class KafkaTopic implements AutoCloseable {
 
   /** Deletes the topic, and creates an empty one of the same name. */
   public void recreateTopic(int partitionCount) throws ExecutionException, InterruptedException {
+    deleteTopic();
+    createTopic(partitionCount);
+  }
+
+  /** Deletes the topic, and waits until the brokers no longer list it. */
+  public void deleteTopic() throws ExecutionException, InterruptedException {
     admin.deleteTopics(List.of(name)).all().get();
     await().until(() -> !admin.listTopics().names().get().contains(name));
-    createTopic(partitionCount);
   }
 
   @Override

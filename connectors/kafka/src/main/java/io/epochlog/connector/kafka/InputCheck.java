@@ -47,26 +47,45 @@ record InputCheck(List<KafkaOptions> topics, Schema schema, Set<InputRequirement
 
   /** Throws {@link InvalidOptionException} if they cannot. */
   void checkTopics() throws IOException {
-    checkTopics(_ -> true, /* comparesTopics= */ true);
+    omitRetiredTopics().checkTopics(_ -> true, /* comparesTopics= */ true);
   }
 
   /** Reads only the records that the update may add to those of earlier checks. */
   void checkUpdate(Map<String, KafkaOptions> previous, Set<String> changedKeys) throws IOException {
     boolean changesDecoding = changedKeys.stream().anyMatch(InputCheck::mayChangeDecoding);
-    checkTopics(
-        topic -> {
-          KafkaOptions stored = previous.get(topic.topic());
-          return addsRecords(stored, topic)
-              || (stored != null && stored.stage().isOpen())
-              || (changesDecoding && mayHaveUnreadHistory(topic));
-        },
-        topics.stream().anyMatch(topic -> addsRecords(previous.get(topic.topic()), topic)));
+    omitRetiredTopics()
+        .checkTopics(
+            topic -> {
+              KafkaOptions stored = previous.get(topic.topic());
+              return addsRecords(stored, topic)
+                  || (stored != null && stored.stage().isOpen())
+                  || (changesDecoding && mayHaveUnreadHistory(topic));
+            },
+            topics.stream().anyMatch(topic -> addsRecords(previous.get(topic.topic()), topic)));
   }
 
   void checkAddedColumns() throws IOException {
     if (needsKeyOrder()) {
-      translateFailure(() -> checkHistories(InputCheck::mayHaveUnreadHistory));
+      translateFailure(() -> omitRetiredTopics().checkHistories(InputCheck::mayHaveUnreadHistory));
     }
+  }
+
+  /**
+   * A deleted topic with an end has no record to check. If the job has not reached that end, its
+   * readers stop.
+   */
+  private InputCheck omitRetiredTopics() throws IOException {
+    if (topics.size() == 1 || topics.stream().noneMatch(KafkaOptions::isBounded)) {
+      return this;
+    }
+    List<KafkaOptions> remaining =
+        TopicAdmin.runQuery(
+            topics.getFirst(),
+            admin ->
+                topics.stream()
+                    .filter(topic -> !topic.isBounded() || admin.hasTopic(topic.topic()))
+                    .toList());
+    return remaining.isEmpty() ? this : new InputCheck(remaining, schema, requirements);
   }
 
   private static boolean mayChangeDecoding(String key) {

@@ -24,10 +24,14 @@ record SavedRowsCheck(KafkaOptions options, Schema schema, List<Split> splits) {
       }
     }
     for (Split split : splits) {
-      long missingCount = options.getPosition(split).missingCount();
+      PartitionPosition position = options.getPosition(split);
+      long missingCount = position.missingCount();
       if (missingCount > 0) {
         unproven.add(InputRequirement.COMPLETE_HISTORY);
-        if (missingCount > options.baseline().getMissingCount(Integer.parseInt(split.id()))) {
+        if (missingCount
+            > options
+                .baseline()
+                .getMissingCountBefore(Integer.parseInt(split.id()), position.offset())) {
           unproven.add(InputRequirement.EVERY_RECORD);
         }
       }

@@ -181,6 +181,23 @@ record TopicBaseline(
         && getMissingCount(partition) == UNKNOWN_COUNT;
   }
 
+  /**
+   * Returns an upper bound of the offsets below {@code offset} that were missing at the submission.
+   */
+  long getMissingCountBefore(int partition, long offset) {
+    long count = gapRanges.containsKey(partition) ? 0 : Long.MAX_VALUE;
+    for (GapRange range : gapRanges.get(partition)) {
+      if (range.startOffset() < offset) {
+        count += Math.min(range.endOffset(), offset) - range.startOffset();
+        count =
+            range.missingCount() == GapRange.NO_RECORDS
+                ? count
+                : Math.min(count, range.missingCount());
+      }
+    }
+    return Math.min(count, getMissingCount(partition));
+  }
+
   long getAcceptedOffset(int partition) {
     return KafkaOptions.getOrZero(acceptedOffsets, partition);
   }

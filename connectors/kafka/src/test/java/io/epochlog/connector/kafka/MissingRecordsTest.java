@@ -5,11 +5,13 @@ import static io.epochlog.client.connector.InputRequirement.HIGHEST_VERSION_PER_
 import static io.epochlog.client.connector.InputRequirement.LATEST_RECORD_PER_KEY;
 import static io.epochlog.connector.kafka.SourceJob.formatRow;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.SourceState;
+import io.epochlog.client.connector.Split;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.KafkaCluster;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -67,6 +70,40 @@ class MissingRecordsTest {
 
       assertThat(pollOutcome(endless)).contains("offset 0: compaction has removed");
       assertThat(pollOutcome(bounded)).contains("offset 0: compaction has removed");
+    }
+  }
+
+  @Test
+  void initialGapsAboveTheSavedOffsetProveNoRequirementOfALateSink() throws Exception {
+    topic.enableCompaction(LONG_RETENTION);
+    sendRecord("1", formatRow(1, 1));
+    sendRecord("2", formatRow(2, 1));
+    overwriteKey("3", 2, formatRow(3, 1), formatRow(3, 2));
+    try (SourceJob job = submitJob(LATEST_RECORD_PER_KEY)) {
+      overwriteKey("1", 0, formatRow(1, 2));
+      job.resumeJob().pollRows(1);
+      List<Split> splits = job.getState(/* active= */ true, /* drained= */ true).splits();
+
+      assertThat(job.createSource().findUnprovenRequirements(Set.of(EVERY_RECORD), splits))
+          .containsExactly(EVERY_RECORD);
+    }
+  }
+
+  @Test
+  void deletedTopicWithAnEndFailsNoCheck() throws Exception {
+    try (KafkaTopic retired = new KafkaTopic(cluster, 1)) {
+      setup
+          .setOption("topic", topic.getName(), retired.getName())
+          .setOption("end_offsets." + retired.getName(), "0");
+      try (SourceJob job = submitJob(InputRequirement.KEY_ORDER)) {
+        ConnectorOptions previous = job.getState(/* active= */ true, /* drained= */ true).options();
+        retired.deleteTopic();
+
+        job.updateJob(setup.setOption("unknown_fields", "ignore"));
+
+        assertThatCode(() -> job.createSource().checkUpdatedInput(previous))
+            .doesNotThrowAnyException();
+      }
     }
   }
 
