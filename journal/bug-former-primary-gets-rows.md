@@ -10,7 +10,7 @@ A claim took the first writable host whose timeline was not below the recorded o
 
 ## Fix
 
-`ShardHosts` asks all hosts in parallel, at each claim and each confirmation, over new connections. A confirmation asks the lane's own host too, because a name or a proxy can move while connections stay. The highest timeline wins even if it is read-only. The command line's checks take the same way.
+`ShardHosts` asks all hosts in parallel, at each claim and each confirmation, over new connections. A confirmation asks the lane's own host too, because a name or a proxy can move while connections stay. The highest timeline wins even if it is read-only. While a claim waits for a silent host, it asks the others again every 0.5 s. The command line's checks take the same way.
 
 That alone still loses rows: the first confirmation on the former primary releases the last minute before the outage, which a lagging standby needs 5 s later. So while another host is unreachable, a host confirms nothing in its first 60 s after a return. Rows are delivered meanwhile.
 

@@ -10,7 +10,7 @@ The spellings are in different vnodes, whose lanes commit in any order. Only `up
 
 ## Fix
 
-`LatestValueWriter` stores in the key table the epoch of each such column's value, and passes a value of an earlier epoch on as null. Sums are never held back. One epoch for the whole key would not do: the latest row may have null in a column, which then belongs to an earlier one. Within one epoch the log does not order different keys, and either value stays.
+`LatestValueWriter` stores in the key table the epoch of each such column's value, and passes a value of an earlier epoch on as null. Sums are never held back. One epoch for the whole key would not do: the latest row may have null in a column, which then belongs to an earlier one. Within one epoch the log does not order different keys, and either value stays. If the table lacks the key, as after a restore without the key table, and refuses the null, the row is inserted with its own values.
 
 ## Cost
 

@@ -5,10 +5,15 @@ import static io.epochlog.core.row.Operation.DELETE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.StoreIdentity;
+import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.Schema;
+import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,7 +31,7 @@ public abstract class SqlValidRowContract extends SqlSuccessionContract {
   /** Checks increments into a table whose key type {@code keyType} ignores letter case. */
   protected void assertKeepsLatestValuesOfEqualKeys(String keyType) throws Exception {
     executeSql(
-        "CREATE TABLE events (id " + keyType + " PRIMARY KEY, hits bigint, city text, note text)");
+        "CREATE TABLE events (id " + keyType + " PRIMARY KEY, hits bigint, city text NOT NULL, note text)");
     Schema schema = createSchema("id string", "hits int64", "city string", "note string");
     Map<String, String> options = Map.of("mode", "increment");
     SinkDriver ahead = createDriver(createSink(schema, options), schema, 1, new VnodeRange(0, 1));
@@ -42,6 +47,12 @@ public abstract class SqlValidRowContract extends SqlSuccessionContract {
 
     assertThat(queryText("SELECT hits, city, note FROM events ORDER BY hits"))
         .containsExactly("1|other|null", "111|third|second");
+
+executeSql("DELETE FROM events");
+SinkDriver late = createDriver(createSink(schema, options), schema, 1, new VnodeRange(2, 3));
+late.claimVnodes();
+late.addRow(2, "a", 1, "first", null).commitRows();
+assertThat(queryText("SELECT city FROM events")).as("a key that only the key table has").containsExactly("first");
   }
 
   @ParameterizedTest
@@ -81,6 +92,19 @@ public abstract class SqlValidRowContract extends SqlSuccessionContract {
     assertFailure(
             REJECTED, () -> openDriver(extended, options).addRow(0, 1, "a", null).commitRows())
         .contains("sequence 0", "remove NOT NULL");
+  }
+
+  @Test
+  void addsAColumnThatTheJobGainedBeforeTheFirstClaim() throws Exception {
+    executeSql("CREATE TABLE events (id bigint)");
+    SinkClaim claim =
+        new SinkClaim(
+            new SinkId(UUID.randomUUID()), new Generation(1), 0, ALL_VNODES, List.of(), 1);
+    try (SinkDriver driver = new SinkDriver(createSink(SCHEMA), SCHEMA, claim)) {
+      driver.claimVnodes();
+      driver.addRow(0, 1, "a").commitRows();
+    }
+    assertThat(queryText("SELECT id, name FROM events")).containsExactly("1|a");
   }
 
   @Test

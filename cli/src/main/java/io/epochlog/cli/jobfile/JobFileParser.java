@@ -92,7 +92,7 @@ public final class JobFileParser {
       JobSpec job, List<SinkEntry> sinks, List<String> splitIds) {
     return SubmitJobRequest.newBuilder()
         .setLogId(UUID.randomUUID().toString())
-        .setJob(job)
+        .setJob(job.toBuilder().setInitialColumnCount(job.getSchema().getColumnsCount()))
         .addAllSplitIds(splitIds)
         .addAllSinks(sinks.stream().map(SinkEntry::createNewSink).toList())
         .build();

@@ -9,15 +9,22 @@ import java.util.List;
  * The vnodes of one shard that a reader of {@code generation} owns.
  *
  * @param formerSinks the sinks that this one has replaced, newest first, and then removed ones
+ * @param addedColumnCount how many of the schema's last columns are known to have been added to the
+ *     running job
  */
 public record SinkClaim(
     SinkId sinkId,
     Generation generation,
     int shardIndex,
     VnodeRange vnodes,
-    List<FormerSink> formerSinks) {
+    List<FormerSink> formerSinks,
+    int addedColumnCount) {
   /** Creates the claim of a sink that follows no other. */
   public SinkClaim(SinkId sinkId, Generation generation, int shardIndex, VnodeRange vnodes) {
-    this(sinkId, generation, shardIndex, vnodes, List.of());
-  }
+    this(sinkId, generation, shardIndex, vnodes, List.of()); }
+
+/** Creates a claim in a job that is not known to have gained a column. */
+public SinkClaim(SinkId sinkId, Generation generation, int shardIndex, VnodeRange vnodes, List<FormerSink> formerSinks) {
+ this(sinkId, generation, shardIndex, vnodes, formerSinks, 0);
+}
 }

@@ -21,6 +21,7 @@ import io.epochlog.core.id.SinkId;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.proto.ClaimVerdict;
 import io.epochlog.rpc.proto.FormerSinkMessage;
+import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.StoreIdentityMessage;
 import io.epochlog.worker.reader.stream.LaneFailure;
 import java.util.BitSet;
@@ -122,6 +123,7 @@ final class LaneSink {
   /** Called on the executor. */
   SinkConnection createConnection() {
     Generation generation = new Generation(lane.id().getGeneration());
+    JobSpec job = lane.assignment().getJob();
     return getSink()
         .createConnection(
             new SinkClaim(
@@ -129,7 +131,10 @@ final class LaneSink {
                 generation,
                 lane.assignment().getShardIndex(),
                 lane.vnodes(),
-                listFormerSinks()));
+                listFormerSinks(),
+                job.getInitialColumnCount() == 0
+                    ? 0
+                    : job.getSchema().getColumnsCount() - job.getInitialColumnCount()));
   }
 
   /**

@@ -134,6 +134,7 @@ final class ShardHosts {
     Map<HostProber, CompletableFuture<Answer>> probes =
         startProbes(credentials, /* acceptsCompleted= */ false);
     long graceStartNanos = System.nanoTime();
+    long probeStartNanos = graceStartNanos;
     while (!isAborted.getAsBoolean()) {
       List<HostProber> pendingHosts = streamPendingHosts(probes).toList();
       List<Answer> answers =
@@ -151,6 +152,15 @@ final class ShardHosts {
               .filter(identity -> isUsable(identity, recorded));
       if (usable.isEmpty()) {
         graceStartNanos = System.nanoTime();
+        if (graceStartNanos - probeStartNanos >= GRACE_NANOS) {
+          // A host may return or be promoted while another stays silent.
+          probeStartNanos = graceStartNanos;
+          probes.replaceAll(
+              (host, probe) ->
+                  probe.isDone() && !host.isSlow()
+                      ? host.requestAnswer(credentials, /* acceptsCompleted= */ false)
+                      : probe);
+        }
       } else if (System.nanoTime() - graceStartNanos >= GRACE_NANOS
           && pendingHosts.stream().allMatch(host -> maySkipHost(host, usable.get()))) {
         return answers;

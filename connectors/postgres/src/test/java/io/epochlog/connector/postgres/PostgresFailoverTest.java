@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -152,6 +153,23 @@ final class PostgresFailoverTest extends PostgresFixture {
 
     assertThatThrownBy(driver.addRow(0, 1)::commitRows)
         .hasMessageContaining("the connection is broken");
+  }
+
+  @Test
+  void findsAPrimaryThatReturnsWhileAnotherHostIsSilent() throws Exception {
+    BlackHoleProxy silent = closeAfterTest(new BlackHoleProxy(primary.getPort()));
+    silent.abandonConnections();
+    primary.stop();
+    ConnectorOptions options = createOptions(primary.getPort(), silent.getPort());
+    // The silent host then outlasts the test, and does not end the claim first.
+    String url = options.getList("url").getFirst() + "?sslmode=disable&socketTimeout=600";
+    SinkDriver driver = createDriver(options.withOption("url", url), 1);
+    FutureTask<List<VnodeProgress>> claim = new FutureTask<>(driver::claimVnodes);
+    Thread.startVirtualThread(claim);
+
+    primary.start();
+
+    assertThat(claim.get()).hasSize(1);
   }
 
   @Test

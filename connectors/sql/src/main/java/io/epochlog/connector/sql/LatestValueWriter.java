@@ -1,5 +1,6 @@
 package io.epochlog.connector.sql;
 
+import java.util.Optional;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.epochlog.core.row.RowBatch;
@@ -43,7 +44,24 @@ final class LatestValueWriter implements RowWriter {
     }
   }
 
-  private void writePart(RowBuffer rows, int[] rowIndexes) throws SQLException {
+  /**
+ * Only the insertion of a key can store an omitted value as null. The table then lacks the later value, as
+ * after a restore without the key table, so the row's own is the latest.
+ */
+@Override
+public Optional<RowWriter> findFallback(SQLException error) {
+  if (!isNullViolation(error)) {
+    return Optional.empty();
+  }
+  return Optional.of((rows, rowIndexes) -> {
+    if (rowIndexes.length > 1) {
+      throw error;
+    }
+    increments.writeRows(rows, rowIndexes);
+  });
+}
+
+private void writePart(RowBuffer rows, int[] rowIndexes) throws SQLException {
     List<KeyTable.Entry> entries = keyTable.readEntries(rows, rowIndexes);
     Map<String, long[]> epochsByRowId = new HashMap<>();
     RowBuffer current = new RowBuffer(rows.getRows().getSchema());
@@ -73,7 +91,12 @@ final class LatestValueWriter implements RowWriter {
     return outdatedColumns;
   }
 
-  private long[] decodeEpochs(ByteString history) {
+  /** SQLite has no SQLSTATE, and does not translate its messages. */
+private static boolean isNullViolation(SQLException error) {
+ return "23502".equals(error.getSQLState()) || String.valueOf(error.getMessage()).startsWith("[SQLITE_CONSTRAINT_NOTNULL]");
+}
+
+private long[] decodeEpochs(ByteString history) {
     long[] epochs = new long[columnIndexes.length];
     if (history.startsWith(HEADER)) {
       ByteBuffer input = history.substring(HEADER.size()).asReadOnlyByteBuffer();

@@ -10,7 +10,7 @@ import java.sql.SQLException;
  *
  * @param commitCount rises with each commit. A row that a claim builds from others takes their
  *     maximum, so no vnode has the same count before and after a commit.
- * @param initialColumnCount the size of the schema at the first claim
+ * @param initialColumnCount the size of the schema before any column that the sink may add
  */
 record ProgressRow(
     RangeProgress progress, long generation, long commitCount, int initialColumnCount) {

@@ -43,7 +43,7 @@ public class ProgressStore {
   /**
    * What all vnodes of a sink have in common.
    *
-   * @param initialColumnCount the size of the schema at the sink's first claim
+   * @param initialColumnCount see {@link ProgressRow}
    * @param hasCommittedRows whether any vnode has committed a row
    */
   record History(int initialColumnCount, boolean hasCommittedRows) {}
@@ -95,7 +95,7 @@ public class ProgressStore {
    * Implements {@link SinkConnection#claimVnodes}. The connection is in auto-commit mode before and
    * afterwards.
    *
-   * @param columnCount the size of the sink's schema
+   * @param columnCount see {@link ProgressRow#initialColumnCount}
    */
   List<VnodeProgress> claimVnodes(List<VnodeProgress> initial, int columnCount)
       throws SQLException, SinkException {

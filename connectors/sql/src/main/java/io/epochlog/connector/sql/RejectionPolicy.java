@@ -18,7 +18,7 @@ final class RejectionPolicy {
   private final SqlSession session;
   private final TableName table;
 
-  /** The columns that the schema has gained since the sink's first claim, and that take no null. */
+  /** The columns that were added to the schema, and that take no null. */
   private final List<ColumnMapping> addedRequiredColumns;
 
   RejectionPolicy(

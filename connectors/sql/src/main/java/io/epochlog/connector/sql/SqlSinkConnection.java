@@ -85,7 +85,7 @@ public final class SqlSinkConnection implements SinkConnection {
         return start;
       }
       ProgressStore store = prepareTables(connection, catalog, names.target(), names.progress());
-      List<VnodeProgress> stored = store.claimVnodes(start, options.schema().getColumnCount());
+      List<VnodeProgress> stored = store.claimVnodes(start, getSubmittedColumnCount());
       session.verifyCommit();
       progress = store;
       return stored;
@@ -238,7 +238,10 @@ public final class SqlSinkConnection implements SinkConnection {
     ProgressStore store = session.createProgressStore(progressTable, claim);
     catalog.createTableIfMissing(progressTable, store.getCreateTableSql());
     Optional<ProgressStore.History> history = store.readHistory();
-    catalog.prepareTarget(table, history);
+    int initialColumnCount =
+        history.map(ProgressStore.History::initialColumnCount).orElse(getSubmittedColumnCount());
+    boolean hasCommittedRows = history.isPresent() && history.get().hasCommittedRows();
+    catalog.prepareTarget(table, initialColumnCount, hasCommittedRows);
     TableName deadLetterTable = null;
     DeadLetterTable deadLetters = null;
     if (options.deadLetterTable() != null) {
@@ -247,19 +250,9 @@ public final class SqlSinkConnection implements SinkConnection {
       catalog.createTableIfMissing(deadLetterTable, deadLetters.getCreateTableSql());
       deadLetters.checkReadAccess();
     }
-    boolean hasCommittedRows = history.isPresent() && history.get().hasCommittedRows();
     SinkTables tables =
         new SinkTables(claim.sinkId(), table, progressTable, deadLetterTable, hasCommittedRows);
-    target =
-        new TargetTable(
-            session,
-            opened,
-            options,
-            tables,
-            deadLetters,
-            history
-                .map(ProgressStore.History::initialColumnCount)
-                .orElse(options.schema().getColumnCount()));
+    target = new TargetTable(session, opened, options, tables, deadLetters, initialColumnCount);
     if (options.mode() == WriteMode.UPSERT) {
       updatePairer =
           new UpdatePairer(
@@ -268,6 +261,10 @@ public final class SqlSinkConnection implements SinkConnection {
               session.mergesKeys() || session.findRolledBackRows().isPresent());
     }
     return store;
+  }
+
+  private int getSubmittedColumnCount() {
+    return options.schema().getColumnCount() - claim.addedColumnCount();
   }
 
   private boolean isBufferFull() {

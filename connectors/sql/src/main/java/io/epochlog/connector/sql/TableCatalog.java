@@ -3,13 +3,11 @@ package io.epochlog.connector.sql;
 import static java.util.stream.Collectors.joining;
 
 import io.epochlog.client.connector.SinkException;
-import io.epochlog.core.schema.Column;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,20 +55,17 @@ public final class TableCatalog {
     }
   }
 
-  /** Creates the target table, or adds the columns that the schema gained since the first claim. */
-  void prepareTarget(TableName table, Optional<ProgressStore.History> history)
+  /** Creates the target table, or adds the columns from {@code initialColumnCount} on. */
+  void prepareTarget(TableName table, int initialColumnCount, boolean hasCommittedRows)
       throws SQLException, SinkException {
-    if (history.isPresent() && history.get().hasCommittedRows() && !hasTable(table)) {
+    if (hasCommittedRows && !hasTable(table)) {
       throw createRejection(
           "table %s is missing, although this sink has committed rows to it; restore it, or create"
                   .formatted(table)
               + " an empty one to continue without those rows");
     }
     createTableIfMissing(table, buildCreateTargetSql(table));
-    List<Column> columns = options.schema().columns();
-    int firstAddedIndex =
-        history.map(ProgressStore.History::initialColumnCount).orElse(columns.size());
-    for (int index = firstAddedIndex; index < columns.size(); index++) {
+    for (int index = initialColumnCount; index < options.schema().getColumnCount(); index++) {
       addColumnIfMissing(table, index);
     }
   }
