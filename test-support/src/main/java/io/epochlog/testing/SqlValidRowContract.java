@@ -31,7 +31,9 @@ public abstract class SqlValidRowContract extends SqlSuccessionContract {
   /** Checks increments into a table whose key type {@code keyType} ignores letter case. */
   protected void assertKeepsLatestValuesOfEqualKeys(String keyType) throws Exception {
     executeSql(
-        "CREATE TABLE events (id " + keyType + " PRIMARY KEY, hits bigint, city text NOT NULL, note text)");
+        "CREATE TABLE events (id "
+            + keyType
+            + " PRIMARY KEY, hits bigint, city text NOT NULL, note text)");
     Schema schema = createSchema("id string", "hits int64", "city string", "note string");
     Map<String, String> options = Map.of("mode", "increment");
     SinkDriver ahead = createDriver(createSink(schema, options), schema, 1, new VnodeRange(0, 1));
@@ -48,11 +50,13 @@ public abstract class SqlValidRowContract extends SqlSuccessionContract {
     assertThat(queryText("SELECT hits, city, note FROM events ORDER BY hits"))
         .containsExactly("1|other|null", "111|third|second");
 
-executeSql("DELETE FROM events");
-SinkDriver late = createDriver(createSink(schema, options), schema, 1, new VnodeRange(2, 3));
-late.claimVnodes();
-late.addRow(2, "a", 1, "first", null).commitRows();
-assertThat(queryText("SELECT city FROM events")).as("a key that only the key table has").containsExactly("first");
+    executeSql("DELETE FROM events");
+    SinkDriver late = createDriver(createSink(schema, options), schema, 1, new VnodeRange(2, 3));
+    late.claimVnodes();
+    late.addRow(2, "a", 1, "first", null).commitRows();
+    assertThat(queryText("SELECT city FROM events"))
+        .as("a key that only the key table has")
+        .containsExactly("first");
   }
 
   @ParameterizedTest

@@ -21,10 +21,16 @@ public record SinkClaim(
     int addedColumnCount) {
   /** Creates the claim of a sink that follows no other. */
   public SinkClaim(SinkId sinkId, Generation generation, int shardIndex, VnodeRange vnodes) {
-    this(sinkId, generation, shardIndex, vnodes, List.of()); }
+    this(sinkId, generation, shardIndex, vnodes, List.of());
+  }
 
-/** Creates a claim in a job that is not known to have gained a column. */
-public SinkClaim(SinkId sinkId, Generation generation, int shardIndex, VnodeRange vnodes, List<FormerSink> formerSinks) {
- this(sinkId, generation, shardIndex, vnodes, formerSinks, 0);
-}
+  /** Creates a claim in a job that is not known to have gained a column. */
+  public SinkClaim(
+      SinkId sinkId,
+      Generation generation,
+      int shardIndex,
+      VnodeRange vnodes,
+      List<FormerSink> formerSinks) {
+    this(sinkId, generation, shardIndex, vnodes, formerSinks, 0);
+  }
 }

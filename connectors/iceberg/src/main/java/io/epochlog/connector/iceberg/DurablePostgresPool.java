@@ -1,11 +1,18 @@
 package io.epochlog.connector.iceberg;
 
+import static java.util.Objects.requireNonNull;
+
+import io.epochlog.connector.postgres.PrimaryConnector;
 import io.epochlog.connector.sql.Statements;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
+import java.util.Properties;
 import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.apache.iceberg.jdbc.JdbcClientPool;
+import org.apache.iceberg.jdbc.UncheckedSQLException;
+import org.apache.iceberg.util.PropertyUtil;
 
 /**
  * The connections of a catalog in PostgreSQL. Iceberg's own keep the server's {@code
@@ -25,8 +32,26 @@ final class DurablePostgresPool extends JdbcClientPool {
       FROM pg_settings WHERE name = 'synchronous_commit'
       """;
 
+  private final PrimaryConnector connector;
+
   DurablePostgresPool(Map<String, String> properties) {
     super(properties.get(CatalogProperties.URI), properties);
+    Properties driverProperties = new Properties();
+    driverProperties.putAll(
+        PropertyUtil.propertiesWithPrefix(properties, JdbcCatalog.PROPERTY_PREFIX));
+    connector =
+        new PrimaryConnector(
+            requireNonNull(properties.get(CatalogProperties.URI)), driverProperties);
+  }
+
+  /** The driver would take the first host that answers, which may be a former primary. */
+  @Override
+  protected Connection newClient() {
+    try {
+      return connector.openConnection();
+    } catch (SQLException e) {
+      throw new UncheckedSQLException(e, "cannot connect to the catalog");
+    }
   }
 
   @Override
@@ -34,6 +59,7 @@ final class DurablePostgresPool extends JdbcClientPool {
       throws SQLException, InterruptedException {
     return super.run(
         connection -> {
+          connector.verifyPrimary(connection);
           if (!Statements.queryRows(connection, UNLOGGED_SQL, _ -> true).isEmpty()) {
             throw new UnsafeCatalogException(
                 "the catalog is unlogged, so a crash would empty it; run ALTER TABLE iceberg_tables SET LOGGED");

@@ -5,9 +5,13 @@ import static org.apache.iceberg.TableProperties.METADATA_DELETE_AFTER_COMMIT_EN
 import static org.apache.iceberg.TableProperties.METADATA_PREVIOUS_VERSIONS_MAX;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
+import io.epochlog.client.connector.CoordinatedConnection;
 import io.epochlog.connector.sql.Statements;
+import io.epochlog.testing.ExpectedFailure;
+import io.epochlog.testing.PgBouncer;
 import io.epochlog.testing.PostgresServer;
 import io.epochlog.testing.SinkDriver;
 import java.nio.file.Files;
@@ -15,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -91,6 +96,46 @@ class DurabilityTest {
       assertThatThrownBy(driver::commitRows).hasMessageContaining("SET LOGGED");
       server.executeSql("ALTER TABLE iceberg_tables SET LOGGED");
       assertThat(fixture.openDriver(SCHEMA).getCommittedRowCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void leavesAFormerPrimaryOfThePostgresCatalog() throws Exception {
+    try (PostgresServer primary = PostgresServer.startNew("fsync = off")) {
+      fixture.setOption("uri", primary.getUrl());
+      fixture.setOption("properties.jdbc.user", PostgresServer.USER);
+      fixture.openDriver(SCHEMA).addRow(0, 1, "a").commitRows();
+      try (PostgresServer standby = primary.startStandby()) {
+        fixture.setOption(
+            "uri",
+            "jdbc:postgresql://127.0.0.1:%d,127.0.0.1:%d/postgres"
+                .formatted(primary.getPort(), standby.getPort()));
+        CoordinatedConnection open =
+            (CoordinatedConnection) fixture.openDriver(SCHEMA).getConnection();
+        standby.promoteStandby();
+        fixture.openDriver(SCHEMA).addRow(0, 2, "b").commitRows();
+
+        await().atMost(Duration.ofMinutes(1)).until(() -> open.readProgress().rowCount() == 2);
+
+        standby.stop();
+        ExpectedFailure.assertFailsWith(
+            "Expecting code to raise a throwable",
+            () ->
+                assertThatThrownBy(() -> fixture.openDriver(SCHEMA).addRow(0, 3, "c").commitRows())
+                    .as("a commit to the former primary alone")
+                    .isNotNull());
+      }
+    }
+  }
+
+  @Test
+  void refusesTransactionPoolingOfThePostgresCatalog() throws Exception {
+    try (PostgresServer server = PostgresServer.startNew("fsync = off");
+        PgBouncer pooler = new PgBouncer(directory, server, "pool_mode = transaction")) {
+      fixture.setOption("uri", "jdbc:postgresql://127.0.0.1:" + pooler.getPort() + "/postgres");
+      fixture.setOption("properties.jdbc.user", PostgresServer.USER);
+      assertThatThrownBy(() -> fixture.openDriver(SCHEMA))
+          .hasMessageContaining("transaction pooling");
     }
   }
 

@@ -22,7 +22,7 @@ final class PoolerCheck {
   private static final int TIMEOUT_SECONDS = 1;
 
   static final String REFUSAL =
-      "url reaches the server through transaction pooling, and the sink needs a session of its own;"
+      "the URL reaches the server through transaction pooling, and the sink needs a session of its own;"
           + " connect directly, or set pool_mode = session for its database or user";
 
   /**

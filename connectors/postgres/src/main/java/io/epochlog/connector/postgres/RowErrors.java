@@ -59,10 +59,15 @@ final class RowErrors {
     if (hasRoutine(error, POLICY_ROUTINE) && "42501".equals(error.getSQLState())) {
       return Violation.ROW_SECURITY;
     }
-    if (findMessage(error).isEmpty()) { return Violation.OTHER; }
+    if (findMessage(error).isEmpty()) {
+      return Violation.OTHER;
+    }
     return switch (String.valueOf(error.getSQLState())) {
       case "23502" -> Violation.NOT_NULL;
-      case "23505", "23P01" -> mode == WriteMode.APPEND || !isFromStatement(error) ? Violation.OTHER : Violation.CROSS_KEY;
+      case "23505", "23P01" ->
+          mode == WriteMode.APPEND || !isFromStatement(error)
+              ? Violation.OTHER
+              : Violation.CROSS_KEY;
       case "23503" ->
           isSelfReference(connection, findMessage(error).orElseThrow())
               ? Violation.CROSS_KEY

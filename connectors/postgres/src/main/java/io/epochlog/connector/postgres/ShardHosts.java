@@ -63,7 +63,11 @@ final class ShardHosts {
 
   /** Returns this process's view of the hosts of {@code url}. */
   static ShardHosts getHosts(String url, PostgresOptions options) {
-    return INSTANCES.getUnchecked(options.getLogin(url));
+    return getHosts(options.getLogin(url));
+  }
+
+  static ShardHosts getHosts(PostgresOptions.Login login) {
+    return INSTANCES.getUnchecked(login);
   }
 
   /**
@@ -167,7 +171,7 @@ final class ShardHosts {
       }
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
     }
-    throw new SQLException("no host of url has answered as a primary in time");
+    throw new SQLException("no host of the URL has answered as a primary in time");
   }
 
   private Map<HostProber, CompletableFuture<Answer>> startProbes(
@@ -224,7 +228,7 @@ final class ShardHosts {
             ? "the role may not execute pg_control_system() or pg_walfile_name()"
             : "both are on timeline " + first.identity.timeline();
     return new SQLException(
-        "the servers %s and %s both accept writes, and neither shows which is the primary, because %s; stop the former primary, or remove it from url"
+        "the servers %s and %s both accept writes, and neither shows which is the primary, because %s; stop the former primary, or remove it from the URL"
             .formatted(getHostName(first.url), getHostName(second.url), reason),
         CONFLICT_STATE);
   }

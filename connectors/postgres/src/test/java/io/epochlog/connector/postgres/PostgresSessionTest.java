@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.connector.sql.Statements;
+import io.epochlog.testing.PgBouncer;
 import io.epochlog.testing.PostgresServer;
 import io.epochlog.testing.SinkDriver;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package io.epochlog.connector.sql;
 
-import java.util.Optional;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.epochlog.core.row.RowBatch;
@@ -10,6 +9,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -45,23 +45,24 @@ final class LatestValueWriter implements RowWriter {
   }
 
   /**
- * Only the insertion of a key can store an omitted value as null. The table then lacks the later value, as
- * after a restore without the key table, so the row's own is the latest.
- */
-@Override
-public Optional<RowWriter> findFallback(SQLException error) {
-  if (!isNullViolation(error)) {
-    return Optional.empty();
-  }
-  return Optional.of((rows, rowIndexes) -> {
-    if (rowIndexes.length > 1) {
-      throw error;
+   * Only the insertion of a key can store an omitted value as null. The table then lacks the later
+   * value, as after a restore without the key table, so the row's own is the latest.
+   */
+  @Override
+  public Optional<RowWriter> findFallback(SQLException error) {
+    if (!isNullViolation(error)) {
+      return Optional.empty();
     }
-    increments.writeRows(rows, rowIndexes);
-  });
-}
+    return Optional.of(
+        (rows, rowIndexes) -> {
+          if (rowIndexes.length > 1) {
+            throw error;
+          }
+          increments.writeRows(rows, rowIndexes);
+        });
+  }
 
-private void writePart(RowBuffer rows, int[] rowIndexes) throws SQLException {
+  private void writePart(RowBuffer rows, int[] rowIndexes) throws SQLException {
     List<KeyTable.Entry> entries = keyTable.readEntries(rows, rowIndexes);
     Map<String, long[]> epochsByRowId = new HashMap<>();
     RowBuffer current = new RowBuffer(rows.getRows().getSchema());
@@ -92,11 +93,12 @@ private void writePart(RowBuffer rows, int[] rowIndexes) throws SQLException {
   }
 
   /** SQLite has no SQLSTATE, and does not translate its messages. */
-private static boolean isNullViolation(SQLException error) {
- return "23502".equals(error.getSQLState()) || String.valueOf(error.getMessage()).startsWith("[SQLITE_CONSTRAINT_NOTNULL]");
-}
+  private static boolean isNullViolation(SQLException error) {
+    return "23502".equals(error.getSQLState())
+        || String.valueOf(error.getMessage()).startsWith("[SQLITE_CONSTRAINT_NOTNULL]");
+  }
 
-private long[] decodeEpochs(ByteString history) {
+  private long[] decodeEpochs(ByteString history) {
     long[] epochs = new long[columnIndexes.length];
     if (history.startsWith(HEADER)) {
       ByteBuffer input = history.substring(HEADER.size()).asReadOnlyByteBuffer();

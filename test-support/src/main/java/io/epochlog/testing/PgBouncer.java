@@ -1,9 +1,8 @@
-package io.epochlog.connector.postgres;
+package io.epochlog.testing;
 
 import static org.awaitility.Awaitility.await;
 
 import io.epochlog.rpc.config.LocalPorts;
-import io.epochlog.testing.PostgresServer;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,12 +16,12 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** A real PgBouncer on a free loopback port, in front of one server. */
-final class PgBouncer implements AutoCloseable {
+public final class PgBouncer implements AutoCloseable {
   private final int port = LocalPorts.findFreeRange(1);
   private final Process process;
 
   /** Starts the pooler. Each of {@code settings} is a line of its configuration. */
-  PgBouncer(Path directory, PostgresServer server, String... settings) throws IOException {
+  public PgBouncer(Path directory, PostgresServer server, String... settings) throws IOException {
     Path users =
         Files.writeString(directory.resolve("users.txt"), "\"" + PostgresServer.USER + "\" \"\"\n");
     String configuration =
@@ -55,11 +54,12 @@ final class PgBouncer implements AutoCloseable {
     }
   }
 
-  int getPort() {
+  public int getPort() {
     return port;
   }
 
-  Connection openConnection() throws SQLException {
+  /** Opens a connection that prepares no statement on the server. */
+  public Connection openConnection() throws SQLException {
     return DriverManager.getConnection(
         "jdbc:postgresql://127.0.0.1:" + port + "/postgres?prepareThreshold=0",
         PostgresServer.USER,

@@ -1,0 +1,73 @@
+package io.epochlog.connector.postgres;
+
+import com.google.common.collect.MapMaker;
+import io.epochlog.client.connector.StoreIdentity;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLTransientConnectionException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Properties;
+import org.postgresql.PGProperty;
+
+/**
+ * Gives another connector's pool sessions of their own on the newest primary of a URL. Thread-safe.
+ */
+public final class PrimaryConnector {
+  private static final long SELECTION_TIMEOUT_NANOS = Duration.ofSeconds(20).toNanos();
+  private static final long CHECK_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private record Check(
+      String hostUrl, ServerIdentity identity, long connectNanos, long checkNanos) {}
+
+  private final Properties properties;
+  private final ShardHosts hosts;
+  private final Map<Connection, Check> lastChecks = new MapMaker().weakKeys().makeMap();
+
+  /** Creates a connector, without I/O. */
+  public PrimaryConnector(String url, Properties properties) {
+    this.properties = properties;
+    hosts =
+        ShardHosts.getHosts(
+            new PostgresOptions.Login(url, PGProperty.USER.getOrNull(properties), null));
+  }
+
+  /** Connects in auto-commit mode, and refuses transaction pooling. */
+  public Connection openConnection() throws SQLException {
+    long startNanos = System.nanoTime();
+    String hostUrl =
+        hosts.selectPrimary(
+            StoreIdentity.UNKNOWN,
+            properties,
+            () -> System.nanoTime() - startNanos > SELECTION_TIMEOUT_NANOS);
+    PrimaryServer server = PrimaryServer.connectToHost(hostUrl, properties);
+    try {
+      PoolerCheck.verifySession(server, properties);
+    } catch (SQLException failure) {
+      server.connection().close();
+      throw failure;
+    }
+    lastChecks.put(
+        server.connection(),
+        new Check(hostUrl, server.identity(), server.connectNanos(), server.connectNanos()));
+    return server.connection();
+  }
+
+  /**
+   * Throws if another server has replaced that of {@code connection}. It asks every few seconds.
+   */
+  public void verifyPrimary(Connection connection) throws SQLException {
+    Check last = lastChecks.get(connection);
+    long nowNanos = System.nanoTime();
+    if (last == null || nowNanos - last.checkNanos < CHECK_INTERVAL_NANOS) {
+      return;
+    }
+    if (hosts.hasOtherPrimary(
+        new PrimaryServer(connection, last.hostUrl, last.identity, last.connectNanos),
+        properties)) {
+      throw new SQLTransientConnectionException(
+          "another server of the URL has become a primary", "08006");
+    }
+    lastChecks.put(connection, new Check(last.hostUrl, last.identity, last.connectNanos, nowNanos));
+  }
+}
