@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.BlobPlacement;
 import io.epochlog.rpc.proto.CheckpointMark;
+import io.epochlog.rpc.proto.PollAssignmentsResponse;
 import io.epochlog.rpc.proto.ReportBlobNodesRequest;
 import io.epochlog.rpc.proto.Request;
 import java.io.IOException;
@@ -34,6 +35,18 @@ class MetadataLossTest {
     assertThat(coordinator.getJob().getLastError()).isEmpty();
     assertThat(coordinator.getBlobReply(holderId).getDeleteBlobIdsList()).containsExactly(999L);
     assertThat(coordinator.allocateBlob().getBlobId()).isGreaterThan(999);
+  }
+
+  /** A running lane may have read lost epochs, and the lost history has used later generations. */
+  @Test
+  void replacesEveryLaneAndWriterWithAnUnusedGenerationOnceTheLossIsAccepted() {
+    coordinator.getHeartbeat(holderId).setHighestBlobId(999);
+    coordinator.getLog().acceptLoss();
+    coordinator.runFor(Duration.ofSeconds(1));
+
+    PollAssignmentsResponse assignments = coordinator.getAssignments("worker-0");
+    assertThat(assignments.getReaders(0).getStartPhase().getGeneration()).isGreaterThan(100_000);
+    assertThat(assignments.getWriters(0).getStartPhase().getGeneration()).isGreaterThan(100_000);
   }
 
   @Test

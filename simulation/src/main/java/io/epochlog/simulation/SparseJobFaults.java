@@ -79,13 +79,19 @@ final class SparseJobFaults {
         new SimulatedCluster(
             world,
             NodeSettings.createWithProductionTimeouts(
-                SourceOptions.DEFAULT, BufferOptions.DEFAULT, 32 << 10, ReaderOptions.DEFAULT),
+                SourceOptions.DEFAULT, createBuffers(), 32 << 10, ReaderOptions.DEFAULT),
             /* coordinatorCount= */ 3,
             _ -> IntStream.range(0, blobNodeCount).mapToObj(index -> "zone-" + index).toList());
     while (cluster.workers.size() < WORKER_COUNT) {
       cluster.addWorker(world);
     }
     return cluster;
+  }
+
+  /** A few large rows fill a buffer, so that they are uploaded long before their barrier. */
+  private static BufferOptions createBuffers() {
+    return new BufferOptions(
+        8 << 10, 1, 1 << 20, BufferOptions.DEFAULT.workingBytes(), 64 << 10, 2 << 20, 10_000);
   }
 
   /** Submits the job, runs the fault and the checks, and verifies the output. */
@@ -136,6 +142,9 @@ final class SparseJobFaults {
 
   /** One disk at a time, each while no saved row lacks a replica. */
   private void replaceDisks() {
+    job.getSource().setFixedPaddingBytes(2000);
+    job.getSource().offerRows(0, 40);
+    runLoad(Duration.ofSeconds(1));
     BlobRecord blob = world.getMetadata().getBlobs().listOpenBlobs(job.getLog()).getFirst();
     for (BlobHost host : cluster.blobNodes) {
       if (blob.getNodeIdsList().contains(host.getName())) {

@@ -156,7 +156,7 @@ public final class MetadataStateMachine {
       case DELETE_BLOBS -> deleteBlobs(command.getDeleteBlobs());
       case REPLACE_REPLICA -> replaceReplica(command.getReplaceReplica());
       case RECORD_METADATA_LOSS -> state.getBlobs().recordLoss(command.getRecordMetadataLoss());
-      case ACCEPT_METADATA_LOSS -> state.getBlobs().acceptLoss(command.getAcceptMetadataLoss());
+      case ACCEPT_METADATA_LOSS -> acceptMetadataLoss(command.getAcceptMetadataLoss());
       case OPEN_WRITER -> openWriter(command.getOpenWriter(), result);
       case STAGE_CUT ->
           getExternalLog(command.getStageCut().getPhase().getLogId())
@@ -184,6 +184,17 @@ public final class MetadataStateMachine {
       getSink(log, command.getSinkId())
           .getReaders()
           .startGeneration(command.getGeneration(), command.getPlan());
+    }
+  }
+
+  /** A running lane may hold rows of the lost checkpoints, so every actor is replaced. */
+  private void acceptMetadataLoss(long nextBlobId) {
+    state.getBlobs().acceptLoss(nextBlobId);
+    for (LogState log : state.getLogs()) {
+      if (log.getSpec().hasSource()) {
+        log.getWriters().skipLostGenerations();
+      }
+      log.getSinks().forEach(sink -> sink.getReaders().skipLostGenerations());
     }
   }
 

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * stay the same keeps its own, earlier generation.
  */
 public final class PlanState {
+  private static final long MAX_LOST_GENERATION_COUNT = 1_000_000;
+
   private final int vnodeCount;
   private long generation;
   private Plan plan = Plan.getDefaultInstance();
@@ -95,6 +97,11 @@ public final class PlanState {
   /** Fences the current actors without naming their successors. */
   void endGeneration() {
     setPlan(generation + 1, Plan.getDefaultInstance());
+  }
+
+  /** Also fences the generations that lost commands have started, in workers and in targets. */
+  void skipLostGenerations() {
+    setPlan(generation + MAX_LOST_GENERATION_COUNT, Plan.getDefaultInstance());
   }
 
   private boolean isContinued(ActorGroup next) {
