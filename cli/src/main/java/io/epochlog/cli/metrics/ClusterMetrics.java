@@ -61,7 +61,7 @@ final class ClusterMetrics {
         (double) status.getDiskCapacityBytes());
     metrics.addFlag(
         "repair_blocked",
-        "1 while full disks prevent a new replica.",
+        "1 while full disks or failed copies prevent a new replica.",
         labels,
         !status.getRepairError().isEmpty());
     for (NodeStatus node : status.getNodesList()) {
