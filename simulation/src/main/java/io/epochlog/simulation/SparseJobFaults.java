@@ -131,7 +131,9 @@ final class SparseJobFaults {
     faults.addEnd(staleAnswers.deposeLeader());
     runLoad(draws.drawMillis(5000, 8000));
     long generation = job.getLog().getWriters().getGeneration().value();
-    world.getCluster().schedule(draws.drawMillis(250, 350), staleAnswers.resetConnections());
+    faults.addEnd(staleAnswers.resetConnections());
+    // The former leader steps down before a heartbeat is missed, so no rollback hides a restart.
+    world.getCluster().schedule(draws.drawMillis(250, 350), faults::endFaults);
     runLoad(Duration.ofSeconds(8));
     long laterGeneration = job.getLog().getWriters().getGeneration().value();
     require(
