@@ -20,4 +20,4 @@ A standby from before the sink's first claim needs `sink rewind --trust-target` 
 
 ## Test
 
-`ClaimReviewTest.doesNotLetAFailoverExplainRowsWithoutProgress`, `PostgresFailoverTest.reportsRowsWhoseProgressWasDropped`, `SqlSinkContract.skipsDeadLettersThatOutlivedARestore`
+`ClaimReviewTest.doesNotLetAFailoverExplainRowsWithoutProgress`, `PostgresFailoverTest.reportsRowsWhoseProgressWasDropped`, `SqlSinkContract.skipsDeadLettersThatOutlivedARestore`. The expected failure is `PostgresSessionTest.skipsStoredDeadLettersThatItMayNotRead`.

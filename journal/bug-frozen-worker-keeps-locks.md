@@ -18,4 +18,4 @@ Behind a pooler, a late claim can end its successor's session, which then reconn
 
 ## Test
 
-`PostgresSessionTest.endsFrozenSession*`
+`PostgresSessionTest.endsFrozenSession*`; `endsFrozenSessionOfAUserThatItMayNotSignal` is an expected failure.

@@ -220,5 +220,8 @@ abstract class PostgresRejectionContract extends PostgresLockContract {
     List<String> rowCount = queryText("SELECT 'rows: ' || count(*) FROM events");
     ExpectedFailure.assertFailsWith(
         "rows: 2", () -> assertThat(rowCount).containsExactly("rows: 1"));
+    assertThat(queryText("SELECT DISTINCT id::real::bigint FROM events"))
+        .as("the upgrade's conversion")
+        .containsExactly("123456792");
   }
 }

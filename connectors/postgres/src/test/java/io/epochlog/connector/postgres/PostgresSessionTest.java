@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.connector.sql.Statements;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.PgBouncer;
 import io.epochlog.testing.PostgresServer;
 import io.epochlog.testing.SinkDriver;
@@ -67,6 +68,35 @@ final class PostgresSessionTest extends PostgresFixture {
     openDriver(createOptions(server.getPort()), 2).addRow(0, 2).commitRows();
 
     assertThat(queryColumn(server, "SELECT id FROM events")).containsExactly("2");
+  }
+
+  /** The server gives such a role no way to end the session. */
+  @Test
+  void endsFrozenSessionOfAUserThatItMayNotSignal() throws Exception {
+    ConnectorOptions options = createLoader(server, server.getPort());
+    openDriver(options, 1).close();
+    openDriver(createOptions(server.getPort()), 2).addRow(0, 1).writeRows();
+
+    ExpectedFailure.assertFailsWith(
+        "another session held a lock",
+        () -> openDriver(options.withOption("lock_timeout", "100ms"), 3));
+  }
+
+  @Test
+  void skipsStoredDeadLettersThatItMayNotRead() throws Exception {
+    ConnectorOptions options =
+        createLoader(server, server.getPort()).withOption("dead_letter_table", "rejects");
+    openDriver(options, 1).close();
+    server.executeSql(
+        "ALTER TABLE events ADD CHECK (id > 0); REVOKE SELECT ON rejects FROM loader");
+    for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+      server.executeSql("DELETE FROM epochlog_progress");
+      openDriver(options, 1).addRow(0, -1).commitRows();
+    }
+    List<String> letterCount = queryColumn(server, "SELECT 'letters: ' || count(*) FROM rejects");
+
+    ExpectedFailure.assertFailsWith(
+        "letters: 2", () -> assertThat(letterCount).containsExactly("letters: 1"));
   }
 
   @ParameterizedTest
