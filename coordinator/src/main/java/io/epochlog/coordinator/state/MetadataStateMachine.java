@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MetadataStateMachine {
   /** The version of {@link CommandBatch} that this release writes. It reads earlier ones too. */
-  public static final int COMMAND_FORMAT_VERSION = 2;
+  public static final int COMMAND_FORMAT_VERSION = 3;
 
   /** An entry, and its only command, which has passed its checks against the current state. */
   private record PreparedEntry(byte[] bytes, CheckpointCommitter committer) {}

@@ -14,7 +14,7 @@ import java.util.List;
 
 /** Writes and reads snapshots. The consensus layer adds the checksum. */
 final class SnapshotCodec {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   private SnapshotCodec() {}
 

@@ -38,7 +38,7 @@ class MetadataSnapshotTest extends StateMachineFixture {
     assertThatThrownBy(
             () ->
                 machine.applyBatch(
-                    CommandBatch.newBuilder().setFormatVersion(3).build().toByteArray()))
-        .hasMessageContaining("format version 3");
+                    CommandBatch.newBuilder().setFormatVersion(4).build().toByteArray()))
+        .hasMessageContaining("format version 4");
   }
 }

@@ -126,6 +126,9 @@ final class ClientConnection extends Connection {
 
   @Override
   void handleHello() {
+    if (isPeerOutdated()) {
+      throw createOutdatedPeerError("the server at " + address);
+    }
     if (context.tls() != null) {
       // Sent earlier, it could turn the alert that rejects this certificate into a reset.
       sendMessage(createHello());

@@ -27,6 +27,13 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class Connection extends ChannelInboundHandlerAdapter implements MessageDecoder.Listener {
   static final byte[] NO_ENVELOPE = new byte[0];
+
+  /**
+   * Rises when nodes of two releases must not form one cluster, because the earlier would ignore
+   * fields that decide a result. A hello carries it as its call id, which earlier releases left 0.
+   */
+  static final long NODE_PROTOCOL_VERSION = 1;
+
   private static final int MAX_HELLO_BYTES = 1024;
   private static final int READS_PER_POLL = 4;
   private static final int MAX_TLS_READ_BYTES = 256 * 1024;
@@ -42,6 +49,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Messag
   private @Nullable Channel channel;
   private @Nullable ReceiveThreshold receiveThreshold;
   private @Nullable Identity peer;
+  private long peerProtocolVersion;
   private boolean established;
   private boolean writeScheduled;
   private boolean closed;
@@ -112,8 +120,21 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Messag
     return closed;
   }
 
+  /** Returns whether the peer, whose hello has been accepted, runs an earlier release. */
+  final boolean isPeerOutdated() {
+    return peerProtocolVersion < NODE_PROTOCOL_VERSION;
+  }
+
+  static RpcException createOutdatedPeerError(String peerName) {
+    return new RpcException(
+        ErrorCode.PERMISSION_DENIED,
+        peerName
+            + " runs an earlier release of epochlog, and releases cannot be mixed; stop the cluster, upgrade every node, and start it");
+  }
+
   final OutboundMessage createHello() {
-    return new OutboundMessage(MessageType.HELLO, 0, context.clusterId().getBytes(UTF_8));
+    return new OutboundMessage(
+        MessageType.HELLO, NODE_PROTOCOL_VERSION, context.clusterId().getBytes(UTF_8));
   }
 
   /** Queues a message. The messages of one loop iteration share a system call. */
@@ -181,6 +202,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Messag
           ErrorCode.PERMISSION_DENIED,
           "the peer belongs to cluster " + clusterId + ", expected " + context.clusterId());
     }
+    peerProtocolVersion = header.callId();
     established = true;
     handleHello();
     scheduleWrite();

@@ -2,7 +2,7 @@ package io.epochlog.rpc.netty;
 
 /** What a frame carries. The ordinal is the code on the wire, so new types go last. */
 enum MessageType {
-  /** The first message in each direction. The envelope is the cluster id. */
+  /** The first message in each direction. It has the cluster id and the node protocol version. */
   HELLO,
   REQUEST,
   RESPONSE,
