@@ -26,12 +26,25 @@ final class FileRewriter {
    * page may be evicted before it is copied, and syncs the directory.
    */
   void rewriteFile(Path file) throws IOException {
+    try {
+      copyToTemporaryFile(file);
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException failure) {
+      // A partial copy would keep a full disk full.
+      Files.deleteIfExists(temporaryFile);
+      throw new IOException(
+          "cannot rewrite %s, which needs %d free bytes: %s"
+              .formatted(file, Files.size(file), failure),
+          failure);
+    }
+  }
+
+  private void copyToTemporaryFile(Path file) throws IOException {
     // Files.copy and transferTo may share the blocks on disk instead of writing the cached bytes.
     try (InputStream input = Files.newInputStream(file);
         OutputStream output = Files.newOutputStream(temporaryFile)) {
       ByteStreams.copy(input, output);
     }
     DurableFiles.syncFile(temporaryFile);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
 }

@@ -1,6 +1,7 @@
 package io.epochlog.coordinator.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableSortedMap;
 import io.epochlog.core.frame.CorruptDataException;
@@ -97,6 +98,16 @@ class DiskDamageTest extends RaftClusterTestBase {
     try (RaftDirectory directory = new RaftDirectory(membership, cluster.getDirectory(0))) {
       assertThat(directory.getInitialState().lastEntry()).isEqualTo(restarted.lastEntry());
     }
+  }
+
+  @Test
+  void leavesNoPartialCopyAfterAFailedRewrite() throws IOException {
+    Path temporaryFile = root.resolve("rewrite.tmp");
+    Path unreadable = Files.createDirectory(root.resolve("log_0-1"));
+
+    assertThatThrownBy(() -> new FileRewriter(temporaryFile).rewriteFile(unreadable))
+        .hasMessageContaining("cannot rewrite " + unreadable);
+    assertThat(temporaryFile).doesNotExist();
   }
 
   @Test
