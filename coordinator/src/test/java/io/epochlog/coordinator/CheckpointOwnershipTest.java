@@ -138,6 +138,18 @@ class CheckpointOwnershipTest {
     assertThat(coordinator.getJob().getCommittedEpoch()).isEqualTo(2);
   }
 
+  /** A job that fails over after the commit of a drain reads its input again, and then more. */
+  @Test
+  void endedRunCanNeitherDropNewRowsInSilenceNorCommitAgain() {
+    commitWholeOutput(FIRST_RUN, 3);
+
+    assertRefused(() -> commitWholeOutput(FIRST_RUN, 5), "3 rows, and has written 5");
+    assertRefused(
+        () -> prepareAndClose(FIRST_RUN, fetchStart(FIRST_RUN), 5), "rows would be doubled");
+
+    assertThat(coordinator.getJob().getSavedRows()).isEqualTo(3);
+  }
+
   @Test
   void batchJobCommitsAfterAnotherHasEnteredBetweenItsStages() {
     ScriptedAttempt writer = openWriter(FIRST_RUN);

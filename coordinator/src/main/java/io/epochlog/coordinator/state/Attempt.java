@@ -72,6 +72,10 @@ public final class Attempt {
     return written.getTotalBytes();
   }
 
+  long getWrittenRows() {
+    return written.getTotalRows();
+  }
+
   long getLastStagedCut() {
     return lastStagedCut;
   }

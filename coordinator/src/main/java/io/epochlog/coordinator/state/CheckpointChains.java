@@ -101,7 +101,7 @@ final class CheckpointChains {
     prepared.removeIf(entry -> entry.getChainId() != checkpoint.getChainId());
   }
 
-  void recordCommit(ExternalCheckpoint checkpoint) {
+  void recordCommit(ExternalCheckpoint checkpoint, long writtenRowCount) {
     long epoch = checkpoint.getId().getEpoch();
     discardOtherChain(checkpoint);
     PreparedCheckpoints candidate = findPrepared(epoch);
@@ -119,6 +119,7 @@ final class CheckpointChains {
               .setRunId(checkpoint.getRunId())
               .setChainId(checkpoint.getChainId())
               .setLastEpoch(epoch)
+              .setRowCount(writtenRowCount)
               .setEnded(checkpoint.getEndsRun())
               .build());
       if (runsById.size() > MAX_RUN_COUNT) {

@@ -224,25 +224,48 @@ public final class ExternalLog {
     }
     new PendingEpoch(log, blobs, header, cuts).commitEpoch(0, false);
     cuts.forEach(cut -> cut.getExtentsList().forEach(blobs::releaseExtent));
-    chains.recordCommit(checkpoint);
+    chains.recordCommit(checkpoint, countWrittenRows(committing));
     reclaimer.discardAfterCommit(committing);
   }
 
   private void checkOwnership(ExternalCheckpoint checkpoint) {
+    require(
+        !chains.getRun(checkpoint.getRunId()).getEnded(),
+        ErrorCode.FAILED_PRECONDITION,
+        "this run has committed its output to job %s and has then failed over, so its rows would be doubled; write any new input with another submission",
+        log.getSpec().getName());
     chains.checkChain(checkpoint, log.getSpec().getName());
     chains.checkNotReplaced(checkpoint, log.getSpec().getName());
   }
 
-  /** A failover has repeated the writers of a run whose whole output is committed. */
+  /**
+   * A failover has repeated the writers of a run whose whole output is committed. If a drain had
+   * ended its input, it has since written new rows too, whose commit must not succeed in silence.
+   */
   private void discardRepeatedOutput(ExternalCheckpoint checkpoint) {
+    List<Attempt> repeated = new ArrayList<>();
     for (StagedCutMessage cut : checkpoint.getCutsList()) {
       Attempt attempt = attempts.findAttempt(cut.getWriter().getGeneration());
-      if (attempt != null
-          && attempt.getWriter().equals(cut.getWriter())
-          && attempt.getLastCommittedCut() == 0) {
-        reclaimer.discardAttempt(attempt);
+      if (attempt != null && attempt.getWriter().equals(cut.getWriter())) {
+        repeated.add(attempt);
       }
     }
+    long committedRowCount = chains.getRun(checkpoint.getRunId()).getRowCount();
+    require(
+        repeated.size() < checkpoint.getCutsCount()
+            || countWrittenRows(repeated) == committedRowCount,
+        ErrorCode.FAILED_PRECONDITION,
+        "this run has committed its output to job %s, with %d rows, and has written %d after a failover; those are not committed, so write any new input with another submission",
+        log.getSpec().getName(),
+        committedRowCount,
+        countWrittenRows(repeated));
+    repeated.stream()
+        .filter(attempt -> attempt.getLastCommittedCut() == 0)
+        .forEach(reclaimer::discardAttempt);
+  }
+
+  private static long countWrittenRows(List<Attempt> writers) {
+    return writers.stream().mapToLong(Attempt::getWrittenRows).sum();
   }
 
   /** A restore repeats every commit of its checkpoint, which may be more than the history holds. */
