@@ -152,6 +152,9 @@ public final class KafkaSourceFactory implements SourceFactory {
 
   @Override
   public void writePendingOutput(SourceState saved) throws IOException {
+    if (DeadLetterOptions.parse(saved.options()).id().isEmpty()) {
+      return;
+    }
     TopicSet topics = TopicSet.parse(saved.options());
     for (String topic : topics.names()) {
       SourceState state = topics.selectState(saved, topic);
