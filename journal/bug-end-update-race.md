@@ -12,4 +12,4 @@
 
 **Cost.** One request field, and a short pause of a job that is about to end. A command that is killed in that time leaves the job paused, which it announces.
 
-**Test.** `JobChangesTest.refusesAnUpdateThatWasCheckedAgainstOtherOffsets`; `KeyOrderTest.onlyAnEarlierEndDependsOnTheOffsets` and `findsAReplayOfRecordsThatAJobSavedBeyondItsEnd`.
+**Test.** `JobChangesTest.refusesAnUpdateThatWasCheckedAgainstOtherOffsets`; `KeyOrderTest.onlyAnEarlierEndDependsOnTheOffsets` and `findsAReplayOfRecordsThatAJobSavedBeyondItsEnd`. `KafkaTopicChangesIT.setsAnEndWhileTheOffsetsAdvanceAndLeavesTheJobRunning` meets the conflict only if a checkpoint falls within the command.

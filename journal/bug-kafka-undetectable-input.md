@@ -19,6 +19,6 @@ Each has an expected failure.
 
 **A sharded sink reads a topic that grew under a custom partitioner, before any key had moved.** At the submission its records equal those of a topic that never grew and has an unused partition. The move can only be seen later, as in the next case. Test: `KeyOrderTest.expectedFailureKeyMovesForAShardedSinkUnderACustomPartitioner`.
 
-**A producer moves a key after the submission or the `job update`.** This is not impossible to detect, and no fix was built. In general it needs the partition of every key, shared by all workers and saved with each checkpoint. Comparing each record with a standard partitioner would cover the common cause, a producer with the old count. Test: `KeyOrderTest.expectedFailureProducerUsesTheOldCountAfterTheUpdate`.
+**A producer moves a key after the submission or the `job update`.** This is not impossible to detect, and no fix was built. In general it needs the partition of every key, shared by all workers and saved with each checkpoint. Comparing each record with a standard partitioner would cover the common cause, a producer with the old count, but only as a stop without a way on: by then another worker may have saved the key's later record from its new partition. Test: `KeyOrderTest.expectedFailureProducerUsesTheOldCountAfterTheUpdate`.
 
 **No broker that answers knows of a growth.** If the brokers that know are unreachable, the source gets the same answers as in a cluster that has lost those brokers and has not grown. Waiting for them would stop ingest whenever any broker is down. With more than six brokers, asking all in place of five would narrow the case, at one request to each for every response; that was not built. Test: `ReplicatedTopicTest.expectedFailureNoBrokerThatAnswersKnowsOfAGrowth`.

@@ -10,6 +10,6 @@
 
 **Rejected.** Refusing every earlier start also refuses the default `--from backlog` on any live job whose topic never grew. A scan alone proves nothing once retention or compaction has removed records.
 
-**Cost.** Added fields in the job and the request. The command may scan the topic twice. A sink that an earlier release added is not checked afterwards.
+**Cost.** Added fields in the job and the request. The command may scan the topic twice. A sink that an earlier release added is not checked afterwards. The job reads on during the command, so a growth after the last request to the brokers, or a gap that it passes after its offsets were fetched, is not recorded.
 
-**Test.** `JobChangesTest.startsNoSinkInEpochsThatMayNotMeetItsRequirement` and `givesNoSinkARequirementThatItsRetainedRowsMayNotMeet`; the three tests of unproven requirements in `KeyOrderTest`; `KafkaTopicChangesIT.addsNoKeyedSinkBeforeAGrowthThatTheJobReadWithoutOne`.
+**Test.** `JobChangesTest.startsNoSinkInEpochsThatMayNotMeetItsRequirement` and `givesNoSinkARequirementThatItsRetainedRowsMayNotMeet`; the three tests of unproven requirements in `KeyOrderTest`; `KafkaTopicChangesIT.addsNoKeyedSinkBeforeAGrowthThatTheJobReadWithoutOne`. `KafkaOperationsModelIT` mixes such commands in a seeded order.

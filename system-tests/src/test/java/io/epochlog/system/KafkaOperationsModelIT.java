@@ -40,6 +40,7 @@ class KafkaOperationsModelIT {
   private static final int KEY_COUNT = 200;
   private static final String JOB = "model";
   private static final String VERSIONED = ", version_column: v";
+  private static final String BY_POSITION = "unordered_rows: by_position";
 
   private enum Operation {
     GROW_TOPIC,
@@ -84,7 +85,7 @@ class KafkaOperationsModelIT {
 
   /** The first sink is versioned, so the job starts with key order only if it has tombstones. */
   @ParameterizedTest
-  @CsvSource({"1, false", "2, true"})
+  @CsvSource({"1, false", "2, true", "4, true"})
   void everyTableEqualsTheModel(long seed, boolean deletesKeys) throws Exception {
     random = new Random(seed);
     hasTombstones = deletesKeys;
@@ -187,7 +188,7 @@ class KafkaOperationsModelIT {
     }
     String sinkId = getSink(name).getSinkId();
     postgres.executeSql(
-        "CREATE TABLE saved_rows AS TABLE %s; CREATE TABLE saved_progress AS SELECT * FROM epochlog_progress WHERE sink_id = '%s'"
+        "DROP TABLE IF EXISTS saved_rows, saved_progress; CREATE TABLE saved_rows AS TABLE %s; CREATE TABLE saved_progress AS SELECT * FROM epochlog_progress WHERE sink_id = '%s'"
             .formatted(table.name(), sinkId));
     sendRows();
     growTopic();
@@ -199,8 +200,7 @@ class KafkaOperationsModelIT {
         DELETE FROM %1$s;
         INSERT INTO %1$s TABLE saved_rows;
         DELETE FROM epochlog_progress WHERE sink_id = '%2$s';
-        INSERT INTO epochlog_progress TABLE saved_progress;
-        DROP TABLE saved_rows, saved_progress
+        INSERT INTO epochlog_progress TABLE saved_progress
         """
             .formatted(table.name(), sinkId));
     cluster.runCommand("sink", "rewind", JOB, name);
@@ -242,7 +242,19 @@ class KafkaOperationsModelIT {
       pausedSinkName = null;
     }
     for (Map.Entry<String, Table> entry : tablesBySinkName.entrySet()) {
-      cluster.runCommand("sink", "wait", JOB, entry.getKey(), "--timeout", "2m");
+      String name = entry.getKey();
+      String errors = cluster.tryCommand("sink", "wait", JOB, name, "--timeout", "2m").errors();
+      if (!errors.isEmpty()) {
+        // A key has returned to a former vnode, where its tombstone takes an outdated version.
+        assertThat(errors).contains(BY_POSITION);
+        Table table = entry.getValue();
+        entry.setValue(
+            new Table(table.name(), VERSIONED + ", " + BY_POSITION, table.expectedVersions()));
+        cluster.runCommand("sink", "update", JOB, writeSink(name, entry.getValue()));
+        await("sink " + name)
+            .atMost(Duration.ofMinutes(2))
+            .until(() -> getSink(name).getBacklogRows() == 0);
+      }
       assertThat(queryVersions(entry.getValue().name()))
           .as(entry.getKey())
           .isEqualTo(entry.getValue().expectedVersions());

@@ -122,6 +122,24 @@ class KafkaTopicChangesIT {
     }
   }
 
+  /** The job reads a backlog slowly, so its offsets advance during the command. */
+  @Test
+  void setsAnEndWhileTheOffsetsAdvanceAndLeavesTheJobRunning() throws Exception {
+    try (KafkaTopic topic = new KafkaTopic(kafka, 2)) {
+      sendVersion(topic, 1);
+      String rate = ", rows_per_second: 200";
+      cluster.runCommand("job", "submit", writeJob("ending", topic, rate, "mode: append"));
+      waitForJob("ending", job -> job.getSavedRows() > 0);
+
+      cluster.runCommand(
+          "job", "update", writeJob("ending", topic, ", end: latest", "mode: append"));
+      sendVersion(topic, 2);
+      cluster.runCommand("job", "wait", "ending", "--timeout", "2m");
+
+      assertThat(queryLongs("SELECT v FROM ending")).hasSize(KEY_COUNT).containsOnly(1L);
+    }
+  }
+
   /** At the submission no key is in two partitions yet, so no scan can find one. */
   @Test
   void keysThatMoveAfterTheSubmissionOfAGrownTopicEndAtTheirLastVersion() throws Exception {

@@ -60,7 +60,8 @@ record SavedRowsCheck(KafkaOptions options, Schema schema, List<Split> splits) {
       // Under a former count, a key may move between this scan and the command's commit.
       return keys.findConflict().isEmpty()
           && history.isComplete()
-          && history.findFormerPartitionCount().isEmpty();
+          && history.findFormerPartitionCount().isEmpty()
+          && TopicAdmin.runQuery(options, TopicAdmin::fetchPartitionCount) == partitionCount;
     }
   }
 }
