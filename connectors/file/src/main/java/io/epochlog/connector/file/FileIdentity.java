@@ -9,17 +9,23 @@ import io.epochlog.client.connector.Split;
 import io.epochlog.connector.file.FileOffset.Position;
 import java.io.IOException;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Recognizes the files that a job has read, also after they were moved or copied. */
 final class FileIdentity {
   /** Up to this many pairs of files are all compared. Beyond it, those of equal size or path. */
   private static final long MAX_PAIR_COUNT = 10_000;
+
+  /** An update may change the encoding after a file has finished, and offsets do not record it. */
+  private static final List<Charset> USUAL_ENCODINGS =
+      List.of(StandardCharsets.UTF_8, Charset.forName("windows-1252"), StandardCharsets.ISO_8859_1);
 
   private record KnownFile(Path path, FileOffset offset) {}
 
@@ -76,7 +82,9 @@ final class FileIdentity {
         && version.sizeBytes() == offset.fileSizeBytes()
         && version.getModifiedNanos() != offset.modifiedNanos()
         && Files.isReadable(file)
-        && !hasSavedInput(file, encoding, offset.position());
+        && Stream.concat(Stream.of(encoding), USUAL_ENCODINGS.stream())
+            .distinct()
+            .noneMatch(candidate -> hasSavedInput(file, candidate, offset.position()));
   }
 
   static String describeReplacement(Path file) {

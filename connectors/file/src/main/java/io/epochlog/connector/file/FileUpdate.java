@@ -9,6 +9,7 @@ import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.SourceUpdate;
 import io.epochlog.client.connector.Split;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Resolves a change of a file source's options. */
@@ -91,16 +93,23 @@ final class FileUpdate {
     // Finished files may have been deleted, and this machine need not have the others.
     Map<Path, Path> files = indexByRealPath(updated, FileFinder.findRemainingFiles(updated));
     Map<Path, Path> storedFiles = indexByRealPath(stored, FileFinder.findRemainingFiles(stored));
+    Set<Path> knownPaths = listKnownPaths(current);
     if (files.keySet().equals(storedFiles.keySet())) {
+      // An earlier update may have added files from another copy of this directory.
+      removeCopies(
+          current,
+          stored,
+          files,
+          knownPaths,
+          original -> !storedFiles.containsKey(original) && Files.exists(original));
       return files;
     }
-    Set<Path> knownPaths = listKnownPaths(current);
     if (files.isEmpty() && !knownPaths.containsAll(storedFiles.keySet())) {
       // The job file has moved away from new input, so this fails with the directory's name.
       FileFinder.findFiles(updated);
     }
     Set<Path> matchedPaths = new HashSet<>(files.keySet());
-    matchedPaths.addAll(removeCopies(current, stored, files, knownPaths));
+    matchedPaths.addAll(removeCopies(current, stored, files, knownPaths, _ -> true));
     if (!knownPaths.containsAll(files.keySet())) {
       checkUnfinishedFilesMatch(current, matchedPaths);
     }
@@ -116,7 +125,8 @@ final class FileUpdate {
       SourceState current,
       FileOptions stored,
       Map<Path, Path> filesByRealPath,
-      Set<Path> knownPaths)
+      Set<Path> knownPaths,
+      Predicate<Path> mayBeOriginal)
       throws IOException {
     ListMultimap<Path, Path> candidatesByName = ArrayListMultimap.create();
     filesByRealPath.forEach(
@@ -129,11 +139,12 @@ final class FileUpdate {
     for (Split split : current.splits()) {
       Path original = stored.baseDirectory().normalize().resolve(split.id());
       for (Path candidate : candidatesByName.get(original.getFileName())) {
-        if (FileIdentity.isCopy(
-            candidate,
-            original,
-            stored.encoding(),
-            FileOffset.decode(split.offset()).withInferredSize(stored.encoding()))) {
+        if (mayBeOriginal.test(Locations.resolvePath(original))
+            && FileIdentity.isCopy(
+                candidate,
+                original,
+                stored.encoding(),
+                FileOffset.decode(split.offset()).withInferredSize(stored.encoding()))) {
           filesByRealPath.remove(candidate);
           originals.add(Locations.resolvePath(original));
         }

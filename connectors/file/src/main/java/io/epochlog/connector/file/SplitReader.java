@@ -299,7 +299,12 @@ final class SplitReader {
   }
 
   private SplitError createRejection(long lineNumber, Exception cause) {
-    return new SplitError("%s, line %d: %s".formatted(file, lineNumber, cause.getMessage()), true);
+    String message = "%s, line %d: %s".formatted(file, lineNumber, cause.getMessage());
+    if (!offset.position().hasDigest() && message.contains("the value is ambiguous")) {
+      message +=
+          "; an earlier release saved the lines before it by its defaults, date_order: dmy for dates with dots and quoted_nulls: false";
+    }
+    return new SplitError(message, true);
   }
 
   private void setOffset(FileOffset newOffset) {

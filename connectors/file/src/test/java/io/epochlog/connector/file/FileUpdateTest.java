@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.SourceState;
@@ -14,6 +15,7 @@ import io.epochlog.core.id.VnodeRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +81,26 @@ final class FileUpdateTest {
     SourceState state = createState(files.readRows(Map.of(), readRowCount), true);
     files.writeFile("copy/a.csv", TEXT).writeFile("copy/b.csv", "name,id\nc,3\n");
     assertThat(updateFrom("copy", state).addedSplitIds()).containsExactly("copy/b.csv");
+  }
+
+  @Test
+  void addsNoFileAgainThatWasAddedFromAnotherCopyOfTheProject() throws IOException {
+    SourceState first = createState(files.readAll(), true);
+    files.writeFile("b.csv", "name,id\nc,3\n").writeFile("copy/b.csv", "name,id\nc,3\n");
+    List<Split> splits = new ArrayList<>(first.splits());
+    splits.add(new Split("copy/b.csv", new VnodeRange(0, 1), ByteString.EMPTY));
+    SourceState state = new SourceState(files.getOptions(), splits, true, files.getSchema(), false);
+
+    assertThat(updateFrom("", state).addedSplitIds()).isEmpty();
+  }
+
+  @Test
+  void recognizesAFinishedFileThatWasReadInAnEarlierEncoding() throws IOException {
+    Outcome finished = files.readAll();
+    files.setOption("encoding", "windows-1252");
+    Files.setLastModifiedTime(directory.resolve("a.csv"), FileTime.fromMillis(1000));
+
+    assertThat(factory.findChangedInput(createState(finished, true))).isEmpty();
   }
 
   @Test

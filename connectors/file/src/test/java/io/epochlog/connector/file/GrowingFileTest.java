@@ -37,6 +37,20 @@ final class GrowingFileTest {
     files = new FileFixture(directory, "id int64", "amount int64");
   }
 
+  @Test
+  void namesTheDefaultsByWhichAnEarlierReleaseReadTheSavedRows() throws IOException {
+    FileFixture files = new FileFixture(directory, "id int64", "name string");
+    files.setOption("path", "a.csv");
+    files.writeFile("a.csv", "\"id\",\"name\"\n\"1\",\"a\"\n\"2\",\"\"\n");
+    byte[] offset =
+        files.readRows(Map.of(), 1).offsets().get("a.csv").substring(0, 32).toByteArray();
+    offset[0] = 2;
+
+    Outcome stopped = files.readRows(Map.of("a.csv", ByteString.copyFrom(offset)), 9);
+
+    assertThat(stopped.errors().getFirst().message()).contains("quoted_nulls: false");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '@',
