@@ -13,6 +13,10 @@ not help if the lane has moved from a killed or frozen worker. So a lane first c
 SQLite empties the write-ahead log. That fails while a frozen worker has a transaction open, and the command then
 times out with the cause.
 
+The first version ignored that failure on a lane that had claimed the file, so that another program's lock would not fail a
+pause. An independent model tester then corrupted a file: a read-only query blocked the checkpoint, and such a connection does
+not checkpoint when it closes. The pause now waits for any open transaction.
+
 **Cost.** The command takes until the lanes' next reports, and fails after a minute if no worker is up. The sink is
 paused in either case.
 

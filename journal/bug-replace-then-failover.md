@@ -17,6 +17,14 @@ Waiting for 60 s in every case was considered first. It pauses the job for a min
 longer retention. Stopping the successor on a standby without its first claim would stop it after most failovers
 that follow a replacement, although no row is lost.
 
+An independent model tester of the fix found two faults in it.
+
+- A successor that had lost its own progress table fell back on the predecessor's, and a rewind gave 3,000 rows for 2,000.
+  The successor now marks its predecessors' rows as superseded before its first commit, and those never stand in for missing progress.
+- `pg_restore --clean` of a dump from before the replacement leaves the new progress table, so the sink stops, and the
+  advice named a backup that does not exist. The error and the runbook now say to drop that table. Doing so automatically
+  was rejected, because a restore of only the old progress table looks the same to the connector.
+
 **Cost.** A claim of a successor reads each predecessor's progress table. The successor's `committed_rows` includes
 its predecessor's. A worker of the previous release does not inherit, so a replacement needs upgraded workers.
 

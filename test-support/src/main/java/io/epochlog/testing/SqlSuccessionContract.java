@@ -10,6 +10,7 @@ import io.epochlog.client.connector.FormerSink.Succession;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TargetHistory;
+import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.schema.Schema;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,6 +110,25 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
   }
 
   @Test
+  void standsInForMissingProgressOnlyInACopyThatTheSuccessorHasNotClaimed() throws Exception {
+    try (SinkDriver former = openFormerSink(SCHEMA, Map.of())) {
+      former.addRow(0, 1, "a").commitRows();
+    }
+    List<VnodeProgress> missing =
+        IntStream.range(0, ALL_VNODES.end()).mapToObj(VnodeProgress::createMissing).toList();
+    try (SinkDriver successor = createSuccessor(SCHEMA, Map.of(), Succession.INHERITED)) {
+      assertThat(successor.getConnection().claimVnodes(missing))
+          .noneMatch(VnodeProgress::isMissing);
+    }
+
+    executeSql("DROP TABLE " + createSuccessorProgressName());
+
+    try (SinkDriver successor = createSuccessor(SCHEMA, Map.of(), Succession.INHERITED)) {
+      assertThat(successor.getConnection().claimVnodes(missing)).isEqualTo(missing);
+    }
+  }
+
+  @Test
   void fencesAFrozenReaderOfARemovedSink() throws Exception {
     try (SinkDriver frozen = openFormerSink(SCHEMA, UPSERT)) {
       frozen.addRow(0, 1, "old");
@@ -127,20 +148,25 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
 
   private SinkDriver openFormerSink(Schema schema, Map<String, String> options)
       throws SinkException {
-    return openClaim(schema, options, FORMER_ID, List.of());
+    return claimVnodes(createDriver(schema, options, FORMER_ID, List.of()));
   }
 
-  /** The successor differs from the former sink only in its progress table. */
   private SinkDriver openSuccessor(
       Schema schema, Map<String, String> options, Succession succession)
       throws SinkException, SQLException {
+    return claimVnodes(createSuccessor(schema, options, succession));
+  }
+
+  /** The successor differs from the former sink only in its progress table. */
+  private SinkDriver createSuccessor(
+      Schema schema, Map<String, String> options, Succession succession) throws SQLException {
     ConnectorOptions formerOptions = getConnectionOptions().withOption("table", "events");
     for (Map.Entry<String, String> option : options.entrySet()) {
       formerOptions = formerOptions.withOption(option.getKey(), option.getValue());
     }
     Map<String, String> nextOptions = new HashMap<>(options);
     nextOptions.put("progress_table", createSuccessorProgressName());
-    return openClaim(
+    return createDriver(
         schema,
         nextOptions,
         new SinkId(new UUID(2, 2)),
@@ -152,11 +178,14 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
     return "next_progress";
   }
 
-  private SinkDriver openClaim(
-      Schema schema, Map<String, String> options, SinkId sinkId, List<FormerSink> formerSinks)
-      throws SinkException {
+  /** Creates an unopened driver, which the caller closes. */
+  protected SinkDriver createDriver(
+      Schema schema, Map<String, String> options, SinkId sinkId, List<FormerSink> formerSinks) {
     SinkClaim claim = new SinkClaim(sinkId, new Generation(1), 0, ALL_VNODES, formerSinks);
-    SinkDriver driver = new SinkDriver(createSink(schema, options), schema, claim);
+    return new SinkDriver(createSink(schema, options), schema, claim);
+  }
+
+  private static SinkDriver claimVnodes(SinkDriver driver) throws SinkException {
     driver.claimVnodes();
     return driver;
   }

@@ -1,5 +1,7 @@
 package io.epochlog.cli.admin;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import io.epochlog.cli.admin.ReplayGuard.SharedTarget;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.Polling;
@@ -98,6 +100,7 @@ record SinkChanger(ConnectorRegistry connectors, String jobName, Path file, bool
       AdminClient admin,
       RetentionWait wait,
       BiFunction<StoredJob, NewSink, ChangeJobRequest.Builder> changeCreator) {
+    Stopwatch stopwatch = Stopwatch.createStarted();
     return CatalogTransaction.runTransaction(
         admin,
         transaction -> {
@@ -118,7 +121,9 @@ record SinkChanger(ConnectorRegistry connectors, String jobName, Path file, bool
               job.findUnprovenRequirements(connectors, List.of(sink.getSpec())));
           written.ifPresent(shared -> change.setWrittenEpoch(shared.target().getLastEpoch()));
           try {
-            transaction.commitChange(change, wait);
+            Duration remaining =
+                Comparators.max(Duration.ZERO, wait.timeout().minus(stopwatch.elapsed()));
+            transaction.commitChange(change, new RetentionWait(remaining, wait.listener()));
           } catch (RpcException e) {
             throw e.getCode() == ErrorCode.REPLAY_REFUSED
                 ? createReplayError(sink, written.orElseThrow(), change.hasAddSink(), e)

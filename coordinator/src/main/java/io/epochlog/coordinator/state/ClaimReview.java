@@ -6,6 +6,7 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.ClaimReport;
 import io.epochlog.rpc.proto.ClaimVerdict;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.FormerSinkMessage;
 import io.epochlog.rpc.proto.RewindSinkRequest;
 import io.epochlog.rpc.proto.StoreIdentityMessage;
 import java.util.Optional;
@@ -185,8 +186,16 @@ public final class ClaimReview {
             : "the progress table was replaced and table %s was not, so rows could be written twice"
                 .formatted(found.getTableName());
     return Optional.of(
-        "%s; restore both from one backup and run: %s; if the rows match the progress, add --trust-target"
-            .formatted(problem, formatCommand()));
+        "%s; restore both from one backup%s and run: %s; if the rows match the progress, add --trust-target"
+            .formatted(
+                problem,
+                hasNewTable
+                        && sink.getReplacedSinks().stream()
+                            .anyMatch(FormerSinkMessage::getProgressInherited)
+                    ? " (if that is from before sink add --replace, drop the new progress table, or if other sinks use it, delete the rows of sink_id %s and add --trust-target)"
+                        .formatted(sink.getId())
+                    : "",
+                formatCommand()));
   }
 
   private Optional<String> findAmbiguousTimeline() {

@@ -137,18 +137,9 @@ final class LaneSink {
                     : job.getSchema().getColumnsCount() - job.getInitialColumnCount()));
   }
 
-  /**
-   * Called on the executor. After an accepted claim no earlier reader can write, so a failure then
-   * comes from another user of the target.
-   */
+  /** Called on the executor. */
   void prepareForRestore() throws SinkException {
-    try {
-      getSink().prepareForRestore(lane.assignment().getShardIndex());
-    } catch (SinkException e) {
-      if (!claimRecorded) {
-        throw e;
-      }
-    }
+    getSink().prepareForRestore(lane.assignment().getShardIndex());
   }
 
   private static Succession findSuccession(FormerSinkMessage former) {

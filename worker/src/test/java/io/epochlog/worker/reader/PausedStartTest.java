@@ -2,6 +2,7 @@ package io.epochlog.worker.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.rpc.proto.LaneState;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -25,5 +26,20 @@ class PausedStartTest extends LaneFixture {
     runForSeconds(30);
 
     assertThat(sink.claimCount).isPositive();
+  }
+
+  @Test
+  void reportsAPauseOnlyOnceTheTargetIsReadyForARestore() {
+    startLane();
+    runForSeconds(2);
+    sink.isTargetBusy = true;
+    server.laneResponse.setPaused(true);
+    runForSeconds(5);
+    assertThat(server.lastReport.getState()).isNotEqualTo(LaneState.LANE_PAUSED);
+    assertThat(server.lastReport.getError()).contains("another transaction is open");
+
+    sink.isTargetBusy = false;
+    runForSeconds(10);
+    assertReported(LaneState.LANE_PAUSED);
   }
 }

@@ -29,6 +29,7 @@ final class ScriptedSink implements Sink {
   final Map<Integer, VnodeProgress> progress = new HashMap<>();
   final List<String> violations = new ArrayList<>();
   boolean refusing;
+  boolean isTargetBusy;
   boolean hanging;
   boolean ignoringAborts;
   MemoryDemand demand = MemoryDemand.DEFAULT;
@@ -93,6 +94,13 @@ final class ScriptedSink implements Sink {
 
   void failHungCalls() {
     hungCalls.forEach(Runnable::run);
+  }
+
+  @Override
+  public void prepareForRestore(int shardIndex) throws SinkException {
+    if (isTargetBusy) {
+      throw new SinkException(SinkException.Kind.RETRYABLE, "another transaction is open", null);
+    }
   }
 
   @Override

@@ -249,6 +249,18 @@ final class PostgresSession implements SqlSession {
   }
 
   @Override
+  public String findSchema(TableName table) throws SQLException {
+    String sql =
+        """
+        SELECT coalesce((SELECT nspname FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+          WHERE pg_class.oid = to_regclass(?)), current_schema(), '')
+        """;
+    return Statements.queryRows(
+            requireNonNull(connection), sql, row -> row.getString(1), table.toString())
+        .getFirst();
+  }
+
+  @Override
   public void evictSink(SinkId sinkId) throws SQLException {
     VnodeRange allVnodes = new VnodeRange(0, VnodeRange.MAX_VNODE_COUNT);
     new SessionName(new SinkClaim(sinkId, new Generation(Long.MAX_VALUE), 0, allVnodes))

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.FormerSink;
 import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.core.id.SinkId;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.PostgresServer;
 import io.epochlog.testing.SinkDriver;
@@ -16,6 +18,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +33,62 @@ abstract class PostgresTableContract extends SqlValidRowContract {
   protected String createSuccessorProgressName() throws SQLException {
     executeSql("CREATE SCHEMA IF NOT EXISTS extensions");
     return "extensions.progress";
+  }
+
+  @Test
+  void leavesTheKeyTableOfAReplacedSinkInAnotherSchema() throws Exception {
+    SinkId formerId = new SinkId(new UUID(1, 1));
+    try (SinkDriver former = createDriver(VERSIONED_SCHEMA, VERSIONED, formerId, List.of())) {
+      former.claimVnodes();
+      former.addRow(0, 1, 9, "old").commitRows();
+    }
+    executeSql("CREATE SCHEMA extensions");
+    FormerSink replaced =
+        new FormerSink(
+            formerId,
+            getConnectionOptions().withOption("table", "events"),
+            FormerSink.Succession.REPLACED);
+    Map<String, String> options =
+        Map.of("mode", "upsert", "version_column", "version", "table", "extensions.events");
+
+    try (SinkDriver successor =
+        createDriver(VERSIONED_SCHEMA, options, new SinkId(new UUID(2, 2)), List.of(replaced))) {
+      successor.claimVnodes();
+      successor.addRow(0, 1, 1, "new").commitRows();
+    }
+
+    assertThat(queryText("SELECT name FROM extensions.events")).containsExactly("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"extensions.events", "events"})
+  void ignoresAFormerSinkWhoseProgressBelongsToAnotherRole(String formerTable) throws Exception {
+    String role = "team_" + formerTable.length();
+    executeSql(
+        """
+        CREATE SCHEMA extensions; CREATE TABLE extensions.progress (sink_id text, generation bigint);
+        CREATE ROLE %1$s LOGIN PASSWORD $p$%2$s$p$; GRANT ALL ON SCHEMA public TO %1$s
+        """
+            .formatted(role, System.getenv("PATH")));
+    FormerSink former =
+        new FormerSink(
+            new SinkId(new UUID(1, 1)),
+            getConnectionOptions()
+                .withOption("table", formerTable)
+                .withOption("progress_table", "extensions.progress"),
+            FormerSink.Succession.OTHER_JOB);
+
+    try (SinkDriver driver =
+        createDriver(
+            SCHEMA,
+            Map.of("user", role, "password_env", "PATH"),
+            new SinkId(new UUID(2, 2)),
+            List.of(former))) {
+      driver.claimVnodes();
+      driver.addRow(0, 1, "a").commitRows();
+    }
+
+    assertThat(readIds()).containsExactly(1L);
   }
 
   private static final Schema COUNT_SCHEMA = createSchema("id int64", "hits int64");

@@ -7,6 +7,7 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -14,6 +15,16 @@ import java.util.List;
  * progress and their key table. Each statement commits by itself, and may be repeated.
  */
 final class FormerSinks {
+  /** No reader of a former sink can claim or commit in its progress rows any more. */
+  private static final long FENCED_GENERATION = Long.MAX_VALUE - 1;
+
+  /**
+   * The rows are also outdated, because a successor may have committed in this copy of the store.
+   */
+  private static final long SUPERSEDED_GENERATION = Long.MAX_VALUE;
+
+  private static final String INSUFFICIENT_PRIVILEGE = "42501";
+
   private final SqlSession session;
   private final Connection connection;
   private final TableCatalog catalog;
@@ -28,54 +39,93 @@ final class FormerSinks {
     this.claim = claim;
   }
 
-  /** Makes every later transaction of the former sinks fail, and ends their open ones. */
+  /**
+   * Makes every later transaction of the former sinks fail, and ends their open ones. Progress that
+   * this user may not update is another team's, unless this sink continues from it.
+   */
   void fenceSinks() throws SQLException, SinkException {
     for (FormerSink former : claim.formerSinks()) {
-      TableName table = resolveProgressTable(former);
-      if (hasSameTable(former) && catalog.hasTable(table)) {
-        session.evictSink(former.sinkId());
-        try {
-          Statements.executeUpdate(
-              connection,
-              "UPDATE %s SET generation = ? WHERE sink_id = ? AND generation < ?".formatted(table),
-              Long.MAX_VALUE,
-              former.sinkId().toString(),
-              Long.MAX_VALUE);
-        } catch (SQLException e) {
+      try {
+        if (hasSameTable(former)) {
+          session.evictSink(former.sinkId());
+          raiseGeneration(former, FENCED_GENERATION);
+        }
+      } catch (SQLException e) {
+        if (former.succession() == Succession.INHERITED
+            || !INSUFFICIENT_PRIVILEGE.equals(e.getSQLState())) {
           SinkException error = session.translateError(e);
           throw new SinkException(
               error.getKind(),
-              "cannot update the progress in %s, to fence the former sink %s of this table: %s"
-                  .formatted(table, former.sinkId(), error.getMessage()),
+              "cannot update the progress of the former sink %s of this table, to fence it: %s"
+                  .formatted(former.sinkId(), error.getMessage()),
               e);
         }
       }
     }
   }
 
-  /**
-   * Returns {@code initial}, with the newest predecessor's progress for each vnode that has any.
-   */
-  List<VnodeProgress> inheritProgress(List<VnodeProgress> initial) throws SQLException {
-    RangeProgress inherited = new RangeProgress(claim.vnodes());
-    initial.forEach(inherited::setProgress);
-    for (FormerSink former : claim.formerSinks().reversed()) {
-      if (former.succession() != Succession.INHERITED) {
-        continue;
-      }
+  /** Returns the predecessors' progress rows that overlap the claim, oldest predecessor first. */
+  List<ProgressRow> readInheritedRows() throws SQLException {
+    List<ProgressRow> rows = new ArrayList<>();
+    for (FormerSink former : listInherited().reversed()) {
       TableName table = resolveProgressTable(former);
       if (catalog.hasTable(table)) {
-        Statements.queryRows(
+        rows.addAll(
+            Statements.queryRows(
                 connection,
                 "SELECT * FROM %s WHERE %s".formatted(table, ProgressStore.OVERLAP_FILTER),
                 ProgressRow::readRow,
                 former.sinkId().toString(),
                 claim.vnodes().start(),
-                claim.vnodes().end())
-            .forEach(row -> inherited.copyOverlap(row.progress()));
+                claim.vnodes().end()));
       }
     }
+    return rows;
+  }
+
+  /**
+   * Returns {@code initial}, with the newest predecessor's progress for each vnode that has any. A
+   * superseded row does not stand in for missing progress, because later rows may be in the table.
+   *
+   * @param hasOwnProgress whether any vnode had progress of this sink after {@code rows} were read
+   */
+  List<VnodeProgress> inheritProgress(
+      List<VnodeProgress> initial, List<ProgressRow> rows, boolean hasOwnProgress) {
+    if (!hasOwnProgress
+        && initial.stream().anyMatch(VnodeProgress::isMissing)
+        && !rows.isEmpty()
+        && rows.getLast().generation() == SUPERSEDED_GENERATION) {
+      return initial;
+    }
+    RangeProgress inherited = new RangeProgress(claim.vnodes());
+    initial.forEach(inherited::setProgress);
+    rows.forEach(row -> inherited.copyOverlap(row.progress()));
     return inherited.listProgress();
+  }
+
+  /** Runs once this sink has its own progress in the store, and before its first commit there. */
+  void supersedeProgress() throws SQLException {
+    for (FormerSink former : listInherited()) {
+      raiseGeneration(former, SUPERSEDED_GENERATION);
+    }
+  }
+
+  private List<FormerSink> listInherited() {
+    return claim.formerSinks().stream()
+        .filter(former -> former.succession() == Succession.INHERITED)
+        .toList();
+  }
+
+  private void raiseGeneration(FormerSink former, long generation) throws SQLException {
+    TableName table = resolveProgressTable(former);
+    if (catalog.hasTable(table)) {
+      Statements.executeUpdate(
+          connection,
+          "UPDATE %s SET generation = ? WHERE sink_id = ? AND generation < ?".formatted(table),
+          generation,
+          former.sinkId().toString(),
+          generation);
+    }
   }
 
   /**
@@ -109,11 +159,7 @@ final class FormerSinks {
   private void moveTable(TableName source, TableName target) throws SQLException {
     TableName moved = new TableName(target.schema(), source.name());
     if (catalog.hasTable(source) && !catalog.hasTable(moved)) {
-      String schema =
-          target.schema() != null
-              ? target.schema()
-              : Statements.queryRows(connection, "SELECT current_schema()", row -> row.getString(1))
-                  .getFirst();
+      String schema = target.schema() != null ? target.schema() : session.findSchema(target);
       session.alterTable(
           source,
           "ALTER TABLE %s SET SCHEMA %s".formatted(source, TableName.quoteIdentifier(schema)));
@@ -125,8 +171,17 @@ final class FormerSinks {
     }
   }
 
-  private boolean hasSameTable(FormerSink former) {
-    return options.table().mayEqual(SqlSinkOptions.parseTable(former.options()));
+  private boolean hasSameTable(FormerSink former) throws SQLException {
+    TableName own = options.table();
+    TableName other = SqlSinkOptions.parseTable(former.options());
+    if (former.succession() == Succession.INHERITED || !own.mayEqual(other)) {
+      return former.succession() == Succession.INHERITED;
+    }
+    if ((own.schema() == null) == (other.schema() == null)) {
+      return true;
+    }
+    String schema = session.findSchema(catalog.resolveName(new TableName(null, own.name())));
+    return schema.equalsIgnoreCase(own.schema() == null ? other.schema() : own.schema());
   }
 
   private TableName resolveProgressTable(FormerSink former) throws SQLException {

@@ -151,4 +151,9 @@ public interface SqlSession {
 
   /** Ends the sessions of a sink that no longer exists, so that they keep no lock. */
   default void evictSink(SinkId sinkId) throws SQLException {}
+
+  /** Returns the schema in which a {@code table} without one is found, or would be created. */
+  default String findSchema(TableName table) throws SQLException {
+    return "main";
+  }
 }

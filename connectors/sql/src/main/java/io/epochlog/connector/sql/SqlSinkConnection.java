@@ -74,11 +74,10 @@ public final class SqlSinkConnection implements SinkConnection {
       TableCatalog catalog = new TableCatalog(session, connection, options);
       names = resolveNames(catalog);
       FormerSinks formerSinks = new FormerSinks(session, connection, options, claim);
-      if (!claim.formerSinks().isEmpty() && !hasProgress(connection, catalog, names.progress())) {
-        formerSinks.fenceSinks();
-        formerSinks.adoptKeyTable(SinkTables.getKeyTable(claim.sinkId(), names.progress()));
-      }
-      List<VnodeProgress> start = formerSinks.inheritProgress(initial);
+      List<VnodeProgress> start =
+          claim.formerSinks().isEmpty()
+              ? initial
+              : takeOverTable(formerSinks, connection, catalog, names.progress(), initial);
       if (start.stream().anyMatch(VnodeProgress::isMissing)
           && session.describeTable(names.progress()).isEmpty()) {
         // The reader stops, and a created table would conflict with the one that is being restored.
@@ -86,6 +85,10 @@ public final class SqlSinkConnection implements SinkConnection {
       }
       ProgressStore store = prepareTables(connection, catalog, names.target(), names.progress());
       List<VnodeProgress> stored = store.claimVnodes(start, getSubmittedColumnCount());
+      if (!claim.formerSinks().isEmpty()
+          && store.readHistory().filter(history -> !history.hasCommittedRows()).isPresent()) {
+        formerSinks.supersedeProgress();
+      }
       session.verifyCommit();
       progress = store;
       return stored;
@@ -224,6 +227,23 @@ public final class SqlSinkConnection implements SinkConnection {
   private TableNames resolveNames(TableCatalog catalog) throws SQLException {
     TableName table = catalog.resolveName(options.table());
     return new TableNames(table, catalog.resolveProgressTable(table, options.progressTable()));
+  }
+
+  /** Returns the progress that stands in for this sink's where the store has none. */
+  private List<VnodeProgress> takeOverTable(
+      FormerSinks formerSinks,
+      Connection opened,
+      TableCatalog catalog,
+      TableName progressTable,
+      List<VnodeProgress> initial)
+      throws SQLException, SinkException {
+    if (!hasProgress(opened, catalog, progressTable)) {
+      formerSinks.fenceSinks();
+      formerSinks.adoptKeyTable(SinkTables.getKeyTable(claim.sinkId(), progressTable));
+    }
+    // Another reader supersedes these rows only after it has stored its own progress.
+    List<ProgressRow> rows = formerSinks.readInheritedRows();
+    return formerSinks.inheritProgress(initial, rows, hasProgress(opened, catalog, progressTable));
   }
 
   private boolean hasProgress(Connection opened, TableCatalog catalog, TableName progressTable)
