@@ -2,7 +2,7 @@
 
 **Found by** a model's review of the code.
 
-**Symptom.** An append or a check of a replica was served by whichever node had the address, so one disk could count as two replicas.
+**Symptom.** By reading, an append or a check of a replica was served by whichever node had the address, so one disk could count as two replicas.
 
 **Cause.** The requests named only the blob.
 

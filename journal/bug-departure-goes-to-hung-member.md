@@ -8,6 +8,6 @@
 
 **Fix.** That request now waits behind the peer's writes, so only a working peer answers.
 
-**Cost.** One added field, which a peer of an earlier release ignores.
+**Cost.** One added field.
 
 **Test.** `CleanRestartTest.leavesFinalStateWithPeerWhoseDiskWorks`.

@@ -10,6 +10,8 @@
 
 **Rejected.** `O_DIRECT` is missing on some file systems. Rewriting only the open segment would miss one that an earlier release has closed over a hole.
 
+**Reproducing it.** On a machine with other mount namespaces the unmount did not show the loss. Evicting the files' pages with `POSIX_FADV_DONTNEED` did.
+
 **Cost.** A start writes the snapshot and the log once more, and needs free space for the largest file. No format changes.
 
 **Test.** `DiskDamageTest.reliesOnNoByteThatAnEarlierProcessWrote` zeroes the old inode after a restart.

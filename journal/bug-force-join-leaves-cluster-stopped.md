@@ -12,6 +12,6 @@
 
 **First attempt.** It ended no generation. An independent model tester found that a paused combining lane then kept what it had read ahead, and wrote 3,998 rows of the lost checkpoints. The acceptance now replaces all lanes and writers, and skips a million generations, since workers and targets know those of the lost history.
 
-**Cost.** Two new commands, which a coordinator of an earlier release cannot apply; they are written only after such a loss. One small synced file on each blob node every 5 s. Coordinators that are restored from a backup now stop the jobs until the loss is accepted. A rollback of less than 5 s still goes unnoticed if all blob nodes restart too.
+**Cost.** Two new commands. One small synced file on each blob node every 5 s. Coordinators that are restored from a backup now stop the jobs until the loss is accepted. A rollback of less than 5 s still goes unnoticed if all blob nodes restart too.
 
 **Test.** `MetadataLossTest`, `DiskDamageTest.acceptsALossWhileLeadingOnlyOnceTheOperatorCreatesTheFile` and `MaintenanceTest.reportsTheLastCheckpointMarkAfterRestart`.

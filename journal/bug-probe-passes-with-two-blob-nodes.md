@@ -8,6 +8,6 @@
 
 **Fix.** The probe draws only usable nodes, and gets up to 16 spares. It still times the faster two, but fails unless three nodes in two failure domains answer.
 
-**Cost.** Two added fields in a probe. A worker of an earlier release ignores them.
+**Cost.** Two added fields in a probe.
 
 **Test.** The kind `WRITER_CUT_FROM_ONE_OF_THREE_BLOB_NODES` of the simulator's `SparseJobFaults`.

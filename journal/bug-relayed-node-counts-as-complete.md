@@ -2,7 +2,7 @@
 
 **Found by** a model's review of the code.
 
-**Symptom.** In a scripted test, a new leader reported no missing replica for a node that had lost its blobs and whose status writers relayed.
+**Symptom.** By reading, a new leader reported no missing replica for a node that had lost its blobs and whose status writers relayed.
 
 **Cause.** A relayed status has no inventory, and all replicas of such a node were presumed complete. A rollback keeps the disk id.
 
