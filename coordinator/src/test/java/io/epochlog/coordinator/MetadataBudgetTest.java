@@ -1,10 +1,13 @@
 package io.epochlog.coordinator;
 
+import static io.epochlog.testing.ExpectedFailure.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.coordinator.state.MetadataSize;
 import io.epochlog.rpc.proto.DropJobRequest;
+import io.epochlog.rpc.proto.PollAssignmentsRequest;
+import io.epochlog.rpc.proto.PollAssignmentsResponse;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import java.time.Duration;
@@ -28,6 +31,32 @@ class MetadataBudgetTest {
     coordinator.call(Request.newBuilder().setDropJob(DropJobRequest.newBuilder().setJobName("j1")));
     coordinator.call(createSubmission(coordinator, 2));
     assertThat(coordinator.getState().getLogs()).hasSize(2);
+  }
+
+  @Test
+  void sendsAWorkerOnlyTheJobsThatHaveChanged() {
+    ScriptedCoordinator coordinator = createCoordinator(Long.MAX_VALUE / 2);
+    long version = coordinator.getAssignments("worker-0").getVersion();
+    coordinator.call(createSubmission(coordinator, 1));
+    coordinator.runFor(Duration.ofMillis(200));
+
+    PollAssignmentsResponse response =
+        coordinator
+            .call(
+                Request.newBuilder()
+                    .setPollAssignments(
+                        PollAssignmentsRequest.newBuilder()
+                            .setWorker(ScriptedCoordinator.getWorker("worker-0"))
+                            .setVersion(version)))
+            .getPollAssignments();
+
+    assertFailsWith(
+        "splits of the unchanged job",
+        () ->
+            assertThat(response.getWritersList())
+                .filteredOn(writer -> writer.getJob().getName().equals("job"))
+                .as("splits of the unchanged job")
+                .allMatch(writer -> writer.getSplitsCount() == 0));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.epochlog.worker;
 
+import static io.epochlog.testing.ExpectedFailure.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.client.connector.SplitError;
@@ -171,6 +172,22 @@ class SourcePollingTest {
     fixture.runForMillis(2000);
 
     assertThat(source.pollCount).isEqualTo(pollCount);
+  }
+
+  @Test
+  void boundsThePollsOfASourceThatAnnouncesInputFalsely() {
+    fixture.startGeneration(1, 1);
+    fixture.runForMillis(2000);
+    int pollCount = source.pollCount;
+
+    for (int count = 0; count < 1000; count++) {
+      source.inputListener.run();
+      fixture.runForMillis(1);
+    }
+
+    assertFailsWith(
+        "empty polls",
+        () -> assertThat(source.pollCount - pollCount).as("empty polls").isLessThan(500));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.epochlog.system.isolation;
 
+import static io.epochlog.testing.ExpectedFailure.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -107,6 +108,15 @@ class ConnectorIsolationIT {
         assertExactTable(jobName);
       }
     }
+  }
+
+  @Test
+  void keepsTheWorkerWhenAPluginEndsTheJvm() throws Exception {
+    submitJob("exiting", new FaultCase(Side.SINK, "writeRows=exit", ""));
+
+    assertFailsWith(
+        "the worker has exited",
+        () -> waitUntilAsserted(() -> assertThat(readErrors("exiting")).contains("exit")));
   }
 
   private static String getJobName(FaultCase faultCase) {

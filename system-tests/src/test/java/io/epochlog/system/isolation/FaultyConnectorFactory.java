@@ -103,6 +103,7 @@ public final class FaultyConnectorFactory implements SourceFactory, SinkFactory 
   private static void injectFault(String fault) {
     switch (fault) {
       case "hang" -> new Semaphore(0).acquireUninterruptibly();
+      case "exit" -> Runtime.getRuntime().halt(1);
       case "error" -> throw new InternalError("injected");
       case "quote" -> throw new IllegalStateException(new NumberFormatException(ROW_VALUE));
       case "unprintable" -> throw new UnprintableException();

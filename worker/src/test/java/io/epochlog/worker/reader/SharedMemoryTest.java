@@ -1,5 +1,6 @@
 package io.epochlog.worker.reader;
 
+import static io.epochlog.testing.ExpectedFailure.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.core.id.VnodeRange;
@@ -78,6 +79,29 @@ class SharedMemoryTest extends LaneFixture {
       runForSeconds(1);
       assertThat(sink.committedRowCount).isEqualTo((long) epoch * LANE_COUNT);
     }
+  }
+
+  @Test
+  void deliversLargeRowsWhileTwoCallsWithLargeRowsNeverReturn() {
+    log.paddingBytes = (int) MEMORY_BYTES / 4;
+    log.zeroPadding = true;
+    ScriptedSink stalledSink = new ScriptedSink(cluster);
+    stalledSink.ignoringAborts = true;
+    stalledSink.writeDuration = Duration.ofSeconds(150);
+    startLane(stalledSink, log.getPoints(new VnodeRange(0, 1), 0));
+    startLane(stalledSink, log.getPoints(new VnodeRange(1, 2), 0));
+    log.commitEpochs(1, 1);
+    runForSeconds(30);
+
+    startLane(sink, log.getPoints(new VnodeRange(0, 1), 0));
+    runForSeconds(60);
+
+    assertFailsWith(
+        "rows of the healthy sink",
+        () -> assertThat(sink.committedRowCount).as("rows of the healthy sink").isOne());
+    stalledSink.writeDuration = Duration.ZERO;
+    runForSeconds(300);
+    assertThat(sink.committedRowCount).isOne();
   }
 
   private void startLanes(ScriptedSink target) {
