@@ -9,3 +9,5 @@ Found by an independent model tester of the Iceberg sink. `s3a://user:a/b@bucket
 **Cost.** An `@` in the path of an HTTP URL must be written as `%40`. Stored Iceberg jobs are not checked again.
 
 **Tests.** `IcebergOptionsTest.refusesValueThatIsNotKnownToBePublic`, and the invalid options of `PostgresSinkTest`.
+
+An independent model tester of this fix then found that a password with a colon or a leading slash still passed if the endpoint had no scheme. That is refused too.

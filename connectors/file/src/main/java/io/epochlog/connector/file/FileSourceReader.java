@@ -29,6 +29,9 @@ final class FileSourceReader implements SourceReader {
   /** The time after which a poll leaves the other finished files to the next one. */
   private static final long CHECK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  /** A worker may sleep 500 ms after a poll without rows, so one step for each poll would crawl. */
+  private static final long PREPARATION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final List<SplitReader> splits;
   private final Deque<SplitReader> pendingSplits = new ArrayDeque<>();
   private final List<SplitReader> stoppedSplits = new ArrayList<>();
@@ -64,7 +67,7 @@ final class FileSourceReader implements SourceReader {
     for (int count = 0;
         count < MAX_FILES_PER_POLL && !pendingSplits.isEmpty() && memory.tryAcquire();
         count++) {
-      Outcome outcome = pendingSplits.getFirst().readRows(output, rowCountLimit, valueBytesLimit);
+      Outcome outcome = readSplit(pendingSplits.getFirst(), output, rowCountLimit, valueBytesLimit);
       if (outcome == Outcome.MORE_AVAILABLE) {
         break;
       }
@@ -83,6 +86,21 @@ final class FileSourceReader implements SourceReader {
       endChecked = true;
       reopenChangedFiles(Long.MAX_VALUE);
     }
+  }
+
+  private Outcome readSplit(
+      SplitReader split, RowBatch output, int rowCountLimit, long valueBytesLimit) {
+    boolean wasPreparing = split.isPreparing();
+    long startNanos = System.nanoTime();
+    Outcome outcome;
+    do {
+      outcome = split.readRows(output, rowCountLimit, valueBytesLimit);
+    } while (wasPreparing
+        && outcome == Outcome.MORE_AVAILABLE
+        && split.isPreparing()
+        && System.nanoTime() - startNanos < PREPARATION_TIMEOUT_NANOS
+        && memory.tryAcquire());
+    return outcome;
   }
 
   @Override

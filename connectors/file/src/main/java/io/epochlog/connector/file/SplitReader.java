@@ -153,6 +153,11 @@ final class SplitReader {
     return outcome;
   }
 
+  /** Returns whether a scan or a verification precedes the next row. */
+  boolean isPreparing() {
+    return scan != null || isVerifying;
+  }
+
   void closeFile() {
     try {
       if (input != null) {

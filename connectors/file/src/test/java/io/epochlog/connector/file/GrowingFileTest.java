@@ -38,6 +38,21 @@ final class GrowingFileTest {
   }
 
   @Test
+  void takesSeveralStepsOfAScanInOnePoll() throws IOException {
+    FileFixture dates = new FileFixture(directory, "day date").setOption("path", "a.csv");
+    int stepCount = 100;
+    dates.writeFile("a.csv", "day\n" + "01/03/2026\n".repeat(2000 * stepCount) + "13/03/2026\n");
+    try (SourceReader reader = dates.createReader(Map.of())) {
+      int pollCount = 1;
+      while (pollCount < stepCount && dates.pollOnce(reader) == 0) {
+        pollCount++;
+      }
+
+      assertThat(pollCount).isLessThan(stepCount);
+    }
+  }
+
+  @Test
   void namesTheDefaultsByWhichAnEarlierReleaseReadTheSavedRows() throws IOException {
     FileFixture files = new FileFixture(directory, "id int64", "name string");
     files.setOption("path", "a.csv");

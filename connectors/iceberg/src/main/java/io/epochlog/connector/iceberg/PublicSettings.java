@@ -36,7 +36,8 @@ final class PublicSettings {
    * without a colon may have an "@", and an HTTP URL spells even that as %40.
    */
   private static final Pattern USER_INFO_PATTERN =
-      Pattern.compile("(?is)//.*:.*@|//[^/]*@|https?://.*@|^[^/:]+:(?!/)[^:]*@");
+      Pattern.compile(
+          "(?is)//.*:.*@|//[^/]*@|https?://.*@|^(?!file:/|hdfs:/|arn:)[^/:]+:(?!//).*@");
 
   private static final Pattern AZURE_CONTAINER_PATTERN =
       Pattern.compile("^(abfss?|wasbs?)://[^/:@]*@");

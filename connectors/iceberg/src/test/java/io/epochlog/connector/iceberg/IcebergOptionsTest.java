@@ -41,6 +41,8 @@ class IcebergOptionsTest {
     "uri, jdbc:postgresql://loader:a/b?hunter2@localhost/lake",
     "properties.s3.endpoint, http://loader:a/hunter2@localhost",
     "properties.http-client.proxy-endpoint, loader:hunter2@localhost:3128",
+    "properties.s3.endpoint, loader:a:hunter2@localhost:9000",
+    "properties.s3.endpoint, loader:/hunter2@localhost:9000",
     "uri, https://localhost/?api_key=hunter2",
     "uri, jdbc:sqlite:catalog.db?key=hunter2",
     "uri, jdbc:oracle:thin:loader/hunter2@localhost"
