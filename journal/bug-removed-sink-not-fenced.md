@@ -19,6 +19,8 @@ named. Progress that the new sink's user may not update is not fenced.
 
 **Test.** `SqlSuccessionContract.fencesAFrozenReaderOfARemovedSink`.
 
-**Not fixed.** Without a successor, a commit that is already on its way can still complete after `--discard-undelivered`.
+**Not fixed.** A successor that may not update the former progress cannot fence it, and cannot tell a dead sink from a frozen one
+(`PostgresTableContract.fencesARemovedSinkWhoseProgressOnlyAnotherRoleMayUpdate`).
+ Without a successor, a commit that is already on its way can still complete after `--discard-undelivered`.
 Only a write to the target can stop it, and that flag exists for targets that the cluster cannot reach. The replay guard
 counts such a job's table as written. The expected failure is `SinkSuccessionIT.commitsNothingAfterItsJobIsDropped`.

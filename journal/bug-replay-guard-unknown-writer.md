@@ -11,7 +11,8 @@
 **Not fixed.** A SQL table without `_vnode` has no such evidence. Refusing any non-empty table beside the progress of an unknown
 sink was considered. But progress does not name its table, so that refuses every prefilled table of a database that two
 clusters share. For the same reason, unknown rows are not noticed once a recorded sink has written the table too. The expected
-failure is `SqlSuccessionContract.recognizesTheRowsOfAnUnknownSinkInATableWithoutLogPositions`.
+failures are `SqlSuccessionContract.recognizesTheRowsOfAnUnknownSinkInATableWithoutLogPositions` and
+`ReplayGuardIT.refusesTheInputOfARenamedTableThatARecordedSinkHasWrittenToo`.
 
 **Cost.** The first submission for a table connects to its target, and waits for a connection timeout if that does not answer.
 A job that continues such a table with new input needs `--allow-replay` once.

@@ -6,6 +6,7 @@ import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.LogWriter;
 import io.epochlog.core.row.Operation;
 import io.epochlog.system.TestCluster.CommandResult;
+import io.epochlog.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -183,6 +184,23 @@ class ReplayGuardIT extends WarehouseFixture {
     String renamed = formatJob(SOURCE, formatSink("warehouse", url, "table: renamed"));
     assertThat(runRefusedCommand("job", "submit", writeFile("job.yaml", renamed)))
         .contains("does not know their input", "--allow-replay");
+  }
+
+  @Test
+  void refusesTheInputOfARenamedTableThatARecordedSinkHasWrittenToo() throws Exception {
+    submitJob(formatJob(SOURCE, formatWarehouse()));
+    waitForCompletion("events");
+    cluster.dropDeliveredJob("events");
+    executeSql(url, "ALTER TABLE events RENAME TO renamed");
+    String sink = formatSink("warehouse", url, "table: renamed");
+    writeInput("b.csv", createRows(ROW_COUNT, ROW_COUNT + 10));
+    String later = formatJob("path: input/b.csv", sink).replace("name: events", "name: later");
+    cluster.runCommand("job", "submit", writeFile("later.yaml", later), "--allow-replay");
+
+    CommandResult result =
+        cluster.tryCommand("job", "submit", writeFile("job.yaml", formatJob(SOURCE, sink)));
+
+    ExpectedFailure.assertFailsWith("Submitted job", () -> assertThat(result.output()).isEmpty());
   }
 
   @Test

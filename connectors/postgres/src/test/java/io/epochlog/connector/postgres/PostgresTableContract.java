@@ -11,6 +11,7 @@ import io.epochlog.client.connector.FormerSink;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.PostgresServer;
 import io.epochlog.testing.SinkDriver;
 import io.epochlog.testing.SqlValidRowContract;
@@ -58,6 +59,32 @@ abstract class PostgresTableContract extends SqlValidRowContract {
     }
 
     assertThat(queryText("SELECT name FROM extensions.events")).containsExactly("new");
+  }
+
+  @Test
+  void fencesARemovedSinkWhoseProgressOnlyAnotherRoleMayUpdate() throws Exception {
+    SinkId formerId = new SinkId(new UUID(1, 1));
+    FormerSink removed =
+        new FormerSink(
+            formerId,
+            getConnectionOptions().withOption("table", "events"),
+            FormerSink.Succession.OTHER_JOB);
+    Map<String, String> options =
+        Map.of("user", "follower", "password_env", "PATH", "progress_table", "own");
+    try (SinkDriver frozen = createDriver(SCHEMA, Map.of(), formerId, List.of());
+        SinkDriver successor =
+            createDriver(SCHEMA, options, new SinkId(new UUID(2, 2)), List.of(removed))) {
+      frozen.claimVnodes();
+      executeSql(
+          "CREATE ROLE follower LOGIN PASSWORD $p$%s$p$; GRANT ALL ON SCHEMA public TO follower; GRANT ALL ON events TO follower"
+              .formatted(System.getenv("PATH")));
+      successor.claimVnodes();
+
+      frozen.addRow(0, 1, "late").commitRows();
+    }
+
+    List<String> names = queryText("SELECT name FROM events");
+    ExpectedFailure.assertFailsWith("late", () -> assertThat(names).isEmpty());
   }
 
   @ParameterizedTest
