@@ -81,10 +81,7 @@ record InputCheck(List<KafkaOptions> topics, Schema schema, Set<InputRequirement
     List<KafkaOptions> remaining =
         TopicAdmin.runQuery(
             topics.getFirst(),
-            admin ->
-                topics.stream()
-                    .filter(topic -> !topic.isBounded() || admin.hasTopic(topic.topic()))
-                    .toList());
+            admin -> topics.stream().filter(topic -> !admin.isRetired(topic)).toList());
     return remaining.isEmpty() ? this : new InputCheck(remaining, schema, requirements);
   }
 

@@ -41,6 +41,9 @@ record SavedRowsCheck(KafkaOptions options, Schema schema, List<Split> splits) {
   }
 
   private boolean hasKeyOrder(Set<InputRequirement> gained) throws IOException {
+    if (options.isBounded() && TopicAdmin.runQuery(options, admin -> admin.isRetired(options))) {
+      return false;
+    }
     int partitionCount = TopicAdmin.runQuery(options, TopicAdmin::fetchPartitionCount);
     if (partitionCount == 1) {
       return true;

@@ -97,6 +97,11 @@ final class TopicAdmin implements AutoCloseable {
     return values;
   }
 
+  /** Returns whether {@code topic}, which is in this cluster, has an end and was deleted. */
+  boolean isRetired(KafkaOptions topic) {
+    return topic.isBounded() && !hasTopic(topic.topic());
+  }
+
   boolean hasTopic(String name) {
     return waitForResult(client.listTopics().names()).contains(name);
   }

@@ -90,11 +90,17 @@ final class TopicSource {
         options.getPositions(splits, splits.size()).stream()
             .map(PartitionPosition::offset)
             .toList();
+    // A topic that is read to its end may be deleted.
+    boolean isFinished =
+        IntStream.range(0, offsets.size())
+            .allMatch(partition -> offsets.get(partition) >= options.getEndOffset(partition));
     List<SplitProgress.Lag> lags = new ArrayList<>();
     try {
       lags.addAll(lagMeter.measureLags(offsets));
     } catch (IOException e) {
-      warnings.accept("the lag is unknown: " + e.getMessage());
+      if (!isFinished) {
+        warnings.accept("the lag is unknown: " + e.getMessage());
+      }
     }
     try {
       deadLetters.publishLetters(splits);

@@ -103,6 +103,11 @@ class MissingRecordsTest {
 
         assertThatCode(() -> job.createSource().checkUpdatedInput(previous))
             .doesNotThrowAnyException();
+        assertThat(
+                job.createSource()
+                    .findUnprovenRequirements(Set.of(InputRequirement.KEY_ORDER), List.of()))
+            .containsExactly(InputRequirement.KEY_ORDER);
+        assertThat(job.runMonitor()).hasSize(2);
       }
     }
   }
