@@ -6,8 +6,8 @@
 
 **Cause.** A key's shard follows from its split's index and the split count at the submission. The replay guard compared only offsets.
 
-**Fix.** The replay guard refuses a keyed, sharded sink whose tables another job has filled under another count of splits, vnodes or shards.
+**Fix.** The replay guard refuses a keyed, sharded sink whose tables another job has filled under another count of splits, vnodes or shards. The first version ran only at `job submit` and ignored the order of `topics`, as an independent model tester of the fix pointed out; it now runs at `sink add` too, and compares that order.
 
-**Cost.** `--allow-replay` skips this check too. Topics that are listed in another order are not compared.
+**Cost.** `--allow-replay` skips this check too.
 
-**Test.** `ReplayGuardTest.refusesASecondJobThatSendsKeysToOtherShards`.
+**Test.** `ReplayGuardTest.refusesASecondJobThatSendsKeysToOtherShards`; `KeyOrderTest.findsATopicThatASecondJobListsAtAnotherIndex`.

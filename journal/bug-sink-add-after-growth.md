@@ -10,6 +10,8 @@
 
 **Rejected.** Refusing every earlier start also refuses the default `--from backlog` on any live job whose topic never grew. A scan alone proves nothing once retention or compaction has removed records.
 
+**Gaps of the first version**, from the cases of an independent model tester of the fix. Several topics counted as proven although the records of one had expired; now each needs a complete scan. A deleted topic made the command fail; now its rows are unproven. A sharded sink was accepted while records from before a growth were unread; now it is refused until they are saved. Stages that were planned for deleted keys only served a later sink that orders all keys; now `partitioned_by_key` plans them again. Each has a case in `KeyOrderTest`.
+
 **Cost.** Added fields in the job and the request. The command may scan the topic twice. A sink that an earlier release added is not checked afterwards. The job reads on during the command, so a growth after the last request to the brokers, or a gap that it passes after its offsets were fetched, is not recorded.
 
 **Test.** `JobChangesTest.startsNoSinkInEpochsThatMayNotMeetItsRequirement` and `givesNoSinkARequirementThatItsRetainedRowsMayNotMeet`; the three tests of unproven requirements in `KeyOrderTest`; `KafkaTopicChangesIT.addsNoKeyedSinkBeforeAGrowthThatTheJobReadWithoutOne`. `KafkaOperationsModelIT` mixes such commands in a seeded order.

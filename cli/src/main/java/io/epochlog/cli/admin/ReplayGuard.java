@@ -90,7 +90,11 @@ final class ReplayGuard {
           boolean hasEnded = shared.job().getDropped() && shared.job().getDrained();
           if (!hasEnded || !isEmpty.get()) {
             checkInput(shared, request.getJob(), request.getSplitIdsList());
-            checkSplitLayout(shared, request, sink);
+            checkSplitLayout(
+                shared,
+                request.getJob(),
+                Math.clamp(request.getSplitIdsCount(), 1, request.getJob().getVnodeCount()),
+                sink);
           }
         }
       }
@@ -100,17 +104,14 @@ final class ReplayGuard {
   /**
    * A key's shard follows from its split's vnodes, which follow from the submission's split count.
    */
-  private void checkSplitLayout(SharedTarget shared, SubmitJobRequest request, SinkSpec sink) {
-    if (!request.getJob().hasSource()
-        || sink.getShardCount() == 1
-        || !sink.getInputRequirementsList().contains(InputRequirement.KEY_ORDER.name())) {
+  private void checkSplitLayout(SharedTarget shared, JobSpec job, long rangeCount, SinkSpec sink) {
+    if (!job.hasSource() || !needsFixedShards(sink)) {
       return;
     }
-    int vnodeCount = request.getJob().getVnodeCount();
-    long rangeCount = Math.clamp(request.getSplitIdsCount(), 1, vnodeCount);
+    checkInputOrder(shared, job);
+    int vnodeCount = job.getVnodeCount();
     JobRecord other = detailFinder.apply(shared.job().getLogId()).orElse(shared.job());
-    long otherRangeCount =
-        other.getSplitsList().stream().map(SplitState::getVnodes).distinct().count();
+    long otherRangeCount = countSplitRanges(other);
     int otherShardCount = shared.target().getSpec().getShardCount();
     if (otherRangeCount > 0
         && (otherRangeCount != rangeCount
@@ -123,7 +124,7 @@ final class ReplayGuard {
                   + " input with job update, or load the input again into new tables. Pass %s only"
                   + " if the jobs have no key in common")
               .formatted(
-                  request.getJob().getName(),
+                  job.getName(),
                   rangeCount,
                   vnodeCount,
                   sink.getShardCount(),
@@ -134,6 +135,40 @@ final class ReplayGuard {
                   otherShardCount,
                   OPTION));
     }
+  }
+
+  private void checkInputOrder(SharedTarget shared, JobSpec job) {
+    ConnectorOptions options = new ConnectorOptions(job.getSource().getConnector());
+    Optional<String> input =
+        detailFinder
+            .apply(shared.job().getLogId())
+            .map(other -> other.getSpec().getSource().getConnector())
+            .filter(other -> other.getType().equals(options.getType()))
+            .flatMap(
+                other ->
+                    connectors
+                        .getSourceFactory(options.getType())
+                        .findReorderedInput(new ConnectorOptions(other), options));
+    if (input.isPresent()) {
+      throw new CommandException(
+          ("job %s would send keys to other shards of %s than job %s, which has another position"
+                  + " for %s. List the input in that order. Pass %s only if the jobs have no key in common")
+              .formatted(
+                  job.getName(),
+                  shared.id(),
+                  shared.job().getSpec().getName(),
+                  input.get(),
+                  OPTION));
+    }
+  }
+
+  private static boolean needsFixedShards(SinkSpec sink) {
+    return sink.getShardCount() > 1
+        && sink.getInputRequirementsList().contains(InputRequirement.KEY_ORDER.name());
+  }
+
+  private static long countSplitRanges(JobRecord job) {
+    return job.getSplitsList().stream().map(SplitState::getVnodes).distinct().count();
   }
 
   /** Refuses only input that the update adds, because the rest was accepted before. */
@@ -147,6 +182,9 @@ final class ReplayGuard {
       for (SharedTarget shared : createSearch(job.getSpec(), sink).findTargets(true)) {
         if (!belongsTo(shared, job)) {
           checkInput(shared, parsed.job(), addedIds);
+          if (!addedIds.isEmpty() && needsFixedShards(sink)) {
+            checkInputOrder(shared, parsed.job());
+          }
           if (parsed.update().hasSource()
               && findReplayedInput(shared, job.getSpec(), splitIds).isEmpty()) {
             checkInput(shared, parsed.job(), splitIds);
@@ -184,6 +222,7 @@ final class ReplayGuard {
     for (SharedTarget shared : targets) {
       if (!belongsTo(shared, job)) {
         checkInput(shared, job.getSpec(), job.getSourceState().getSplitIds());
+        checkSplitLayout(shared, job.getSpec(), countSplitRanges(job.record()), sink);
       } else if (!shared.target().hasLastEpoch()) {
         throw new CommandException(
             ("sink %1$s already writes %2$s, so sink %3$s would write rows twice. If the table was"

@@ -3,6 +3,7 @@ package io.epochlog.cli.admin;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.cli.jobfile.FakeConnectors;
+import io.epochlog.cli.jobfile.StoredJob;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
@@ -54,6 +55,18 @@ class ReplayGuardTest {
 
     assertThatThrownBy(() -> guard.checkSubmission(second.addSplitIds("2").build()))
         .hasMessageContainingAll("other shards", "3 splits", "2 splits at its submission");
+
+    JobRecord.Builder running =
+        JobRecord.newBuilder().setLogId("running").setSpec(createJob("running"));
+    running
+        .addSplitsBuilder()
+        .setSplitId("0")
+        .setVnodes(VnodeRanges.toMessage(new VnodeRange(0, VNODE_COUNT)));
+    assertThatThrownBy(
+            () ->
+                guard.checkSink(
+                    new StoredJob(running.build()), SHARDED_SINK, Optional.empty(), false))
+        .hasMessageContainingAll("other shards", "1 splits");
   }
 
   private static JobSpec createJob(String name) {

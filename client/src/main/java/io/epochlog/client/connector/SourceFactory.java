@@ -115,6 +115,15 @@ public interface SourceFactory {
   }
 
   /**
+   * Names input whose splits have other indexes under {@code options} than under {@code other}, the
+   * options of another job of this source type. Its keys would reach other shards of a shared
+   * table.
+   */
+  default Optional<String> findReorderedInput(ConnectorOptions other, ConnectorOptions options) {
+    return Optional.empty();
+  }
+
+  /**
    * Names input that another job of this source type has read or will read, and that a job with
    * {@code options} would read again from the start of {@code splitIds}. The command line asks when
    * both jobs write one table.

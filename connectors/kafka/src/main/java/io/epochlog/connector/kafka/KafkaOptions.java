@@ -158,6 +158,11 @@ record KafkaOptions(
     return tombstones == Tombstones.DELETE || format.hasChangeEvents();
   }
 
+  /** Without {@code partitioned_by_key}, a job with deletes orders its other rows by versions. */
+  boolean ordersAllKeys() {
+    return isPartitionedByKey || !hasDeletes();
+  }
+
   boolean isBounded() {
     return !endOffsets.isEmpty();
   }

@@ -180,6 +180,17 @@ public final class KafkaSourceFactory implements SourceFactory {
         .findFirst();
   }
 
+  @Override
+  public Optional<String> findReorderedInput(ConnectorOptions other, ConnectorOptions options) {
+    List<String> otherNames = TopicSet.parse(other).names();
+    List<String> names = TopicSet.parse(options).names();
+    return names.stream()
+        .filter(
+            name -> otherNames.contains(name) && otherNames.indexOf(name) != names.indexOf(name))
+        .findFirst()
+        .map(name -> "topic %s (its topics: %s)".formatted(name, String.join(", ", otherNames)));
+  }
+
   private static SourceUpdate addTopic(ConnectorOptions options) throws IOException {
     ConnectorOptions resolved = resolveTopic(options);
     KafkaOptions parsed = KafkaOptions.parse(resolved);

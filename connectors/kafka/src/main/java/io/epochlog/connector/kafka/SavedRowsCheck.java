@@ -1,6 +1,7 @@
 package io.epochlog.connector.kafka;
 
 import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.Split;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
@@ -16,6 +17,9 @@ import java.util.Set;
  */
 record SavedRowsCheck(KafkaOptions options, Schema schema, List<Split> splits) {
   Set<InputRequirement> findUnprovenRequirements(Set<InputRequirement> gained) throws IOException {
+    if (gained.contains(InputRequirement.FIXED_SPLIT_PER_KEY)) {
+      checkGrowthIsPassed();
+    }
     Set<InputRequirement> unproven = EnumSet.noneOf(InputRequirement.class);
     if (new TopicGuard(options, gained).needsKeyOrder() && !hasKeyOrder(gained)) {
       unproven.add(InputRequirement.KEY_ORDER);
@@ -40,12 +44,31 @@ record SavedRowsCheck(KafkaOptions options, Schema schema, List<Split> splits) {
     return unproven;
   }
 
+  /** No starting position keeps unread records from a sink, and such a sink waits at no barrier. */
+  private void checkGrowthIsPassed() {
+    boolean precedesBarrier =
+        splits.stream()
+            .anyMatch(
+                split ->
+                    options.getPosition(split).offset()
+                        < KafkaOptions.getOrZero(
+                            options.barrierOffsets(), Integer.parseInt(split.id())));
+    if (options.declaredPartitionCount() > 0 && (options.stage().isOpen() || precedesBarrier)) {
+      throw new InvalidOptionException(
+          KafkaOptions.PARTITIONS,
+          "topic %s has unread records whose keys may move, which a sharded or coordinated sink cannot follow; let the job save the records that job update releases, and repeat the command"
+              .formatted(options.topic()));
+    }
+  }
+
   private boolean hasKeyOrder(Set<InputRequirement> gained) throws IOException {
     if (options.isBounded() && TopicAdmin.runQuery(options, admin -> admin.isRetired(options))) {
       return false;
     }
     int partitionCount = TopicAdmin.runQuery(options, TopicAdmin::fetchPartitionCount);
-    if (partitionCount == 1) {
+    // The input check compares several topics, which shows nothing about records that are gone.
+    boolean isOnlyTopic = options.topicCount() == 1;
+    if (partitionCount == 1 && isOnlyTopic) {
       return true;
     }
     if (partitionCount != options.startOffsets().size()
@@ -53,7 +76,7 @@ record SavedRowsCheck(KafkaOptions options, Schema schema, List<Split> splits) {
       return false;
     }
     // Every record was written under this count, or the operator states that no key has moved.
-    if (options.baseline().endOffsets().equals(options.startOffsets())
+    if ((isOnlyTopic && options.baseline().endOffsets().equals(options.startOffsets()))
         || !options.checksHistory()) {
       return true;
     }

@@ -153,10 +153,8 @@ final class StagePlanner {
     }
   }
 
-  /** Without {@code partitioned_by_key}, a job with deletes orders its other rows by versions. */
   private boolean needsOrder(EarliestRecords records) {
-    return records.second != null
-        && (records.hasDelete || options.isPartitionedByKey() || !options.hasDeletes());
+    return records.second != null && (records.hasDelete || options.ordersAllKeys());
   }
 
   /** Returns whether the record precedes all unread ones of its keys in other partitions. */

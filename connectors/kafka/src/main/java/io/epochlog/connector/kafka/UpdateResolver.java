@@ -56,6 +56,7 @@ final class UpdateResolver {
     if (declaredCount > 0
         && (declaredCount != stored.declaredPartitionCount()
             || stored.stage().isOpen()
+            || discardsPlan()
             || (addsHistory && hasHistory(options)))) {
       update = advanceStage(options);
     } else {
@@ -69,8 +70,16 @@ final class UpdateResolver {
         update.addedSplitIds(),
         update.pendingWork(),
         update.orderBarrier(),
-        /* dependsOnOffsets= */ options.isBounded()
-            && (!stored.isBounded() || stored.endsAfter(options)));
+        /* dependsOnOffsets= */ discardsPlan()
+            || (options.isBounded() && (!stored.isBounded() || stored.endsAfter(options))));
+  }
+
+  /** Returns whether unread records were planned for deleted keys only, and now all keys count. */
+  private boolean discardsPlan() {
+    return stored.declaredPartitionCount() > 0
+        && (stored.stage().isOpen() || !stored.barrierOffsets().isEmpty())
+        && !stored.ordersAllKeys()
+        && parsed.ordersAllKeys();
   }
 
   /** Returns whether records of several partitions precede the submission or the acceptance. */
@@ -218,7 +227,8 @@ final class UpdateResolver {
     KafkaOptions.Stage stage = stored.stage();
     List<PartitionPosition> positions = options.getPositions(current.splits(), partitionCount);
     boolean isReading =
-        options.topicId().equals(stored.topicId())
+        !discardsPlan()
+            && options.topicId().equals(stored.topicId())
             && IntStream.range(0, partitionCount)
                 .anyMatch(
                     partition ->
@@ -239,7 +249,7 @@ final class UpdateResolver {
       List<Long> ends = fetchEnds(options, partitionCount);
       KafkaOptions stagedOptions = KafkaOptions.parse(staged);
       stageEnds = new StagePlanner(stagedOptions, current.schema()).planStage(positions, ends);
-      if (!stage.isOpen() || stage.endOffsets().equals(stored.startOffsets())) {
+      if (!stage.isOpen() || discardsPlan() || stage.endOffsets().equals(stored.startOffsets())) {
         checkLaterStages(stagedOptions, stageEnds, ends);
       }
       if (stageEnds.isEmpty()) {

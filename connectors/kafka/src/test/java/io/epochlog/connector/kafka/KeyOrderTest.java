@@ -144,6 +144,60 @@ class KeyOrderTest {
   }
 
   @Test
+  void keyOrderOfSeveralTopicsIsUnprovenOnceRecordsOrATopicAreGone() throws Exception {
+    try (KafkaTopic retired = new KafkaTopic(cluster, 1)) {
+      setup.setOption("topic").setOption("topics", topic.getName(), retired.getName());
+      setup.setOption("end_offsets." + retired.getName(), "1");
+      SourceJob job = submitJob(EVERY_RECORD);
+      retired.sendValues(0, List.of(formatRow(1, 1)));
+      assertThat(findUnproven(job, KEY_ORDER)).isEmpty();
+
+      retired.deleteRecords(0, 1);
+      assertThat(findUnproven(job, KEY_ORDER)).containsExactly(KEY_ORDER);
+      retired.deleteTopic();
+      assertThat(findUnproven(job, KEY_ORDER)).containsExactly(KEY_ORDER);
+    }
+  }
+
+  @Test
+  void refusesAShardedSinkUntilTheJobHasSavedTheRecordsBeforeAGrowth() throws Exception {
+    SourceJob job = submitJob(KEY_ORDER);
+    sendRow(0, 1, 1);
+    topic.addPartitions(3);
+    updateJob(job, setup.setOption("partitions", "3"));
+
+    assertThatThrownBy(() -> findUnproven(job, FIXED_SPLIT_PER_KEY))
+        .hasMessageContaining("unread records");
+    job.resumeJob().pollToEnd();
+    assertThat(findUnproven(job, FIXED_SPLIT_PER_KEY)).isEmpty();
+  }
+
+  @Test
+  void plansUnreadRecordsAgainWhenAllKeysNeedOrder() throws Exception {
+    setup.setOption("tombstones", "delete");
+    SourceJob job = submitJob(LATEST_RECORD_PER_KEY);
+    topic.addPartitions(3);
+    sendRow(0, 1, 1);
+    sendRow(2, 1, 2);
+    updateJob(job, setup.setOption("partitions", "3"));
+
+    assertThat(
+            updateJob(job, setup.setOption("partitioned_by_key", "true"))
+                .options()
+                .getList("stage.end_offsets"))
+        .containsExactly("1", "0", "0");
+  }
+
+  @Test
+  void findsATopicThatASecondJobListsAtAnotherIndex() {
+    ConnectorOptions first = setup.setOption("topic").setOption("topics", "eu", "us").getOptions();
+
+    assertThat(factory.findReorderedInput(first, first.withOption("topics", "eu"))).isEmpty();
+    assertThat(factory.findReorderedInput(first, first.withOption("topics", "us", "eu")))
+        .isPresent();
+  }
+
+  @Test
   void keyOrderIsUnprovenIfAKeyMovedAfterTheSubmission() throws Exception {
     sendRow(0, 1, 1);
     SourceJob job = submitJob(EVERY_RECORD);
