@@ -1,5 +1,6 @@
 package io.epochlog.connector.flink;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -64,6 +65,7 @@ final class KeyChangeCheck {
     dueReports.values().forEach(reports -> reports.forEach(total::addSerialized));
     dueReports.clear();
 
+    hasDistantHalves |= total.hasDistantHalves;
     long unpairedAfterCount = total.unpairedAfterCount;
     for (long interval : total.countsByInterval.keySet()) {
       UpdateReport.Counts counts = total.getCounts(interval);
@@ -74,6 +76,7 @@ final class KeyChangeCheck {
       unpairedAfterCount += explainRecords(interval, counts.completedCount);
     }
     unpairedAfterCount -= explainAdjacentRecords(total);
+    unpairedAfterCount += explainReusedKeys(total);
     if (explainRecords(Long.MAX_VALUE, unpairedAfterCount) > 0) {
       heldRecordsByInterval.values().forEach(held -> held.isAmbiguous = true);
     }
@@ -91,7 +94,6 @@ final class KeyChangeCheck {
 
   /** Assigns second halves to the records that they directly followed, and returns their number. */
   private long explainAdjacentRecords(UpdateReport total) {
-    hasDistantHalves |= total.hasDistantHalves;
     if (hasDistantHalves) {
       return 0;
     }
@@ -102,13 +104,36 @@ final class KeyChangeCheck {
         total.leadingAfterCount
             - explainRecords(UpdateReport.RESTORED_INTERVAL, total.leadingAfterCount);
     for (long tag : total.unpairedAfterTags) {
-      Long interval = intervalsByOpenTag.remove(tag);
-      if (interval != null && getHeldRecords(interval).unexplainedCount > 0) {
-        getHeldRecords(interval).unexplainedCount--;
-        explainedCount++;
-      }
+      explainedCount += tryExplainRecord(tag) ? 1 : 0;
     }
     return explainedCount;
+  }
+
+  /**
+   * Assigns the second halves that followed a held record with another tag, and returns the rest.
+   * One completes that record only if the record may still lack its own second half.
+   */
+  private long explainReusedKeys(UpdateReport total) {
+    long remainingCount = 0;
+    for (long interval : total.countsByInterval.keySet()) {
+      for (List<Long> tags : Lists.partition(total.getCounts(interval).reusedKeyTags, 2)) {
+        if (hasDistantHalves || intervalsByOpenTag.remove(tags.get(0)) != null) {
+          remainingCount += explainRecords(interval, 1);
+        } else if (!tryExplainRecord(tags.get(1))) {
+          remainingCount++;
+        }
+      }
+    }
+    return remainingCount;
+  }
+
+  private boolean tryExplainRecord(long tag) {
+    Long interval = intervalsByOpenTag.remove(tag);
+    if (interval == null || getHeldRecords(interval).unexplainedCount == 0) {
+      return false;
+    }
+    getHeldRecords(interval).unexplainedCount--;
+    return true;
   }
 
   /**

@@ -174,7 +174,7 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
       if (predecessor == null) {
         report.addUnpairedAfter(tag);
       } else {
-        report.getCounts(predecessor.interval).completedCount++;
+        report.addPairedAfter(tag, predecessor.interval, predecessor.tag);
       }
     }
     if (!isUpdateBefore || !requirements.requiresPairedUpdates()) {

@@ -31,6 +31,12 @@ final class UpdateReport {
 
     /** The {@link UpdateTagger} tags of those that are held at the end of their interval. */
     final List<Long> heldTags = new ArrayList<>();
+
+    /**
+     * Two tags for each that an {@code UPDATE_AFTER} with another tag has followed, as when a key
+     * change reuses its key: its own, and that one. They are not in {@link #completedCount}.
+     */
+    final List<Long> reusedKeyTags = new ArrayList<>();
   }
 
   final NavigableMap<Long, Counts> countsByInterval = new TreeMap<>();
@@ -46,6 +52,17 @@ final class UpdateReport {
 
   /** Whether any {@code UPDATE_AFTER} had the tag {@link UpdateTagger#NO_PREDECESSOR}. */
   boolean hasDistantHalves;
+
+  /** Adds an {@code UPDATE_AFTER} whose key had a held record of {@code interval}. */
+  void addPairedAfter(long tag, long interval, long heldTag) {
+    if (tag == heldTag
+        || tag == UpdateTagger.NO_PREDECESSOR
+        || tag == UpdateTagger.UNKNOWN_PREDECESSOR) {
+      getCounts(interval).completedCount++;
+    } else {
+      getCounts(interval).reusedKeyTags.addAll(List.of(heldTag, tag));
+    }
+  }
 
   void addUnpairedAfter(long tag) {
     unpairedAfterCount++;
@@ -80,6 +97,7 @@ final class UpdateReport {
                   counts.expiredCount)
               .forEach(output::writeLong);
           writeTags(counts.heldTags, output);
+          writeTags(counts.reusedKeyTags, output);
         });
     return output.toByteArray();
   }
@@ -98,6 +116,7 @@ final class UpdateReport {
       counts.completedCount += input.getLong();
       counts.expiredCount += input.getLong();
       readTags(input, counts.heldTags);
+      readTags(input, counts.reusedKeyTags);
     }
   }
 

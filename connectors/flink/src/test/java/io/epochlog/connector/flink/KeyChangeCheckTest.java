@@ -28,6 +28,10 @@ class KeyChangeCheckTest {
     "-a | +b -c | +d -e |, true",
     "-a | R +b -c | +d -e |, true",
     "-a -b | +c -d | +e -f |, false",
+    "-a -b +c | -d +b |, false",
+    "-a -b +c | R -d +b |, false",
+    "-a | -b +a |, false",
+    "-a +b -c +d | -e +c |, true",
     "-a |, false",
     "-a -b +b | R, false",
     "+b | -a |, false",
@@ -60,6 +64,7 @@ class KeyChangeCheckTest {
     KeyChangeCheck check = new KeyChangeCheck();
     Map<String, Long> intervalsByHeldKey = new HashMap<>();
     long lastBarrierId = 0;
+    Map<String, Long> tagsByKey = new HashMap<>();
     long lastTag = 0;
     long nextAfterTag = UpdateTagger.UNKNOWN_PREDECESSOR;
     for (String event : Splitter.on(' ').split(changelog)) {
@@ -71,11 +76,13 @@ class KeyChangeCheckTest {
         check = new KeyChangeCheck();
         check.restoreState(state);
         intervalsByHeldKey.replaceAll((key, interval) -> UpdateReport.RESTORED_INTERVAL);
+        tagsByKey.replaceAll((key, tag) -> UpdateTagger.NO_PREDECESSOR);
         nextAfterTag = UpdateTagger.UNKNOWN_PREDECESSOR;
       } else if (event.startsWith("-")) {
         intervalsByHeldKey.put(event.substring(1), lastBarrierId);
         report.getCounts(lastBarrierId).arrivedCount++;
         nextAfterTag = --lastTag;
+        tagsByKey.put(event.substring(1), lastTag);
         report.getCounts(lastBarrierId).heldTags.add(lastTag);
       } else {
         Long interval = intervalsByHeldKey.remove(event.substring(1));
@@ -84,7 +91,7 @@ class KeyChangeCheckTest {
           report.addUnpairedAfter(nextAfterTag);
         } else {
           report.getCounts(interval).emittedCount++;
-          report.getCounts(interval).completedCount++;
+          report.addPairedAfter(nextAfterTag, interval, tagsByKey.get(event.substring(1)));
         }
         nextAfterTag = nextAfterTag < 0 ? UpdateTagger.NO_PREDECESSOR : nextAfterTag;
       }
