@@ -270,11 +270,12 @@ final class SinkCaller {
   void abortTask() {
     abortNanos = aborted ? abortNanos : lane.getLoop().getNanoTime();
     aborted = true;
-    SinkConnection current = connection;
-    if (current != null) {
+    if (connection != null) {
       executor.requestAbort(
           () -> {
-            if (!closeFinished) {
+            // The task may have replaced the connection since the request.
+            SinkConnection current = connection;
+            if (current != null && !closeFinished) {
               current.abort();
             }
           });

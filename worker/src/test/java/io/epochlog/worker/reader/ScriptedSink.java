@@ -30,6 +30,7 @@ final class ScriptedSink implements Sink {
   final List<String> violations = new ArrayList<>();
   boolean refusing;
   boolean isTargetBusy;
+  Runnable onProgressRead = () -> {};
   boolean hanging;
   boolean ignoringAborts;
   MemoryDemand demand = MemoryDemand.DEFAULT;
@@ -143,6 +144,7 @@ final class ScriptedSink implements Sink {
     @Override
     public List<VnodeProgress> readClaimedProgress() throws SinkException {
       checkAvailable();
+      onProgressRead.run();
       return canReadProgress
           ? IntStream.range(vnodes.start(), vnodes.end()).mapToObj(progress::get).toList()
           : List.of();
