@@ -11,7 +11,7 @@
 
 ## Open
 
-Each has an expected failure.
+Each but the last has an expected failure.
 
 **A broker loses an abort marker.** The producer's next commit marker then ends both transactions, and the broker lists neither as aborted. A committed transaction yields the same fetch response: a transactional batch below the last stable offset, with no entry among the aborted transactions. So no rule on that response rejects one and accepts the other. Under the transaction protocol that raises the producer's epoch for each transaction, a later batch would show the missing marker, but only after the rows are saved, and not for older producers; that was not built. Test: `BatchDecoderTest.expectedFailureBrokerHasLostAnAbortMarker`, on a constructed response.
 
@@ -21,4 +21,4 @@ Each has an expected failure.
 
 **A producer moves a key after the submission or the `job update`.** This is not impossible to detect, and no fix was built. In general it needs the partition of every key, shared by all workers and saved with each checkpoint. Comparing each record with a standard partitioner would cover the common cause, a producer with the old count, but only as a stop without a way on: by then another worker may have saved the key's later record from its new partition. Test: `KeyOrderTest.expectedFailureProducerUsesTheOldCountAfterTheUpdate`.
 
-**No broker that answers knows of a growth.** If the brokers that know are unreachable, the source gets the same answers as in a cluster that has lost those brokers and has not grown. Waiting for them would stop ingest whenever any broker is down. With more than six brokers, asking all in place of five would narrow the case, at one request to each for every response; that was not built. Test: `ReplicatedTopicTest.expectedFailureNoBrokerThatAnswersKnowsOfAGrowth`.
+**No broker that answers knows of a growth.** If the brokers that know are unreachable, the source gets the same answers as in a cluster that has lost those brokers and has not grown. Waiting for them would stop ingest whenever any broker is down. With more than six brokers, asking all in place of five would narrow the case, at one request to each for every response; that was not built. A test with a broker that was cut off from its controller showed the case, but was not deterministic and was removed. On a slow machine that broker learned of the growth after its metadata fetch timed out, and once the test's producer hung for 300 s, for a reason that was not found.

@@ -162,9 +162,6 @@ public final class KafkaCluster implements AutoCloseable {
     settings.put("node.id", "1");
     settings.put("log.dirs", getDataDirectory(1).toString());
     settings.put("controller.quorum.voters", "0@127.0.0.1:" + proxy.getPort());
-    // After a timeout of its metadata fetch, the broker would get the metadata without the proxy.
-    settings.put("controller.quorum.fetch.timeout.ms", "600000");
-    settings.put("controller.quorum.request.timeout.ms", "600000");
     settings.put("listeners", PLAINTEXT + "://" + LocalPorts.findFreeAddress());
     waitForFormat(1, startFormat(1, settings));
     startBroker(1);

@@ -3,9 +3,7 @@ package io.epochlog.connector.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.client.connector.InputRequirement;
-import io.epochlog.client.connector.SplitError;
 import io.epochlog.testing.BlackHoleProxy;
-import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import io.epochlog.testing.SourceDriver;
@@ -15,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -82,46 +79,6 @@ class ReplicatedTopicTest {
         assertThat(driver.getLongs(1)).containsExactly(1L);
         assertThat(driver.pollUntilError().message()).contains("from 1 to 2 partitions");
       }
-    }
-  }
-
-  @Test
-  void expectedFailureNoBrokerThatAnswersKnowsOfAGrowth(@TempDir Path directory) throws Exception {
-    Map<String, String> settings = Map.of("broker.session.timeout.ms", "120000");
-    try (KafkaCluster cluster =
-            KafkaCluster.startNew(
-                directory, KafkaCluster.Options.createForTests(List.of(), settings));
-        KafkaTopic topic = new KafkaTopic(cluster, 1);
-        BlackHoleProxy metadataLink = cluster.addProxiedBroker()) {
-      topic.movePartition(0, 1);
-      SourceSetup setup = new SourceSetup(directory, findAddress(topic, 1), topic.getName());
-      try (SourceJob job = new SourceJob(setup.resolveOptions(), InputRequirement.KEY_ORDER)) {
-        metadataLink.abandonConnections();
-        topic.addPartitionOnBroker(2, 0);
-        topic.sendValues(0, List.of(SourceJob.formatRow(2, 2)));
-        cluster.getBrokerProcess(0).destroyForcibly();
-        cluster.getBrokerProcess(0).onExit().get();
-
-        SourceDriver driver = job.resumeJob();
-        driver.pollUntil(
-            "a stop or a row",
-            1,
-            () ->
-                driver.getRows().getRowCount() == 1
-                    || driver.getReader().getErrors().stream().anyMatch(SplitError::inputRejected));
-        ExpectedFailure.assertFailsWith("[2L]", () -> assertThat(driver.getLongs(1)).isEmpty());
-      }
-    }
-  }
-
-  private static String findAddress(KafkaTopic topic, int brokerId) throws Exception {
-    try (Admin admin =
-        Admin.create(Map.<String, Object>of("bootstrap.servers", topic.getServers()))) {
-      return admin.describeCluster().nodes().get().stream()
-          .filter(node -> node.id() == brokerId)
-          .map(node -> node.host() + ":" + node.port())
-          .findFirst()
-          .orElseThrow();
     }
   }
 
