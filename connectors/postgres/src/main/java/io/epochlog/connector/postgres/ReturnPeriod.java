@@ -3,9 +3,9 @@ package io.epochlog.connector.postgres;
 import java.time.Duration;
 
 /**
- * The time after an outage or a pause in which a host may be a former primary whose successor has
- * not returned yet. It follows the lanes' own connections, because probes may fail while those
- * work. Thread-safe.
+ * The time after an outage, a restart or a pause in which a host may be a former primary whose
+ * successor has not returned yet. It follows the lanes' own connections, because probes may fail
+ * while those work. Thread-safe.
  */
 final class ReturnPeriod {
   private static final long DURATION_NANOS = Duration.ofSeconds(60).toNanos();
@@ -14,6 +14,7 @@ final class ReturnPeriod {
   private static final long MAX_GAP_NANOS = Duration.ofSeconds(15).toNanos();
 
   private String hostUrl = "";
+  private String hostStartTime = "";
   private long startNanos;
   private long lastContactNanos;
 
@@ -21,9 +22,13 @@ final class ReturnPeriod {
    * Records that a connection from {@code connectNanos} still works at {@code nowNanos}, and
    * returns whether the period is running.
    */
-  synchronized boolean recordContact(String connectedUrl, long connectNanos, long nowNanos) {
-    if (!connectedUrl.equals(hostUrl) || connectNanos - lastContactNanos > MAX_GAP_NANOS) {
+  synchronized boolean recordContact(
+      String connectedUrl, String serverStartTime, long connectNanos, long nowNanos) {
+    if (!connectedUrl.equals(hostUrl)
+        || !serverStartTime.equals(hostStartTime)
+        || connectNanos - lastContactNanos > MAX_GAP_NANOS) {
       hostUrl = connectedUrl;
+      hostStartTime = serverStartTime;
       startNanos = connectNanos;
     }
     lastContactNanos = nowNanos;

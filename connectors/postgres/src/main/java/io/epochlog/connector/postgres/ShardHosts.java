@@ -126,7 +126,11 @@ final class ShardHosts {
    * Returns whether the host of {@code connected} has only just returned, and another host has not.
    */
   boolean isReturnIncomplete(PrimaryServer connected) {
-    return returnPeriod.recordContact(connected.url(), connected.connectNanos(), System.nanoTime())
+    return returnPeriod.recordContact(
+            connected.url(),
+            connected.identity().startTime(),
+            connected.connectNanos(),
+            System.nanoTime())
         && hosts.stream()
             .anyMatch(host -> !host.getUrl().equals(connected.url()) && !host.isReachable());
   }

@@ -23,11 +23,17 @@ import java.util.Optional;
  * boundaries fall.
  */
 final class UpsertWriter implements RowWriter {
-  /** The bits of tgtype are 1 for each row, 2 for BEFORE, 4 for INSERT and 16 for UPDATE. */
+  /**
+   * Finds the insert triggers that an update may not run in the same way. The bits of tgtype are 1
+   * for each row, 2 for BEFORE, 4 for INSERT and 16 for UPDATE.
+   */
   private static final String INSERT_ONLY_TRIGGERS_SQL =
       """
-      SELECT FROM pg_trigger WHERE tgrelid IN (SELECT id FROM tree) AND tgenabled <> 'D' AND tgtype & 3 = 3
-      GROUP BY tgrelid, tgfoid HAVING bit_or(tgtype) & 20 = 4
+      SELECT FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
+      WHERE tgrelid IN (SELECT id FROM tree) AND tgenabled <> 'D' AND tgtype & 3 = 3
+      GROUP BY tgrelid, tgfoid, tgargs
+      HAVING bool_or(tgtype & 4 = 4) AND NOT bool_or(tgtype & 16 = 16 AND tgattr::text = '' AND tgqual IS NULL
+        AND prolang = (SELECT oid FROM pg_language WHERE lanname = 'plpgsql') AND prosrc !~* '[[:<:]](tg_op|old)[[:>:]]')
       """;
 
   private final Connection connection;
@@ -72,7 +78,10 @@ final class UpsertWriter implements RowWriter {
     }
     RowWriter updates = (rows, rowIndexes) -> writeRows(rows, rowIndexes, updateFirstSql);
     RowWriter trial =
-        RowWriter.createTrialWriter(updates, error, "let that trigger fire on UPDATE too");
+        RowWriter.createTrialWriter(
+            updates,
+            error,
+            "let that trigger fire on UPDATE too, without a column list, WHEN, TG_OP or OLD");
     return Optional.of(
         (rows, rowIndexes) ->
             (hasInsertOnlyTrigger() ? trial : updates).writeRows(rows, rowIndexes));

@@ -15,6 +15,7 @@ import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Adds the tests of which refusals of PostgreSQL make a dead letter, and which stop the sink. */
@@ -177,6 +178,32 @@ abstract class PostgresRejectionContract extends PostgresLockContract {
     assertThatCode(attempt).doesNotThrowAnyException();
     assertThat(queryText("SELECT name FROM events")).containsExactly("masked", "masked");
     assertThat(queryText("SELECT _seq FROM rejects")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "BEFORE INSERT OR UPDATE OF maximum | NEW.name = upper(NEW.name)",
+        "BEFORE INSERT OR UPDATE | IF TG_OP = 'INSERT' THEN NEW.name = upper(NEW.name); END IF"
+      })
+  void sendsNoUpdatePastATriggerThatMayTreatItDifferently(String events, String body)
+      throws Exception {
+    executeSql(
+        """
+        CREATE TABLE events (id bigint PRIMARY KEY, name text, maximum integer DEFAULT 1, CHECK (id <= maximum));
+        INSERT INTO events VALUES (1, 'old', 9), (2, 'old', 9)
+        """);
+    createTrigger(events, body);
+
+    assertFailure(
+            REJECTED,
+            () ->
+                openDriver(SCHEMA, createDeadLetterOptions("upsert"))
+                    .addRow(0, 1, "a")
+                    .addRow(0, 2, "b")
+                    .commitRows())
+        .contains("sequence 1", "fire on UPDATE too");
   }
 
   /** The view shows the stored letter only to a statement without a timeout. */

@@ -32,8 +32,20 @@ final class ReturnPeriodTest {
     assertThat(recordContact("b", 261, 261)).isTrue();
   }
 
+  @Test
+  void startsAgainAfterABriefRestartOfTheServer() {
+    assertThat(recordContact("a", 0, 100)).isFalse();
+    assertThat(
+            period.recordContact(
+                "a", "later", TimeUnit.SECONDS.toNanos(104), TimeUnit.SECONDS.toNanos(104)))
+        .isTrue();
+  }
+
   private boolean recordContact(String host, long connectSecond, long nowSecond) {
     return period.recordContact(
-        host, TimeUnit.SECONDS.toNanos(connectSecond), TimeUnit.SECONDS.toNanos(nowSecond));
+        host,
+        "start",
+        TimeUnit.SECONDS.toNanos(connectSecond),
+        TimeUnit.SECONDS.toNanos(nowSecond));
   }
 }

@@ -1,0 +1,12 @@
+# Two gaps in the fixes to the PostgreSQL sink
+
+**Finder:** an independent model tester of those fixes, before their release.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A primary crashed and restarted within 4 s, and its promoted standby answered 50 s later. The log had released rows meanwhile, and the standby ended with 10,799 of 28,000. | The hold of 60 s began only after 15 s without contact | It also begins when the server's start time changes | `ReturnPeriodTest.startsAgainAfterABriefRestartOfTheServer` |
+| One row sent its batch through the update fallback, past a trigger with `UPDATE OF` or a branch on `TG_OP`, and 301 keys kept unmasked values | Any update trigger with the same function counted as equivalent | It counts only if it is in PL/pgSQL, has the same arguments and no column list or `WHEN`, and names neither `TG_OP` nor `OLD`. Otherwise the sink stops at that row. | `sendsNoUpdatePastATriggerThatMayTreatItDifferently` |
+
+**Cost.** A restart with another host unreachable delays releases by 60 s. More tables stop at an update that fails only against the defaults of other columns.
+
+**Left.** A primary that is only cut off for under 15 s gets no hold. That is the known issue of a promoted standby that no worker reaches.
