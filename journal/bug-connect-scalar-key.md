@@ -11,3 +11,5 @@
 **Cost.** A job that has stored such keys gets other keys from now on, unless it sets `key_format: text`.
 
 **Test.** `ConnectRecordTest.wholeKeyIsThePayloadOfItsEnvelope`.
+
+**Regression.** An independent model tester showed that this cost doubled the keys of an upgraded job, with no error. The submission now stores `key_payloads`, and a job without it keeps its keys. Test: `onlyAJobThatHasStoredNoEnvelopeAsAKeyGetsPayloads`.

@@ -11,3 +11,5 @@
 **Cost.** A scalar key is decoded for each event. Updates and deletes with a key that `key_format: auto` cannot read now stop until it is set.
 
 **Test.** `ConnectRecordTest.deletesOnlyTheRowThatTheRecordKeyNames` and `scalarTombstoneDeletesNothingUnderFullBefore`.
+
+**Regression.** An independent model tester showed that a quoted key stopped at each update. The comparison now reads it as JSON. Test: `comparesAQuotedRecordKeyWithoutAKeyFormat`.

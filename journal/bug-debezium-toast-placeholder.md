@@ -13,3 +13,7 @@ For several array types Debezium sends null in place of a placeholder. That even
 **Cost.** A second decoding for those mappings, and for updates of those types; not measured. A table with real nulls in such a column needs the option or `REPLICA IDENTITY FULL`.
 
 **Test.** `ConnectRecordTest.rejectsAPlaceholderUnderAnyMapping` and `rejectsANullThatMayStandForAToastValue`. Expected failures: `rejectsAnEventThatMisstatesItsRow`, `updateWithAnUnchangedToastValueIsApplied`.
+
+**Regression.** An independent model tester showed that with `dead_letter_topic` the new rejection turned 190 valid updates into dead letters, and that a `bit(8)` stopped. A rejection that asks for an option now always stops the partition, and short bit strings are exempt. Test: `MissingRecordsTest.recordThatLacksOnlyAnOptionIsNoDeadLetter`.
+
+**Still open.** The same tester showed false nulls for `inet[]`, `int4range[]`, `oid[]`, a domain over `int[]`, decimals as strings, and base64 `bytea` in a `string` column. Their schemas equal those of `text[]`, `int[]`, `bigint[]` or `text`, whose nulls are real, so a stop would refuse each nullable column of those types.

@@ -11,3 +11,5 @@
 **Cost.** A stored option, `baseline.gap_ranges`. A job of format version 2 has only the count, which acts as one merged range; if its end lies within that range, it stops at any gap.
 
 **Test.** `MissingRecordsTest.initialGapsExcuseNoGapAtAnotherOffset`, `InitialGapsTest`. The late stop is an expected failure there.
+
+**Regression.** An independent model tester showed that `job update` could move the end into a merged range, and the job then stopped at old gaps. `GapRangeSplitter` now reads that range again at an update, and splits it if its count is unchanged. A job of format version 2 that ends before its baseline needs one such update. Test: `updateSplitsAMergedRangeAtTheEndOnlyIfNoFurtherRecordIsMissing`.

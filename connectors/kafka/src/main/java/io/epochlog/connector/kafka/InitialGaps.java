@@ -98,6 +98,13 @@ final class InitialGaps {
     missingCount = totalMissingCount;
   }
 
+  /**
+   * Returns the missing count at {@code offset}, if every offset since the last record is missing.
+   */
+  long getMaxMissingCount(long offset) {
+    return missingCount + offset - nextOffset;
+  }
+
   List<GapRange> getRanges() {
     return List.copyOf(ranges);
   }

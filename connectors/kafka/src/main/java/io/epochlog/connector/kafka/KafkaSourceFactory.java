@@ -10,6 +10,7 @@ import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.SourceUpdate;
+import io.epochlog.connector.kafka.format.RecordFormat;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,7 +36,8 @@ public final class KafkaSourceFactory implements SourceFactory {
     return TopicSet.parse(options)
         .resolveOptions(
             DeadLetterOptions.resolveId(
-                resolveCorrectionsDirectory(options).withOption(DeadLetterOptions.ID)),
+                resolveCorrectionsDirectory(RecordFormat.enableKeyPayloads(options))
+                    .withOption(DeadLetterOptions.ID)),
             (_, topic) -> resolveTopic(topic));
   }
 
@@ -222,7 +224,7 @@ public final class KafkaSourceFactory implements SourceFactory {
         && !KafkaOptions.parseCorrectionsDirectory(kept).equals(directory)) {
       kept = kept.withOption(key, directory.toString());
     }
-    return DeadLetterOptions.resolveId(kept);
+    return DeadLetterOptions.resolveId(RecordFormat.keepKeyPayloads(stored, kept));
   }
 
   private static Optional<String> findReplayedOffsets(

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.Split;
 import io.epochlog.client.connector.SplitError;
 import io.epochlog.connector.kafka.format.DecoderUnavailableException;
+import io.epochlog.connector.kafka.format.RecordFormat;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.core.row.RowBatch;
 import java.util.concurrent.TimeUnit;
@@ -195,7 +196,12 @@ final class PartitionReader {
     } catch (InputException e) {
       rejectedOffset = chunk.getEntry(recordIndex).offset();
       boolean hasTopic = options.deadLetters().isEnabled();
-      if (!hasTopic || letters.isReused(rejectedOffset)) {
+      boolean needsOption = RecordFormat.needsOption(e);
+      if (!hasTopic || needsOption || letters.isReused(rejectedOffset)) {
+        String deadLetterAdvice =
+            hasTopic
+                ? " (an offset that a truncated log has reused cannot have a dead letter)"
+                : ", or set dead_letter_topic";
         String choices =
             RecordCorrection.locateFiles(options, partition, rejectedOffset).describeChoices();
         rejection =
@@ -207,9 +213,7 @@ final class PartitionReader {
                         options.topic(),
                         partition,
                         rejectedOffset,
-                        hasTopic
-                            ? " (an offset that a truncated log has reused cannot have a dead letter)"
-                            : ", or set dead_letter_topic",
+                        needsOption ? "" : deadLetterAdvice,
                         choices),
                 /* inputRejected= */ true);
         rejectionNanos = System.nanoTime();

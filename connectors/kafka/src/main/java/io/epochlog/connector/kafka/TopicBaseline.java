@@ -43,7 +43,7 @@ record TopicBaseline(
   private static final String RETENTION = "baseline.delete_retention_ms";
   private static final String END_OFFSETS = "baseline.end_offsets";
   private static final String MISSING_COUNTS = "baseline.missing_counts";
-  private static final String GAP_RANGES = "baseline.gap_ranges";
+  static final String GAP_RANGES = "baseline.gap_ranges";
   private static final String ACCEPTED_OFFSETS = "baseline.accepted_offsets";
 
   static final List<String> RESOLVED_KEYS =
@@ -160,14 +160,7 @@ record TopicBaseline(
    * submission.
    */
   boolean coversGap(int partition, PartitionPosition position, long gapEnd, long jobEndOffset) {
-    List<GapRange> ranges = gapRanges.get(partition);
-    if (ranges.isEmpty()) {
-      // A job of format version 2 has only a count, which an earlier acceptance has not discarded.
-      return getLossCount() == 0
-          && getMissingCount(partition) > 0
-          && new GapRange(partition, 0, getEndOffset(partition), getMissingCount(partition))
-              .coversGap(position, gapEnd, jobEndOffset);
-    }
+    List<GapRange> ranges = getGapRanges(partition);
     int index = Collections.binarySearch(Lists.transform(ranges, GapRange::endOffset), gapEnd);
     int rangeIndex = index >= 0 ? index : -index - 1;
     return rangeIndex < ranges.size()
@@ -196,6 +189,13 @@ record TopicBaseline(
       }
     }
     return Math.min(count, getMissingCount(partition));
+  }
+
+  /** A job of format version 2 has only a count, which an earlier acceptance has not discarded. */
+  List<GapRange> getGapRanges(int partition) {
+    return gapRanges.containsKey(partition) || getLossCount() > 0 || getMissingCount(partition) <= 0
+        ? gapRanges.get(partition)
+        : List.of(new GapRange(partition, 0, getEndOffset(partition), getMissingCount(partition)));
   }
 
   long getAcceptedOffset(int partition) {

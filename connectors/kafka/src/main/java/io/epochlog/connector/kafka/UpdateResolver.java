@@ -49,6 +49,7 @@ final class UpdateResolver {
       var _ = fetchPartitionCount();
     }
     resolveEnd();
+    updated = GapRangeSplitter.splitRanges(updated, current.splits());
     KafkaOptions options = KafkaOptions.parse(updated);
     boolean addsHistory = !options.topicId().equals(stored.topicId()) || options.endsAfter(stored);
     int declaredCount = options.declaredPartitionCount();

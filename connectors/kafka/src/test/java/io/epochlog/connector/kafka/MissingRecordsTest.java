@@ -113,6 +113,36 @@ class MissingRecordsTest {
   }
 
   @Test
+  void updateSplitsAMergedRangeAtTheEndOnlyIfNoFurtherRecordIsMissing() throws Exception {
+    topic.enableCompaction(LONG_RETENTION);
+    sendRecord("1", formatRow(1, 1));
+    sendRecord("2", formatRow(2, 1));
+    overwriteKey("1", 0, formatRow(1, 2));
+    ConnectorOptions withOnlyACount = setup.resolveOptions().withOption("baseline.gap_ranges");
+    setup.setOption("end_offsets", "2");
+    try (SourceJob intact = new SourceJob(withOnlyACount, EVERY_RECORD);
+        SourceJob overtaken = new SourceJob(withOnlyACount, EVERY_RECORD)) {
+      intact.updateJob(setup);
+      assertThat(pollOutcome(intact)).isEqualTo("first id 2");
+
+      overwriteKey("2", 1, formatRow(2, 2));
+      overtaken.updateJob(setup);
+      assertThat(pollOutcome(overtaken)).contains("compaction has removed");
+    }
+  }
+
+  @Test
+  void recordThatLacksOnlyAnOptionIsNoDeadLetter() throws Exception {
+    sendRecord("7", "{\"op\": \"c\", \"after\": {\"id\": 3}}");
+    try (KafkaTopic letters = new KafkaTopic(cluster, 1)) {
+      setup.setOption("envelope", "debezium").setOption("dead_letter_topic", letters.getName());
+      try (SourceJob job = submitJob(EVERY_RECORD)) {
+        assertThat(pollOutcome(job)).contains("debezium.full_before");
+      }
+    }
+  }
+
+  @Test
   void recreatedTopicKeepsNoGapOfTheOldOne() throws Exception {
     topic.enableCompaction(LONG_RETENTION);
     overwriteKey("1", 0, formatRow(1, 1), formatRow(1, 2));

@@ -138,7 +138,7 @@ final class ChangeEventDecoder {
     scratch.clear();
     RowBuilder row = scratch.beginRow();
     try {
-      recordKeys.decodeKey(row, record);
+      recordKeys.decodeComparedKey(row, record);
     } catch (InputException | InvalidValueException e) {
       throw new InputException("the record's key: " + e.getMessage());
     }
@@ -228,8 +228,16 @@ final class ChangeEventDecoder {
    * A record key without a field name is the schema's key only if it equals that of the last row.
    */
   private void checkScalarKey(SourceRecord record, RowBatch output) {
-    if (needsScalarKey(record)
-        && !(keyColumns.length == 1 && hasKeyColumns(record) && matchesScratchKey(output))) {
+    if (!needsScalarKey(record)) {
+      return;
+    }
+    boolean hasKey;
+    try {
+      hasKey = keyColumns.length == 1 && hasKeyColumns(record);
+    } catch (InputException e) {
+      throw new InputException(e.getMessage() + "; or else " + createKeyError().getMessage());
+    }
+    if (!hasKey || !matchesScratchKey(output)) {
       throw createKeyError();
     }
   }

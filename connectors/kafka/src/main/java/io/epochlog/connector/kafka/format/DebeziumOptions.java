@@ -8,6 +8,7 @@ import io.epochlog.core.schema.Schema;
 import io.epochlog.core.text.Suggestions;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ record DebeziumOptions(
     boolean trustsNulls,
     UnavailableValues unavailableValues) {
   static final String HEX_BYTES = "debezium.hex_bytes";
+  static final String FULL_BEFORE = "debezium.full_before";
   static final String REAL_NULLS = "debezium.real_nulls";
   private static final String DECIMAL_SCALE = "debezium.decimal_scale";
 
@@ -36,7 +38,7 @@ record DebeziumOptions(
             column -> (int) options.getLong(DECIMAL_SCALE + "." + column, 0, -1000, 1000)),
         options.getBoolean("debezium.decimal_strings", false),
         options.findString(HEX_BYTES).map(_ -> options.getBoolean(HEX_BYTES, false)).orElse(null),
-        options.getBoolean("debezium.full_before", false),
+        options.getBoolean(FULL_BEFORE, false),
         options.getBoolean(REAL_NULLS, false),
         new UnavailableValues(
             options.getString(
@@ -52,5 +54,10 @@ record DebeziumOptions(
             DECIMAL_SCALE + ": " + Suggestions.describeUnknown("column", name, names));
       }
     }
+  }
+
+  /** Returns whether {@code error} asks for a statement about the connector. */
+  static boolean isRequestedBy(String error) {
+    return Stream.of(HEX_BYTES, REAL_NULLS, FULL_BEFORE).anyMatch(error::contains);
   }
 }

@@ -62,15 +62,40 @@ final class KeyDecoder {
     int end = start + record.getKeyLength();
     switch (selectFormat(data, start, end)) {
       case AVRO, PROTOBUF -> registered.decodePayload(row, data, start, end);
-      case JSON ->
-          (hasJsonFields(data, start, end) ? jsonStructures : jsonScalars)
-              .decodePayload(row, data, start, end);
+      case JSON -> setJson(row, data, start, end);
       case BINARY -> setBinary(row, data, start, end);
       case TEXT -> setText(row, data, start, end);
       case AUTO ->
           setUndeclaredText(
               row, data, acceptsStructure ? JsonDecoder.skipPrefix(data, start, end) : start, end);
     }
+  }
+
+  /**
+   * Like {@link #decodeKey}, for a comparison. A wrong guess that a quoted key is JSON alters no
+   * row there.
+   */
+  void decodeComparedKey(RowBuilder row, SourceRecord record) {
+    int start = record.getKeyStart();
+    if (format.getKeyFormat() == KeyFormat.AUTO
+        && record.getKeyLength() > 0
+        && record.getData()[start] == '"') {
+      setJson(row, record.getData(), start, start + record.getKeyLength());
+    } else {
+      decodeKey(row, record);
+    }
+  }
+
+  private void setJson(RowBuilder row, byte[] data, int start, int end) {
+    boolean hasFields = hasJsonFields(data, start, end);
+    if (hasFields
+        && format.getKeyFormat() == KeyFormat.AUTO
+        && !acceptsStructure
+        && writer.getKind(scalarColumn) != Kind.JSON) {
+      throw new InputException(
+          "it has fields; take one as in $key.id, or the key's whole text with key_format: text");
+    }
+    (hasFields ? jsonStructures : jsonScalars).decodePayload(row, data, start, end);
   }
 
   /** Returns whether the key of {@code record} has named fields. */
@@ -95,7 +120,7 @@ final class KeyDecoder {
     }
     return scalarColumn == NO_COLUMN
             || (acceptsStructure && isObject(data, start, end))
-            || findPayload(data, start, end) >= 0
+            || (format.readsKeyPayloads() && findPayload(data, start, end) >= 0)
         ? KeyFormat.JSON
         : KeyFormat.AUTO;
   }

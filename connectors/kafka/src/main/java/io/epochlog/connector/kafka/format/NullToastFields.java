@@ -1,8 +1,10 @@
 package io.epochlog.connector.kafka.format;
 
+import com.google.common.primitives.Ints;
 import io.epochlog.connector.text.FieldNames;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.avro.Schema;
@@ -15,6 +17,9 @@ import tools.jackson.databind.JsonNode;
  */
 record NullToastFields(List<Field> fields) {
   static final NullToastFields NONE = new NullToastFields(List.of());
+
+  /** A value of this length is no larger than a TOAST pointer, so it stays in its row. */
+  private static final int MAX_INLINE_BIT_COUNT = 64;
 
   private static final String BITS_NAME = "io.debezium.data.Bits";
 
@@ -54,7 +59,10 @@ record NullToastFields(List<Field> fields) {
                 field ->
                     new Field(
                         field.path("field").asString(""),
-                        getRisk(getTypeName(field), getTypeName(field.path("items")))))
+                        getRisk(
+                            getTypeName(field),
+                            getTypeName(field.path("items")),
+                            field.path("parameters").path("length").asString(""))))
             .toList());
   }
 
@@ -71,7 +79,15 @@ record NullToastFields(List<Field> fields) {
           type.getType() == Schema.Type.ARRAY
               ? getTypeName(selectBranch(type.getElementType()))
               : "";
-      fields.add(new Field(field.name(), getRisk(getTypeName(type), elementType)));
+      fields.add(
+          new Field(
+              field.name(),
+              getRisk(
+                  getTypeName(type),
+                  elementType,
+                  type.getObjectProp("connect.parameters") instanceof Map<?, ?> parameters
+                      ? String.valueOf(parameters.get("length"))
+                      : "")));
     }
     return new NullToastFields(fields);
   }
@@ -82,8 +98,9 @@ record NullToastFields(List<Field> fields) {
     return index == FieldNames.UNKNOWN ? null : fields.get(index);
   }
 
-  private static Risk getRisk(String type, String elementType) {
-    if (type.equals(BITS_NAME)
+  private static Risk getRisk(String type, String elementType, String length) {
+    Integer bitCount = Ints.tryParse(length);
+    if ((type.equals(BITS_NAME) && (bitCount == null || bitCount > MAX_INLINE_BIT_COUNT))
         || (type.equals("array") && !PLACEHOLDER_ELEMENTS.contains(elementType))) {
       return Risk.ANY_COLUMN;
     }

@@ -8,6 +8,7 @@ import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.connector.text.FieldMapping;
 import io.epochlog.connector.text.FieldPath;
 import io.epochlog.connector.text.FieldTarget;
+import io.epochlog.connector.text.InputException;
 import io.epochlog.core.schema.Schema;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,7 +24,14 @@ public final class RecordFormat {
   static final String KEY_ROOT = "$key";
   static final String EVENT_ROOT = "$event";
 
+  /**
+   * Set by the submission. Without it, {@code $key} is the text of the envelope, as in format
+   * version 2.
+   */
+  static final String KEY_PAYLOADS = "key_payloads";
+
   private final FieldMapping mapping;
+  private final boolean readsKeyPayloads;
   private final ValueFormat valueFormat;
   private final KeyFormat keyFormat;
   private final Envelope envelope;
@@ -57,6 +65,7 @@ public final class RecordFormat {
     keyFormat = options.getEnum("key_format", KeyFormat.AUTO);
     envelope = options.getEnum("envelope", Envelope.NONE);
     debezium = DebeziumOptions.parse(options);
+    readsKeyPayloads = options.getBoolean(KEY_PAYLOADS, false);
     registry = RegistryOptions.parse(options).map(SchemaRegistry::new).orElse(null);
     if (registry == null
         && (valueFormat != ValueFormat.JSON
@@ -91,6 +100,42 @@ public final class RecordFormat {
   /** Returns whether the schema's key may be another than that of the records' keys. */
   public boolean allowsOtherKey() {
     return debezium.trustsBefore();
+  }
+
+  /**
+   * Returns whether {@code rejection} is of a record that may be valid, and lacks only an option.
+   */
+  public static boolean needsOption(InputException rejection) {
+    return DebeziumOptions.isRequestedBy(String.valueOf(rejection.getMessage()));
+  }
+
+  /**
+   * Returns {@code requested}, with {@link #KEY_PAYLOADS} if it takes the whole key of an envelope.
+   */
+  public static ConnectorOptions enableKeyPayloads(ConnectorOptions requested) {
+    return takesWholeKey(requested) ? requested.withOption(KEY_PAYLOADS, "true") : requested;
+  }
+
+  /**
+   * Like {@link #enableKeyPayloads}, but a job that has stored whole envelopes as keys goes on
+   * doing so.
+   */
+  public static ConnectorOptions keepKeyPayloads(
+      ConnectorOptions stored, ConnectorOptions requested) {
+    return takesWholeKey(stored)
+        ? requested.withDefaults(stored, List.of(KEY_PAYLOADS))
+        : enableKeyPayloads(requested);
+  }
+
+  private static boolean takesWholeKey(ConnectorOptions options) {
+    return options.getEnum("envelope", Envelope.NONE) != Envelope.NONE
+        && FieldMapping.parse(options)
+            .pathsByColumn()
+            .containsValue(new FieldPath(KEY_ROOT, List.of()));
+  }
+
+  boolean readsKeyPayloads() {
+    return readsKeyPayloads;
   }
 
   /** Returns whether the values are Debezium's change events. */

@@ -2,9 +2,11 @@ package io.epochlog.connector.kafka.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.SchemaRegistryServer;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,11 +71,39 @@ class ConnectRecordTest {
 
   @Test
   void wholeKeyIsThePayloadOfItsEnvelope() {
+    String key = "{'schema':{'type':'string'},'payload':'card-1'}";
+    DecoderFixture fixture = new DecoderFixture("id string $key").setOption("envelope", "connect");
+    assertThat(fixture.decodeText(key, "{}")).as("a job of format version 2").contains("payload");
+
+    fixture.setOption(RecordFormat.KEY_PAYLOADS, "true");
+    assertThat(fixture.decodeText(key, "{}")).isEqualTo("INSERT card-1");
+    assertThat(fixture.decodeText("{'schema':{},'payload':{'id':1}}", "{}"))
+        .contains("key_format: text");
+  }
+
+  @Test
+  void onlyAJobThatHasStoredNoEnvelopeAsAKeyGetsPayloads() {
+    ConnectorOptions plain =
+        ConnectorOptions.create("kafka", Path.of(".")).withOption("envelope", "connect");
+    ConnectorOptions keyed = plain.withOption("fields.id", "$key");
+    ConnectorOptions submitted = RecordFormat.enableKeyPayloads(keyed);
+
     assertThat(
-            new DecoderFixture("id string $key")
-                .setOption("envelope", "connect")
-                .decodeText("{'schema':{'type':'string'},'payload':'card-1'}", "{}"))
-        .isEqualTo("INSERT card-1");
+            RecordFormat.parse(RecordFormat.keepKeyPayloads(submitted, keyed)).readsKeyPayloads())
+        .isTrue();
+    assertThat(RecordFormat.parse(RecordFormat.keepKeyPayloads(plain, keyed)).readsKeyPayloads())
+        .isTrue();
+    assertThat(RecordFormat.parse(RecordFormat.keepKeyPayloads(keyed, keyed)).readsKeyPayloads())
+        .isFalse();
+  }
+
+  @Test
+  void comparesAQuotedRecordKeyWithoutAKeyFormat() {
+    assertThat(
+            new DecoderFixture("id string")
+                .setOption("envelope", "debezium")
+                .decodeText("'a'", "{'op':'u','after':{'id':'a'}}"))
+        .isEqualTo("UPDATE_AFTER a");
   }
 
   @ParameterizedTest
@@ -182,6 +212,8 @@ class ConnectRecordTest {
       json v @ 'type':'array','items':{'type':'double'} @ {'id':1} @ null @ UPDATE_AFTER
       json v @ 'type':'array','items':{'type':'int32'} @ null @ null @ UPDATE_AFTER
       string v @ 'type':'string' @ null @ null @ UPDATE_AFTER
+      bytes v @ 'name':'io.debezium.data.Bits','parameters':{'length':'8'} @ null @ null @ UPDATE_AFTER
+      bytes v @ 'name':'io.debezium.data.Bits' @ null @ null @ debezium.real_nulls
       int64 id @ 'type':'array','items':{'type':'double'} @ null @ null @ UPDATE_AFTER
       """)
   void rejectsANullThatMayStandForAToastValue(
@@ -241,6 +273,7 @@ class ConnectRecordTest {
       textBlock =
           """
       unchanged TOAST array without a schema @ {'op':'u','after':{'id':1,'v':null}} @ UPDATE_AFTER 1|null
+      unchanged TOAST inet[], which has the type of text[] @ {'schema':{'fields':[{'field':'after','fields':[{'field':'v','type':'array','items':{'type':'string'}}]}]},'payload':{'op':'u','after':{'id':1,'v':null}}} @ UPDATE_AFTER 1|null
       generated column @ {'op':'u','after':{'id':1}} @ UPDATE_AFTER 1|null
       null replaced by the default @ {'op':'u','after':{'id':1,'v':[500]}} @ UPDATE_AFTER 1|[500]
       deferrable key @ {'op':'d','before':{'id':1,'v':[2]}} @ DELETE 1
