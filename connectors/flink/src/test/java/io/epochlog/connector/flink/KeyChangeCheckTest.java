@@ -60,6 +60,15 @@ class KeyChangeCheckTest {
         "the job fails", () -> assertThat(mayTimeOut).as("the job fails").isTrue());
   }
 
+  /** The first half of {@code +a} was saved before the upsert sink was added, and is not held. */
+  @Test
+  void keyChangeAfterAnUpdateThatASinkAddSplitsMayTimeOut() {
+    boolean mayTimeOut = mayOldestRecordTimeOut("| +a -b +c |");
+
+    ExpectedFailure.assertFailsWith(
+        "the job fails", () -> assertThat(mayTimeOut).as("the job fails").isTrue());
+  }
+
   private static boolean mayOldestRecordTimeOut(String changelog) {
     KeyChangeCheck check = new KeyChangeCheck();
     Map<String, Long> intervalsByHeldKey = new HashMap<>();
