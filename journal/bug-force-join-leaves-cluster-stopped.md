@@ -10,7 +10,7 @@
 
 **Rejected.** A counter of checkpoints in the replicated state would differ among members that are upgraded from different snapshots.
 
-**First attempt.** It ended no generation. An independent model tester found that a paused combining lane then kept what it had read ahead, and wrote 3,998 rows of the lost checkpoints. The acceptance now replaces all lanes and writers, and skips a million generations, since workers and targets know those of the lost history.
+**First attempt.** It ended no generation. An independent model tester found that a paused combining lane then kept what it had read ahead, and wrote 3,998 rows of the lost checkpoints. The acceptance now replaces all lanes and writers, and skips a million generations, since workers and targets know those of the lost history. Another tester then showed that a sink which returned before the acceptance still got 3,682 such rows, so no lane is assigned while a loss is known.
 
 **Cost.** Two new commands. One small synced file on each blob node every 5 s. Coordinators that are restored from a backup now stop the jobs until the loss is accepted. A rollback of less than 5 s still goes unnoticed if all blob nodes restart too.
 

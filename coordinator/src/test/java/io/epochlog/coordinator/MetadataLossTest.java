@@ -50,6 +50,18 @@ class MetadataLossTest {
   }
 
   @Test
+  void runsNoLaneUntilTheLossIsAccepted() {
+    coordinator.getHeartbeat(holderId).setHighestBlobId(999);
+    coordinator.runFor(Duration.ofSeconds(12));
+    assertThat(coordinator.getAssignments("worker-0").getReadersList()).isEmpty();
+    assertThat(coordinator.getJob().getSinks(0).getGeneration()).isEqualTo(1);
+
+    coordinator.getLog().acceptLoss();
+    coordinator.runFor(Duration.ofSeconds(1));
+    assertThat(coordinator.getJob().getSinks(0).getLaneCount()).isPositive();
+  }
+
+  @Test
   void remembersTheLossAfterTheTermAndWithoutTheNode() throws IOException {
     coordinator.getHeartbeat(holderId).addReplicasBuilder().setBlobId(999).setLength(100);
     coordinator.runFor(Duration.ofSeconds(1));

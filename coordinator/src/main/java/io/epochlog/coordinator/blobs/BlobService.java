@@ -103,6 +103,11 @@ public final class BlobService {
     return !degraded.hasSweptAllBlobs() && !term.hasElapsed(0, FIRST_SWEEP_TIMEOUT);
   }
 
+  /** Returns whether checkpoints are known to be lost, and the operator has not accepted that. */
+  public boolean hasMetadataLoss() {
+    return guard.hasLoss();
+  }
+
   /** Tells the blob nodes, in their next heartbeats, that {@code log} has a new checkpoint. */
   public void recordCheckpoint(LogState log) {
     guard.recordCheckpoint(log);

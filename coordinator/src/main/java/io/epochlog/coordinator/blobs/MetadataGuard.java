@@ -110,6 +110,10 @@ final class MetadataGuard {
     }
   }
 
+  boolean hasLoss() {
+    return !lossEvidence.isEmpty();
+  }
+
   boolean hasError() {
     return !foreignDiskError.isEmpty() || !lossEvidence.isEmpty();
   }
@@ -129,11 +133,13 @@ final class MetadataGuard {
     if (lossEvidence.isEmpty()) {
       lossEvidence = observation + ", which is newer than the metadata";
       term.recordEvent(getError());
+      term.invalidateAssignments();
     }
   }
 
   private void clearLoss() {
     lossEvidence = "";
+    term.invalidateAssignments();
     firstOwnBlobId = blobs.getNextBlobId();
     term.recordEvent(
         "force-join has accepted the loss; the jobs continue from their last remaining checkpoints");

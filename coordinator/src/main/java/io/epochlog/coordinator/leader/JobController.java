@@ -41,6 +41,7 @@ final class JobController implements DiskController.Job {
   private final Term term;
   private final LogState log;
   private final WorkerRegistry workers;
+  private final BlobService blobs;
   private final CommandQueue backgroundCommands;
   private final ReadBudgetScheduler readBudget;
   private final WriterController writers;
@@ -64,6 +65,7 @@ final class JobController implements DiskController.Job {
     this.term = term;
     this.log = log;
     this.workers = workers;
+    this.blobs = blobs;
     splits = new SplitStatusTable(log);
     this.backgroundCommands = backgroundCommands;
     readBudget = new ReadBudgetScheduler(term, log);
@@ -96,7 +98,9 @@ final class JobController implements DiskController.Job {
     long nowNanos = term.getLoop().getNanoTime();
     for (SinkState sink : log.getSinks()) {
       SinkEntry entry = getSinkEntry(sink);
-      entry.readers().advanceState();
+      if (!blobs.hasMetadataLoss()) {
+        entry.readers().advanceState();
+      }
       entry.committedRows().recordTotal(nowNanos, sink.getCommittedRowCount());
     }
     savedRows.recordTotal(nowNanos, log.getSaved().getTotalRows());
@@ -165,6 +169,10 @@ final class JobController implements DiskController.Job {
 
   void addAssignments(WorkerIdentity worker, PollAssignmentsResponse.Builder response) {
     writers.findAssignment(worker).ifPresent(response::addWriters);
+    if (blobs.hasMetadataLoss()) {
+      // A running lane may hold rows of the lost checkpoints, and must not commit them.
+      return;
+    }
     log.getSinks()
         .forEach(
             sink -> response.addAllReaders(getSinkEntry(sink).readers().getAssignments(worker)));
