@@ -18,6 +18,8 @@
 | 91 finished jobs of 32,768 vnodes and splits | 833 MiB | 782 MiB |
 | 10 more running jobs of 16,384 | about 110 MiB more, with a full history | 57 MiB more, without it |
 
+Independent model testers of the fix found that the marks of a long retention were not reserved, at a submission, an update or a new sink; they are now. One also saw a coordinator with `-Xmx128m` exit within the limit, with ten running jobs of 32,768 vnodes. That cause is unknown, and the default heap was not run to its limit with running jobs.
+
 **Cost.** With the default heap a cluster holds about 50 jobs of 32,768 vnodes and splits. Serialization now runs on the coordinator's loop; that was not timed.
 
 **Tests.** `MetadataBudgetTest.refusesAJobBeyondTheLimitUntilAnotherIsDropped`. The two savings of memory were checked only on real processes.

@@ -13,3 +13,5 @@
 **Cost.** During an outage of a sink, up to four of its workers at a time run a load probe, each at most every 10 s.
 
 **Test.** The kinds `WRITERS_CUT_FROM_BLOB_NODES` and `LANE_CUT_FROM_BLOB_NODES` of the simulator's `SparseJobFaults`.
+
+An independent model tester of this fix found that another sink's outage made every worker a suspect, so that none was left as a peer. Any healthy worker now serves in that case (`SuspectWorkersTest`).

@@ -10,6 +10,7 @@ import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.SubmitJobRequest;
+import io.epochlog.rpc.proto.UpdateJobRequest;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.Random;
@@ -69,6 +70,20 @@ class MetadataBudgetTest {
         .setRetentionMs(Duration.ofHours(36).toMillis());
 
     assertThatThrownBy(() -> coordinator.call(submission)).hasMessageContaining("needs 30.4 MiB");
+  }
+
+  @Test
+  void refusesALongerRetentionWhoseMarksDoNotFit() {
+    ScriptedCoordinator coordinator = createCoordinator(12 << 20);
+    coordinator.call(createSubmission(coordinator, 1));
+    UpdateJobRequest.Builder update =
+        UpdateJobRequest.newBuilder()
+            .setJobName("j1")
+            .setRetentionMs(Duration.ofHours(1).toMillis());
+
+    assertThatThrownBy(() -> coordinator.call(Request.newBuilder().setUpdateJob(update)))
+        .hasMessageContaining("needs 25.0 MiB");
+    coordinator.call(Request.newBuilder().setUpdateJob(update.setRetentionMs(0)));
   }
 
   @Test

@@ -84,7 +84,7 @@ final class SuspectWorkers {
       return;
     }
     boolean isPeer = !step.nodeId().equals(suspectId);
-    List<String> peerIds = listPeerIds();
+    List<String> peerIds = listPeerIds(suspectId);
     if (error.isEmpty() != isPeer || peerIds.isEmpty()) {
       examinations.remove(suspectId);
       clearedNanos.put(suspectId, health.getNanoTime());
@@ -98,10 +98,18 @@ final class SuspectWorkers {
     }
   }
 
-  private List<String> listPeerIds() {
-    return health.getUpWorkerIds().stream()
-        .filter(id -> health.isHealthy(id) && !suspicionNanos.containsKey(id))
-        .filter(id -> !examinations.containsKey(id))
-        .toList();
+  /**
+   * A sink's outage makes every worker a suspect. Any can serve then, since its probe must pass.
+   */
+  private List<String> listPeerIds(String suspectId) {
+    List<String> healthyIds =
+        health.getUpWorkerIds().stream()
+            .filter(id -> health.isHealthy(id) && !id.equals(suspectId))
+            .toList();
+    List<String> unsuspectedIds =
+        healthyIds.stream()
+            .filter(id -> !suspicionNanos.containsKey(id) && !examinations.containsKey(id))
+            .toList();
+    return unsuspectedIds.isEmpty() ? healthyIds : unsuspectedIds;
   }
 }

@@ -9,10 +9,11 @@ import io.epochlog.rpc.proto.JobUpdate;
 import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.SubmitJobRequest;
+import io.epochlog.rpc.proto.UpdateJobRequest;
 
 /**
- * Refuses new jobs, sinks and splits beyond the {@link MetadataBudget}. The repetition of a request
- * that was applied adds nothing, and passes.
+ * Refuses new jobs, sinks, splits and long retentions beyond the {@link MetadataBudget}. The
+ * repetition of a request that was applied adds nothing, and passes.
  */
 record MetadataGuard(Term term) {
   void checkRequest(Request request) {
@@ -21,6 +22,7 @@ record MetadataGuard(Term term) {
           case SUBMIT_JOB -> estimateAddedBytes(request.getSubmitJob());
           case ADD_SINK ->
               estimateAddedBytes(request.getAddSink().getJobName(), request.getAddSink().getSink());
+          case UPDATE_JOB -> estimateAddedBytes(request.getUpdateJob());
           case CHANGE_JOB -> estimateAddedBytes(request.getChangeJob());
           default -> 0;
         };
@@ -34,7 +36,9 @@ record MetadataGuard(Term term) {
       case SUBMIT_JOB -> estimateAddedBytes(change.getSubmitJob());
       case ADD_SINK ->
           estimateAddedBytes(change.getAddSink().getJobName(), change.getAddSink().getSink());
-      case UPDATE_JOB -> estimateAddedBytes(change.getUpdateJob());
+      case UPDATE_JOB ->
+          estimateAddedBytes(change.getUpdateJob())
+              + estimateAddedBytes(change.getUpdateJob().getSettings());
       default -> 0;
     };
   }
@@ -49,7 +53,15 @@ record MetadataGuard(Term term) {
     return term.getState()
         .findJob(jobName)
         .filter(log -> log.findSink(sink.getSinkId()) == null)
-        .map(log -> MetadataSize.estimateSinkBytes(log.getSpec().getVnodeCount()))
+        .map(log -> MetadataSize.estimateSinkBytes(log.getSpec()))
+        .orElse(0L);
+  }
+
+  private long estimateAddedBytes(UpdateJobRequest settings) {
+    return term.getState()
+        .findJob(settings.getJobName())
+        .filter(_ -> settings.hasRetentionMs())
+        .map(log -> MetadataSize.estimateRetentionBytes(log, settings.getRetentionMs()))
         .orElse(0L);
   }
 

@@ -39,8 +39,7 @@ public final class MetadataSize {
     int vnodeCount = submission.getJob().getVnodeCount();
     return BYTES_PER_JOB
         + (long) vnodeCount * BYTES_PER_VNODE
-        + submission.getSinksCount()
-            * (estimateSinkBytes(vnodeCount) + estimateMarkBytes(submission.getJob()))
+        + submission.getSinksCount() * estimateSinkBytes(submission.getJob())
         + (long) CheckpointHistory.CAPACITY * BYTES_PER_CHECKPOINT
         + estimateSplitBytes(submission.getSplitIdsList());
   }
@@ -68,8 +67,19 @@ public final class MetadataSize {
     return byteCount;
   }
 
-  /** Returns the bytes that a new sink adds. */
-  public static long estimateSinkBytes(int vnodeCount) {
+  /** Returns the bytes that a sink adds to {@code job}. */
+  public static long estimateSinkBytes(JobSpec job) {
+    return estimateSinkBytes(job.getVnodeCount()) + estimateMarkBytes(job);
+  }
+
+  /** Returns the bytes that a retention of {@code retentionMillis} adds to {@code log}. */
+  public static long estimateRetentionBytes(LogState log, long retentionMillis) {
+    JobSpec updated = log.getSpec().toBuilder().setRetentionMs(retentionMillis).build();
+    return log.getSinks().size()
+        * Math.max(0, estimateMarkBytes(updated) - estimateMarkBytes(log.getSpec()));
+  }
+
+  private static long estimateSinkBytes(int vnodeCount) {
     return (long) vnodeCount * BYTES_PER_SINK_VNODE;
   }
 
