@@ -49,6 +49,25 @@ class MetadataLossTest {
     assertThat(assignments.getWriters(0).getStartPhase().getGeneration()).isGreaterThan(100_000);
   }
 
+  /** Two coordinators with one history stand for a backup that is restored twice. */
+  @Test
+  void secondRestoreOfOneBackupSkipsTheGenerationsOfTheFirst() {
+    long firstGeneration = acceptLoss(coordinator, 999);
+    long blobId = coordinator.allocateBlob().getBlobId();
+    ScriptedCoordinator restored = new ScriptedCoordinator(job -> job);
+    restored.commitBlob(100);
+
+    assertThat(acceptLoss(restored, blobId)).isGreaterThan(firstGeneration + 100_000);
+  }
+
+  /** Returns the generation of the lanes after the acceptance. */
+  private long acceptLoss(ScriptedCoordinator leader, long highestBlobId) {
+    leader.getHeartbeat(holderId).setHighestBlobId(highestBlobId);
+    leader.getLog().acceptLoss();
+    leader.runFor(Duration.ofSeconds(1));
+    return leader.getJob().getSinks(0).getGeneration();
+  }
+
   @Test
   void runsNoLaneUntilTheLossIsAccepted() {
     coordinator.getHeartbeat(holderId).setHighestBlobId(999);

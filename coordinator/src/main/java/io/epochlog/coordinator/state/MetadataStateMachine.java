@@ -192,9 +192,9 @@ public final class MetadataStateMachine {
     state.getBlobs().acceptLoss(nextBlobId);
     for (LogState log : state.getLogs()) {
       if (log.getSpec().hasSource()) {
-        log.getWriters().skipLostGenerations();
+        log.getWriters().skipLostGenerations(nextBlobId);
       }
-      log.getSinks().forEach(sink -> sink.getReaders().skipLostGenerations());
+      log.getSinks().forEach(sink -> sink.getReaders().skipLostGenerations(nextBlobId));
     }
   }
 

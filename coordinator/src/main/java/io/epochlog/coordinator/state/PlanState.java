@@ -99,9 +99,13 @@ public final class PlanState {
     setPlan(generation + 1, Plan.getDefaultInstance());
   }
 
-  /** Also fences the generations that lost commands have started, in workers and in targets. */
-  void skipLostGenerations() {
-    setPlan(generation + MAX_LOST_GENERATION_COUNT, Plan.getDefaultInstance());
+  /**
+   * Also fences the generations that lost commands have started, in workers and in targets. Those
+   * may include an earlier skip, which only {@code nextBlobId} reflects.
+   */
+  void skipLostGenerations(long nextBlobId) {
+    setPlan(
+        Math.max(generation + MAX_LOST_GENERATION_COUNT, nextBlobId), Plan.getDefaultInstance());
   }
 
   private boolean isContinued(ActorGroup next) {
