@@ -46,6 +46,7 @@ public final class RandomChangelog {
   private final Set<Long> formerIds = new HashSet<>();
   private final SequencedMap<Long, Change> delayedUpdatesById = new LinkedHashMap<>();
   private long lastVersion;
+  private Operation oldKeyOperation = Operation.UPDATE_BEFORE;
 
   private RandomChangelog(long seed) {
     random = new Random(seed);
@@ -63,7 +64,14 @@ public final class RandomChangelog {
 
   /** Returns changes with all four operations, with other keys between the halves of an update. */
   public static List<Change> generateWithRetractions(long seed, int minChangeCount) {
+    return generateWithRetractions(seed, minChangeCount, Operation.UPDATE_BEFORE);
+  }
+
+  /** Returns such changes, in which a key change removes its old key by {@code oldKeyOperation}. */
+  public static List<Change> generateWithRetractions(
+      long seed, int minChangeCount, Operation oldKeyOperation) {
     RandomChangelog changelog = new RandomChangelog(seed);
+    changelog.oldKeyOperation = oldKeyOperation;
     while (changelog.changes.size() < minChangeCount) {
       changelog.addAnyChange();
     }
@@ -115,7 +123,7 @@ public final class RandomChangelog {
   }
 
   private void addKeyChange(long oldId) {
-    addRetraction(Operation.UPDATE_BEFORE, oldId);
+    addRetraction(oldKeyOperation, oldId);
     formerIds.add(oldId);
     addUpsert(Operation.UPDATE_AFTER, drawId());
   }

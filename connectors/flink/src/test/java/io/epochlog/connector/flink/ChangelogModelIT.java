@@ -50,8 +50,23 @@ class ChangelogModelIT extends ChangelogFixture {
   @MethodSource("listSeeds")
   @Tag("oldest-flink")
   void tablesMatchTheModelThroughFailuresAndARescale(long seed) throws Exception {
-    SplittableRandom random = new SplittableRandom(seed);
     submitJob(seed, RandomChangelog.generateWithRetractions(seed, 9000), Mode.values());
+    // The changelog has key changes beside other unpaired UPDATE_AFTER records.
+    runWithFailuresAndARescale(
+        seed, createSink(ChangelogModelIT::getId).withDeleteOnUpdateTimeout());
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void tablesMatchTheModelWithDefaultOptionsIfKeyChangesDelete(long seed) throws Exception {
+    submitJob(
+        seed, RandomChangelog.generateWithRetractions(seed, 9000, Operation.DELETE), Mode.values());
+    runWithFailuresAndARescale(seed, createSink(ChangelogModelIT::getId));
+  }
+
+  private void runWithFailuresAndARescale(long seed, EpochlogSink<long[]> baseSink)
+      throws Exception {
+    SplittableRandom random = new SplittableRandom(seed);
     for (String key :
         List.of(
             "execution.checkpointing.unaligned.enabled",
@@ -59,11 +74,7 @@ class ChangelogModelIT extends ChangelogFixture {
             "pipeline.operator-chaining.enabled")) {
       configuration.setString(key, Boolean.toString(random.nextBoolean()));
     }
-    // The changelog has key changes beside other unpaired UPDATE_AFTER records.
-    EpochlogSink<long[]> sink = createSink(ChangelogModelIT::getId).withDeleteOnUpdateTimeout();
-    if (random.nextBoolean()) {
-      sink = sink.withPartitionedInput();
-    }
+    EpochlogSink<long[]> sink = random.nextBoolean() ? baseSink.withPartitionedInput() : baseSink;
     int stopIndex = random.nextInt(3000, 6000);
     FAILING_INDEXES.add(random.nextLong(stopIndex));
     FAILING_INDEXES.add(random.nextLong(stopIndex, changes.size()));
