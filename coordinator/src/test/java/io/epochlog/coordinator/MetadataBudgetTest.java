@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.coordinator.state.MetadataSize;
 import io.epochlog.rpc.proto.DropJobRequest;
+import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
 import io.epochlog.rpc.proto.Request;
@@ -22,16 +23,44 @@ class MetadataBudgetTest {
 
   @Test
   void refusesAJobBeyondTheLimitUntilAnotherIsDropped() {
-    ScriptedCoordinator coordinator = createCoordinator(12 << 20);
+    ScriptedCoordinator coordinator = createCoordinator(20 << 20);
     coordinator.call(createSubmission(coordinator, 1));
 
     assertThatThrownBy(() -> coordinator.call(createSubmission(coordinator, 2)))
-        .hasMessageContainingAll("12.0 MiB for metadata: 2 jobs take", "drop finished jobs");
+        .hasMessageContainingAll("20.0 MiB for metadata: 2 jobs take", "drop finished jobs");
 
     coordinator.call(createSubmission(coordinator, 1));
     coordinator.call(Request.newBuilder().setDropJob(DropJobRequest.newBuilder().setJobName("j1")));
     coordinator.call(createSubmission(coordinator, 2));
     assertThat(coordinator.getState().getLogs()).hasSize(2);
+  }
+
+  /** A heap dump had 205 bytes for each vnode of a sink, while the counters were still small. */
+  @Test
+  void reservesMemoryForTheTruncationsAndMarksOfEverySink() {
+    ScriptedCoordinator coordinator = createCoordinator(5 * 32_768 * 205);
+    Request.Builder submission = createSubmission(coordinator, 1);
+    for (int number = 3; number < 7; number++) {
+      NewSink.Builder sink = submission.getSubmitJob().getSinks(0).toBuilder();
+      sink.setSinkId(new UUID(1, number).toString()).getSpecBuilder().setName("sink" + number);
+      submission.getSubmitJobBuilder().addSinks(sink);
+    }
+
+    assertThatThrownBy(() -> coordinator.call(submission)).hasMessageContaining("for metadata");
+  }
+
+  @Test
+  void countsTheOptionsOfAJob() {
+    ScriptedCoordinator coordinator = createCoordinator(20 << 20);
+    Request.Builder submission = createSubmission(coordinator, 1);
+    submission
+        .getSubmitJobBuilder()
+        .getJobBuilder()
+        .getSourceBuilder()
+        .getConnectorBuilder()
+        .setBaseDirectory("d".repeat(4 << 20));
+
+    assertThatThrownBy(() -> coordinator.call(submission)).hasMessageContaining("for metadata");
   }
 
   @Test
@@ -62,19 +91,19 @@ class MetadataBudgetTest {
 
   @Test
   void reservesMemoryForTheMarksOfALongRetention() {
-    ScriptedCoordinator coordinator = createCoordinator(12 << 20);
+    ScriptedCoordinator coordinator = createCoordinator(20 << 20);
     Request.Builder submission = createSubmission(coordinator, 1);
     submission
         .getSubmitJobBuilder()
         .getJobBuilder()
         .setRetentionMs(Duration.ofHours(36).toMillis());
 
-    assertThatThrownBy(() -> coordinator.call(submission)).hasMessageContaining("needs 30.4 MiB");
+    assertThatThrownBy(() -> coordinator.call(submission)).hasMessageContaining("needs 33.4 MiB");
   }
 
   @Test
   void refusesALongerRetentionWhoseMarksDoNotFit() {
-    ScriptedCoordinator coordinator = createCoordinator(12 << 20);
+    ScriptedCoordinator coordinator = createCoordinator(20 << 20);
     coordinator.call(createSubmission(coordinator, 1));
     UpdateJobRequest.Builder update =
         UpdateJobRequest.newBuilder()
@@ -82,7 +111,7 @@ class MetadataBudgetTest {
             .setRetentionMs(Duration.ofHours(1).toMillis());
 
     assertThatThrownBy(() -> coordinator.call(Request.newBuilder().setUpdateJob(update)))
-        .hasMessageContaining("needs 25.0 MiB");
+        .hasMessageContaining("needs 21.3 MiB");
     coordinator.call(Request.newBuilder().setUpdateJob(update.setRetentionMs(0)));
   }
 

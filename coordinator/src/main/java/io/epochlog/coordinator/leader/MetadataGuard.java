@@ -53,7 +53,7 @@ record MetadataGuard(Term term) {
     return term.getState()
         .findJob(jobName)
         .filter(log -> log.findSink(sink.getSinkId()) == null)
-        .map(log -> MetadataSize.estimateSinkBytes(log.getSpec()))
+        .map(log -> MetadataSize.estimateSinkBytes(log.getSpec(), sink.getSpec()))
         .orElse(0L);
   }
 

@@ -1,6 +1,7 @@
 package io.epochlog.coordinator.state;
 
 import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import java.util.List;
 
@@ -16,6 +17,7 @@ public final class MetadataSize {
   private static final int BYTES_PER_VNODE = 24;
   private static final int BYTES_PER_SINK_VNODE = 96;
   private static final int BYTES_PER_CHECKPOINT = 170;
+  private static final int BYTES_PER_ACTOR = 512;
   private static final int BYTES_PER_SPLIT = 130;
 
   /** The leader keeps each split of a running job in an assignment too. */
@@ -24,7 +26,16 @@ public final class MetadataSize {
   /** The state, its snapshot and an assignment each hold a split's id and offset. */
   private static final int SPLIT_COPY_COUNT = 3;
 
-  /** About 40 marks of 10 bytes, in the state and in its snapshot. */
+  /** A parsed specification, and its serialized copies. */
+  private static final int BYTES_PER_SPEC_BYTE = 4;
+
+  /** A sink's truncations: one that waits in its lane, one that is queued and one in flight. */
+  private static final int TRUNCATION_BYTES_PER_VNODE = 96;
+
+  /** About 6 marks of 10 bytes, in the state and in its snapshot. */
+  private static final int DEFAULT_MARK_BYTES_PER_VNODE = 120;
+
+  /** The same for about 40 marks. */
   private static final int MARK_BYTES_PER_VNODE = 800;
 
   private MetadataSize() {}
@@ -36,21 +47,21 @@ public final class MetadataSize {
 
   /** Returns the bytes that {@code submission} adds. */
   public static long estimateJobBytes(SubmitJobRequest submission) {
-    int vnodeCount = submission.getJob().getVnodeCount();
-    return BYTES_PER_JOB
-        + (long) vnodeCount * BYTES_PER_VNODE
-        + submission.getSinksCount() * estimateSinkBytes(submission.getJob())
+    JobSpec job = submission.getJob();
+    return estimateFixedBytes(job)
+        + submission.getSinksList().stream()
+            .mapToLong(sink -> estimateSinkBytes(job, sink.getSpec()))
+            .sum()
         + (long) CheckpointHistory.CAPACITY * BYTES_PER_CHECKPOINT
         + estimateSplitBytes(submission.getSplitIdsList());
   }
 
   /** A job that runs will fill its history, so that counts from the start. */
   private static long estimateJobBytes(LogState log) {
-    int vnodeCount = log.getSpec().getVnodeCount();
+    JobSpec job = log.getSpec();
     boolean running = !log.hasInputEnded();
     long byteCount =
-        BYTES_PER_JOB
-            + (long) vnodeCount * BYTES_PER_VNODE
+        estimateFixedBytes(job)
             + (long) (running ? CheckpointHistory.CAPACITY : log.getHistory().getRecordCount())
                 * BYTES_PER_CHECKPOINT
             + (long) log.getSplits().getSplitCount()
@@ -58,18 +69,19 @@ public final class MetadataSize {
             + log.getSplits().getContentBytes() * SPLIT_COPY_COUNT
             + log.getAttempts().estimateHeapBytes();
     for (SinkState sink : log.getSinks()) {
+      boolean delivering = running || sink.getCommittedRowCount() < log.getSaved().getTotalRows();
       byteCount +=
-          estimateSinkBytes(vnodeCount)
+          estimateIdleSinkBytes(job, sink.getSpec())
+              + (delivering ? estimateTruncationBytes(job) : 0)
               + Math.max(
-                  2 * sink.getRetention().getMarkBytes(),
-                  running ? estimateMarkBytes(log.getSpec()) : 0);
+                  2 * sink.getRetention().getMarkBytes(), delivering ? estimateMarkBytes(job) : 0);
     }
     return byteCount;
   }
 
-  /** Returns the bytes that a sink adds to {@code job}. */
-  public static long estimateSinkBytes(JobSpec job) {
-    return estimateSinkBytes(job.getVnodeCount()) + estimateMarkBytes(job);
+  /** Returns the bytes that {@code sink} adds to {@code job}. */
+  public static long estimateSinkBytes(JobSpec job, SinkSpec sink) {
+    return estimateIdleSinkBytes(job, sink) + estimateTruncationBytes(job) + estimateMarkBytes(job);
   }
 
   /** Returns the bytes that a retention of {@code retentionMillis} adds to {@code log}. */
@@ -79,13 +91,27 @@ public final class MetadataSize {
         * Math.max(0, estimateMarkBytes(updated) - estimateMarkBytes(log.getSpec()));
   }
 
-  private static long estimateSinkBytes(int vnodeCount) {
-    return (long) vnodeCount * BYTES_PER_SINK_VNODE;
+  private static long estimateFixedBytes(JobSpec job) {
+    return BYTES_PER_JOB
+        + (long) job.getSerializedSize() * BYTES_PER_SPEC_BYTE
+        + (long) job.getParallelism() * BYTES_PER_ACTOR
+        + (long) job.getVnodeCount() * BYTES_PER_VNODE;
   }
 
-  /** A long retention gathers its marks over hours, so they count from the start. */
+  private static long estimateIdleSinkBytes(JobSpec job, SinkSpec sink) {
+    return (long) sink.getSerializedSize() * BYTES_PER_SPEC_BYTE
+        + (long) job.getParallelism() * BYTES_PER_ACTOR
+        + (long) job.getVnodeCount() * BYTES_PER_SINK_VNODE;
+  }
+
+  private static long estimateTruncationBytes(JobSpec job) {
+    return (long) job.getVnodeCount() * TRUNCATION_BYTES_PER_VNODE;
+  }
+
+  /** A retention gathers its marks over time, so they count from the start. */
   private static long estimateMarkBytes(JobSpec job) {
-    return Retention.exceedsDefault(job) ? (long) job.getVnodeCount() * MARK_BYTES_PER_VNODE : 0;
+    return (long) job.getVnodeCount()
+        * (Retention.exceedsDefault(job) ? MARK_BYTES_PER_VNODE : DEFAULT_MARK_BYTES_PER_VNODE);
   }
 
   /** Returns the bytes that new splits add. */

@@ -31,7 +31,10 @@ public record CoordinatorOptions(
     Duration tailWindow,
     long metadataLimitBytes) {
 
-  /** The rest is for the Raft log, requests and the garbage collector. */
+  /** Raft's two cached segments and its buffers, and the JVM's own objects. */
+  private static final long FIXED_HEAP_BYTES = 64 << 20;
+
+  /** The rest is for requests and the garbage collector. */
   private static final double METADATA_HEAP_FRACTION = 0.55;
 
   /** With a 1 s checkpoint interval, these keep a checkpoint under 3 s when a worker fails. */
@@ -47,5 +50,7 @@ public record CoordinatorOptions(
           Duration.ofSeconds(1),
           Duration.ofSeconds(10),
           Duration.ofSeconds(10),
-          (long) (Runtime.getRuntime().maxMemory() * METADATA_HEAP_FRACTION));
+          (long)
+              (Math.max(0, Runtime.getRuntime().maxMemory() - FIXED_HEAP_BYTES)
+                  * METADATA_HEAP_FRACTION));
 }
