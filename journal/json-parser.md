@@ -56,4 +56,4 @@ The parser alone, three runs in nanoseconds, with one limit of `node.options` li
 That is within the noise. Whole jobs were slower without the limits in all six timed pairs: JSON Lines
 138 and 200 against 165 and 202, Kafka JSON 121 and 148 against 146 and 165, Avro 166 and 183 against
 181 and 205. So the limits stay. These runs are short, which favours cheap compilation; a long run may
-differ. The generator job's only run failed its verification under the machine's load, and has no figure.
+differ. The generator job's only run failed its verification under the machine's load, and has no figure; see [bug-unexplained-benchmark-failure.md](bug-unexplained-benchmark-failure.md).
