@@ -18,8 +18,10 @@
 | 91 finished jobs of 32,768 vnodes and splits | 833 MiB | 782 MiB |
 | 10 more running jobs of 16,384 | about 110 MiB more, with a full history | 57 MiB more, without it |
 
-Independent model testers of the fix found that the marks of a long retention were not reserved, at a submission, an update or a new sink; they are now. One also saw a coordinator with `-Xmx128m` exit within the limit, with ten running jobs of 32,768 vnodes. That cause is unknown, and the default heap was not run to its limit with running jobs.
+Independent model testers of the fix found that the marks of a long retention were not reserved, at a submission, an update or a new sink; they are now. One also saw a coordinator with `-Xmx128m` exit within the limit, with ten running jobs of 32,768 vnodes.
 
-**Cost.** With the default heap a cluster holds about 50 jobs of 32,768 vnodes and splits. Serialization now runs on the coordinator's loop; that was not timed.
+**That exit** repeated. A heap dump before it had 107 MB live. The estimate had omitted 22 MiB of Raft's cached entries, the marks of the default retention, and 87 bytes for each vnode of a sink in truncations: a leader that is behind holds one in the lane, one in its queue and one in flight. With `-Xmx1g`, 19 jobs of 32,768 vnodes and four sinks had 430 MiB live against an estimate of 270, so the default heap was at risk too. The estimate now has these, the specifications and the actors, and the first 64 MiB of the heap are left out. Heaps of 128 and 384 MiB that were filled to the new limit ran for four minutes, with at most 34 and 106 MiB live. A leader that keeps up needs less than half of the estimate.
 
-**Tests.** `MetadataBudgetTest.refusesAJobBeyondTheLimitUntilAnotherIsDropped`. The two savings of memory were checked only on real processes.
+**Cost.** With the default heap a cluster holds about 170 running jobs of 4,096 vnodes, or 17 of 32,768 vnodes and splits. Serialization now runs on the coordinator's loop; that was not timed.
+
+**Tests.** `MetadataBudgetTest.refusesAJobBeyondTheLimitUntilAnotherIsDropped`, `reservesMemoryForTheTruncationsAndMarksOfEverySink` and `countsTheOptionsOfAJob`. The two savings of memory were checked only on real processes.

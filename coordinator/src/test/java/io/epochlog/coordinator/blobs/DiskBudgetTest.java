@@ -148,6 +148,16 @@ class DiskBudgetTest {
     assertThat(divideDisks(ended).listReleases()).containsExactly(0L);
   }
 
+  @Test
+  void releasesTheLongRetentionOfAFinishedJobForAJobAtItsLimit() {
+    Usage finished = createUsage(0, 0, 6000);
+    long limitBytes = divideDisks(finished, createUsage(4000, 0, 0)).getAllocation(1).limitBytes();
+
+    List<Long> releases = divideDisks(finished, createUsage(4000, limitBytes, 0)).listReleases();
+
+    assertThat(releases.getFirst()).isPositive();
+  }
+
   private static Usage createUsage(long capBytes, long backlogBytes, long retainedBytes) {
     return new Usage(
         capBytes, backlogBytes + retainedBytes, backlogBytes, retainedBytes, 0, 0, 0, false);
