@@ -114,6 +114,30 @@ class MetadataLossTest {
     assertThat(coordinator.getJob().getLastError()).isEmpty();
   }
 
+  /** A lost command may have started a generation that fences the lanes in their target. */
+  @Test
+  void noticesLostCommandsThatWroteNoBlobAndNoCheckpoint() {
+    coordinator.runFor(Duration.ofMillis(200));
+    CheckpointMark mark = coordinator.getBlobReply(holderId).getCheckpointMark();
+    coordinator.getHeartbeat(holderId).setCheckpointMark(mark);
+    coordinator.getLog().startTerm();
+    coordinator.restartLeadership();
+    coordinator.runFor(Duration.ofSeconds(1));
+    assertThat(coordinator.getState().getBlobs().getLossEvidence()).isEmpty();
+
+    long lostIndex = coordinator.getLog().getAppliedIndex() + 1;
+    coordinator.getHeartbeat(holderId).setCheckpointMark(mark.toBuilder().setLogIndex(lostIndex));
+    coordinator.getLog().startTerm();
+    coordinator.restartLeadership();
+    coordinator.runFor(Duration.ofSeconds(1));
+    assertThat(coordinator.getState().getBlobs().getLossEvidence())
+        .contains("knows of log entry " + lostIndex);
+
+    coordinator.getLog().acceptLoss();
+    coordinator.runFor(Duration.ofSeconds(1));
+    assertThat(coordinator.getJob().getSinks(0).getGeneration()).isGreaterThan(100_000);
+  }
+
   @Test
   void noticesANewerBlobBeforeTheInventoryArrives() {
     coordinator.getHeartbeat(holderId).setFullInventory(false).setHighestBlobId(999);

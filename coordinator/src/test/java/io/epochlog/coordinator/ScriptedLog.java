@@ -13,6 +13,7 @@ final class ScriptedLog implements ReplicatedLog {
   private final InMemoryLog local;
   private boolean deposed;
   private boolean lossAccepted;
+  private long appliedIndex = 1;
 
   ScriptedLog(InMemoryLog local) {
     this.local = local;
@@ -27,13 +28,25 @@ final class ScriptedLog implements ReplicatedLog {
     return lossAccepted;
   }
 
+  /** Counts the entry with which a term starts. */
+  void startTerm() {
+    appliedIndex++;
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return appliedIndex;
+  }
+
   void deposeLeader() {
     deposed = true;
   }
 
   @Override
   public CompletableFuture<byte[]> appendCommand(byte[] command) {
-    return deposed ? new CompletableFuture<>() : local.appendCommand(command);
+    return deposed
+        ? new CompletableFuture<>()
+        : local.appendCommand(command).whenComplete((_, _) -> appliedIndex++);
   }
 
   @Override

@@ -193,6 +193,7 @@ public final class FileBlobDisk implements BlobDisk {
               .setLogId(values.get(0))
               .setEpoch(Long.parseLong(values.get(1)))
               .setAcceptedLossCount(Long.parseLong(values.get(2)))
+              .setLogIndex(Long.parseLong(values.get(3)))
               .build());
     } catch (NoSuchFileException | CorruptDataException unusable) {
       return Optional.empty();
@@ -206,7 +207,8 @@ public final class FileBlobDisk implements BlobDisk {
         List.of(
             mark.getLogId(),
             Long.toString(mark.getEpoch()),
-            Long.toString(mark.getAcceptedLossCount())));
+            Long.toString(mark.getAcceptedLossCount()),
+            Long.toString(mark.getLogIndex())));
   }
 
   private Writer createFile(Path file) throws IOException {

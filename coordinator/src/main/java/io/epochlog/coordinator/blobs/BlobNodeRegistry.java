@@ -95,7 +95,7 @@ public final class BlobNodeRegistry {
       term.getHealth().recordDiskTime(nodeId, Duration.ofNanos(heartbeat.getDiskMicros() * 1_000));
     }
     guard.checkDisk(nodeId, session.getHighestBlobId(), heartbeat.getCheckpointMark());
-    guard.findMark().ifPresent(response::setCheckpointMark);
+    guard.findMark(heartbeat.getCheckpointMark()).ifPresent(response::setCheckpointMark);
     if (!guard.hasError()) {
       response.addAllDeleteBlobIds(session.getDeletions());
     }

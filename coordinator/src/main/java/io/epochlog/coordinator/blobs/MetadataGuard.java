@@ -31,6 +31,9 @@ final class MetadataGuard {
   /** This leader gives a node no id from here on before it has checked that node. */
   private long firstOwnBlobId;
 
+  /** The first log entry of this term. Earlier leaders have named only lower ones. */
+  private final long firstOwnIndex;
+
   private long highestBlobId;
   private String lossEvidence;
   private String foreignDiskError = "";
@@ -41,6 +44,7 @@ final class MetadataGuard {
     blobs = term.getState().getBlobs();
     commands = new CommandQueue(term);
     firstOwnBlobId = blobs.getNextBlobId();
+    firstOwnIndex = term.getLog().getAppliedIndex();
     lossEvidence = blobs.getLossEvidence();
   }
 
@@ -64,7 +68,8 @@ final class MetadataGuard {
   /** Compares the metadata with a node's highest blob id and its last checkpoint mark. */
   void checkDisk(String nodeId, long nodeHighestBlobId, CheckpointMark nodeMark) {
     highestBlobId = Math.max(highestBlobId, nodeHighestBlobId);
-    long blobIdLimit = checkedNodeIds.add(nodeId) ? firstOwnBlobId : blobs.getNextBlobId();
+    boolean isFirstCheck = checkedNodeIds.add(nodeId);
+    long blobIdLimit = isFirstCheck ? firstOwnBlobId : blobs.getNextBlobId();
     LogState log = term.getState().findLog(nodeMark.getLogId());
     if (nodeHighestBlobId >= blobIdLimit) {
       recordLoss(nodeId + " holds blob " + nodeHighestBlobId);
@@ -78,6 +83,10 @@ final class MetadataGuard {
                   nodeId,
                   nodeMark.getEpoch(),
                   log == null ? nodeMark.getLogId() : log.getSpec().getName()));
+    } else if (isFirstCheck
+        && nodeMark.getAcceptedLossCount() == blobs.getAcceptedLossCount()
+        && nodeMark.getLogIndex() >= Math.max(1, firstOwnIndex)) {
+      recordLoss(nodeId + " knows of log entry " + nodeMark.getLogIndex());
     }
   }
 
@@ -88,13 +97,23 @@ final class MetadataGuard {
             CheckpointMark.newBuilder()
                 .setLogId(log.getId().toString())
                 .setEpoch(log.getCommittedEpoch().value())
-                .setAcceptedLossCount(blobs.getAcceptedLossCount())
                 .build());
   }
 
-  /** Returns no mark during an error, because the nodes' own marks are the evidence. */
-  Optional<CheckpointMark> findMark() {
-    return mark.filter(_ -> !hasError());
+  /**
+   * Returns the successor of {@code nodeMark}, which keeps its checkpoint until this term has one.
+   * There is none during an error, because the nodes' own marks are the evidence.
+   */
+  Optional<CheckpointMark> findMark(CheckpointMark nodeMark) {
+    if (hasError()) {
+      return Optional.empty();
+    }
+    boolean isSameHistory = nodeMark.getAcceptedLossCount() == blobs.getAcceptedLossCount();
+    return Optional.of(
+        mark.orElse(isSameHistory ? nodeMark : CheckpointMark.getDefaultInstance()).toBuilder()
+            .setAcceptedLossCount(blobs.getAcceptedLossCount())
+            .setLogIndex(term.getLog().getAppliedIndex())
+            .build());
   }
 
   /** Replicates a loss, or its acceptance. */

@@ -74,6 +74,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
   private final TaskExecutor submitExecutor;
   private @Nullable ReplicatedStateMachine stateMachine;
   private @Nullable Leadership leadership;
+  private long appliedIndex;
 
   /**
    * Checks and repairs the Raft files in {@code dataDirectory}. Must not be called on the loop.
@@ -198,6 +199,11 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
   @Override
   public Optional<String> findWaitReason() {
     return joiner.findWaitReason();
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return appliedIndex;
   }
 
   @Override
@@ -466,6 +472,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
     @Override
     public void applyCommand(LogEntryProto entry) {
       checkLeadership();
+      appliedIndex = entry.getIndex();
       StateMachineLogEntryProto command = entry.getStateMachineLogEntry();
       byte[] result = getStateMachine().applyCommand(command.getLogData().toByteArray());
       Leadership current = leadership;
@@ -489,6 +496,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
       LeaderSession session = new LeaderSession(term, division, loop, submitExecutor);
       if (session.isCurrent()) {
         LOG.info("{} leads in term {}", membership.self(), term);
+        appliedIndex = firstEntry.getIndex();
         LongSupplier commitIndex = division.getRaftLog()::getLastCommittedIndex;
         leadership =
             new Leadership(

@@ -38,6 +38,13 @@ public interface ReplicatedLog {
     return false;
   }
 
+  /**
+   * Returns the index of the last entry that this leader has applied, or 0 if it has no indexes.
+   */
+  default long getAppliedIndex() {
+    return 0;
+  }
+
   /** Returns why the previous leader passed its leadership on, if it was degraded. */
   default Optional<String> describeMove() {
     return Optional.empty();
