@@ -10,7 +10,7 @@ The sink took the schema of its first claim for the submitted one, whose columns
 
 ## Fix
 
-`job submit` records the schema's size, and each claim says how many columns were added since. A job that an earlier release submitted has no such record, and still stops with the `ALTER TABLE` to run.
+`job submit` records the schema's size, and each claim says how many columns were added since. A job that an earlier release submitted gets that record at its first later addition, which an independent model tester of the upgrade found missing.
 
 ## Cost
 

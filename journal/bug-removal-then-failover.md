@@ -11,10 +11,7 @@ rows, and the log was gone.
 is less, and the command waits. `sink remove` waits for the rows that were saved before it started, so it also
 ends on a running job.
 
-**Not fixed.** With a retention above 60 s, the rest of it still ends with the sink. The runbook recommends 36 h for
-backups, and no command can wait that long. Keeping a removed sink's readers running would need a state between
-present and removed, in which the job's name and disk space stay in use. The expected failure is
-`SinkRemovalTest.keepsTheRowsOfADroppedJobForARetentionAboveAMinute`.
+A retention above 60 s has [its own entry](bug-removal-cuts-long-retention.md).
 
 **Cost.** Both commands take over a minute just after a delivery, and need a reachable target that is not paused.
 `--discard-undelivered` or a retention of 0 s avoids the wait. A running job must be paused before an unflagged drop.

@@ -15,12 +15,8 @@ An independent model tester found that the first version stopped a sink on anoth
 continues from that progress.
 
 **Cost.** A first claim has one update for each former sink, of which the last 16 removed and 16 dropped ones are
-named. Progress that the new sink's user may not update is not fenced.
+named.
 
 **Test.** `SqlSuccessionContract.fencesAFrozenReaderOfARemovedSink`.
 
-**Not fixed.** A successor that may not update the former progress cannot fence it, and cannot tell a dead sink from a frozen one
-(`PostgresTableContract.fencesARemovedSinkWhoseProgressOnlyAnotherRoleMayUpdate`).
- Without a successor, a commit that is already on its way can still complete after `--discard-undelivered`.
-Only a write to the target can stop it, and that flag exists for targets that the cluster cannot reach. The replay guard
-counts such a job's table as written. The expected failure is `SinkSuccessionIT.commitsNothingAfterItsJobIsDropped`.
+Two remaining cases have [their own entry](bug-ended-sink-still-commits.md).

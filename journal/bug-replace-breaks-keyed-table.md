@@ -15,8 +15,11 @@ unless `--rows-moved` states that the rows were moved.
 
 A sink that follows a removed one of the same job does so too, unless the table is empty: that is how a user starts anew.
 
-**Not fixed.** A sink of another job starts with an empty key table. The old one orders changes by the epochs and vnodes of
-another log, so using it could ignore new rows. The case `OTHER_JOB` of the first test below is the expected failure.
+A sink of another job has [its own entry](bug-new-job-restores-deleted-key.md).
+
+An independent model tester of the operator's tools found that the rename broke `pg_restore --clean` of an earlier dump,
+because the index kept the old name. The index is now renamed too, and a restored predecessor's key table replaces the
+successor's, which is ahead of the restored rows (`PostgresTableContract.replacesItsKeyTableWithThePredecessorsAfterARestore`).
 
 **Cost.** The successor's database user must own the key table.
 

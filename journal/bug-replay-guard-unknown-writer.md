@@ -8,13 +8,18 @@
 
 **Fix.** A table that no recorded sink has written is refused if it has rows from a log: a value in `_vnode`, or Iceberg progress.
 
-**Not fixed.** A SQL table without `_vnode` has no such evidence. Refusing any non-empty table beside the progress of an unknown
-sink was considered. But progress does not name its table, so that refuses every prefilled table of a database that two
-clusters share. For the same reason, unknown rows are not noticed once a recorded sink has written the table too. The expected
-failures are `SqlSuccessionContract.recognizesTheRowsOfAnUnknownSinkInATableWithoutLogPositions` and
-`ReplayGuardIT.refusesTheInputOfARenamedTableThatARecordedSinkHasWrittenToo`.
+A table without `_vnode`, or one that the role may not read, has no such evidence. The first fix let it pass, because progress
+does not name its table. That doubled the rows of a job that was repeated on a new cluster. Such a table is now refused if it
+has rows and its store has the progress of an unknown sink. This also costs one `--allow-replay` for each prefilled table of a schema that two clusters share.
 
-**Cost.** The first submission for a table connects to its target, and waits for a connection timeout if that does not answer.
+The catalog also records each table's id, so a renamed table is compared with the input that it really has.
+
+**Not fixable.** The input of an unknown sink is stored nowhere. Once a recorded sink has written the table too, refusing
+would refuse every later job there, whatever its input, and the flag would lose its meaning. A store that the command line cannot reach
+shows nothing at all, and submitting during its outage is ordinary use. The expected failure is in
+`ReplayGuardIT.refusesEarlierInputOfATableThatARecordedSinkHasWrittenToo`.
+
+**Cost.** A submission connects to its target, and waits for a connection timeout if that does not answer.
 A job that continues such a table with new input needs `--allow-replay` once.
 
 **Test.** `ReplayGuardIT.refusesATableWhoseHistoryCannotBeEstablished`.

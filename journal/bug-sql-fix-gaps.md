@@ -9,4 +9,10 @@
 
 **Cost.** A restart with another host unreachable delays releases by 60 s. More tables stop at an update that fails only against the defaults of other columns.
 
-**Left.** A primary that is only cut off for under 15 s gets no hold. That is the known issue of a promoted standby that no worker reaches.
+Three more came from a model's review of the code.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A primary that was cut off for under 15 s got no hold | The hold followed only the lane's own host | It also begins when another host stops answering, which costs 60 s of retention at each outage of a standby | `ReturnPeriodTest.startsAgainWhenAnotherHostStopsAnswering` |
+| Nothing showed the hold | | `failover_suspected` in status | `SinkFailureTest.deliversButConfirmsNothingWhileAFailoverIsSuspected` |
+| A `BEFORE INSERT` trigger made a value invalid, and the sink stopped instead of storing a dead letter | The trial update skips that trigger, and passed | The trial runs only if the violated constraint may involve a column that the sink does not write. SQLite does not name it, so there the table must have such a column. | `deadLettersAnUpdateThatAnInsertTriggerMakesInvalid`, `deadLettersAnUpdateThatFailsInsideAnInsertTrigger` |

@@ -12,12 +12,12 @@ Release 0.1.0 stored a float's shortest decimal form, 123456790, and the next re
 
 Where the two differ, the SQLite sink looks for the older form and keeps using that row. No float32 has that value, so it is no other key of the log. If the table has both, the sink stops.
 
-**Open:** PostgreSQL has the same change for a float key in an integer column. There the older form may be another writer's distinct key, and the table does not show who wrote it. The upgrade step converts the keys.
+PostgreSQL has the same change for a float key in an integer column. There the older form may be another writer's distinct key, so the sink does not use it. It stops before it inserts the second row, and gives the statement that converts the keys.
 
 ## Cost
 
-Two lookups for each row with such a key.
+In SQLite, two lookups for each row with such a key. In PostgreSQL, one query for each write that has one.
 
 ## Test
 
-`SqliteSinkTest.findsFloatKeyInTheFormOfTheFirstRelease`; the expected failure is `PostgresRejectionContract.findsFloatKeyThatTheFirstReleaseStoredInAnIntegerColumn`.
+`SqliteSinkTest.findsFloatKeyInTheFormOfTheFirstRelease`; `PostgresRejectionContract.stopsAtAFloatKeyThatTheFirstReleaseStoredInAnIntegerColumn`.

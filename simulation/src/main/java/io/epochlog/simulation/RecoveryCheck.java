@@ -173,7 +173,10 @@ final class RecoveryCheck {
       leaks.append(log.getSpec().getName()).append(" is not dropped. ");
       admin.sendRequest(
           Request.newBuilder()
-              .setDropJob(DropJobRequest.newBuilder().setJobName(log.getSpec().getName())));
+              .setDropJob(
+                  DropJobRequest.newBuilder()
+                      .setJobName(log.getSpec().getName())
+                      .setDiscardRetained(true)));
     }
     cluster.getHosts().stream()
         .filter(SimulatedHost::isRunning)

@@ -7,14 +7,17 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.FormerSink;
 import io.epochlog.client.connector.FormerSink.Succession;
+import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TargetHistory;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.SinkId;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.Schema;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +25,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -31,8 +33,8 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
   private static final SinkId FORMER_ID = new SinkId(new UUID(1, 1));
 
   @ParameterizedTest
-  @EnumSource
-  void keepsTheVersionsOfKeysThatAReplacedSinkHasDeleted(Succession succession) throws Throwable {
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "OTHER_SCHEMA")
+  void keepsTheVersionsOfKeysThatAReplacedSinkHasDeleted(Succession succession) throws Exception {
     try (SinkDriver former = openFormerSink(VERSIONED_SCHEMA, VERSIONED)) {
       former
           .addRow(0, 2, 1, "old")
@@ -45,27 +47,61 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
       successor.addRow(0, 1, 2, "late").addRow(0, 2, 2, "new").commitRows();
     }
 
-    Executable check =
-        () -> assertThat(queryText("SELECT name FROM events")).containsExactly("new");
-    if (succession == Succession.OTHER_JOB) {
-      ExpectedFailure.assertFailsWith("late", check);
-    } else {
-      check.execute();
+    assertThat(queryText("SELECT name FROM events")).containsExactly("new");
+  }
+
+  /** Each job writes a lower vnode and an earlier epoch than its predecessor. */
+  @Test
+  void usesOnlyTheDeletedVersionsOfEarlierJobs() throws Exception {
+    List<FormerSink> dropped = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      SinkId id = new SinkId(new UUID(5, index));
+      try (SinkDriver job =
+          claimVnodes(createDriver(VERSIONED_SCHEMA, VERSIONED, id, List.copyOf(dropped)))) {
+        int vnode = 2 - index;
+        job.addRow(vnode, 1, 5, "job " + index).addRow(vnode, 2, 1, "late");
+        job.addRow(vnode, 3, 4 + 2 * index, "inserted again").commitRows();
+        if (index == 0) {
+          job.addChange(DELETE, vnode, 2, 3, "").commitRows();
+        }
+        assertThat(queryText("SELECT name FROM events ORDER BY id"))
+            .containsExactly("job " + index, "inserted again");
+        job.addChange(DELETE, vnode, 3, 5 + 2 * index, "").commitRows();
+        job.addRow(3, 3, 4 + 2 * index, "late").commitRows();
+        assertThat(readIds()).containsExactly(1L);
+      }
+      dropped.addFirst(new FormerSink(id, createFormerOptions(VERSIONED), Succession.OTHER_JOB));
     }
   }
 
   @Test
-  void forgetsTheVersionsOfARemovedSinkWhoseTableWasEmptied() throws Exception {
+  void ignoresTheVersionsOfAJobWithAnotherSchema() throws Exception {
     try (SinkDriver former = openFormerSink(VERSIONED_SCHEMA, VERSIONED)) {
-      former.addRow(0, 1, 9, "old").commitRows();
+      former.addRow(0, 2, 1, "old").addChange(DELETE, 0, 1, 3, "").commitRows();
     }
-    executeSql("DELETE FROM events");
 
-    try (SinkDriver successor = openSuccessor(VERSIONED_SCHEMA, VERSIONED, Succession.REMOVED)) {
+    try (SinkDriver successor =
+        openSuccessor(VERSIONED_SCHEMA, VERSIONED, Succession.OTHER_SCHEMA)) {
       successor.addRow(0, 1, 1, "new").commitRows();
     }
 
-    assertThat(queryText("SELECT name FROM events")).containsExactly("new");
+    assertThat(readIds()).containsExactly(1L, 2L);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REMOVED", "OTHER_JOB"})
+  void forgetsTheVersionsOfARemovedSinkWhoseTableWasEmptied(Succession succession)
+      throws Exception {
+    try (SinkDriver former = openFormerSink(VERSIONED_SCHEMA, VERSIONED)) {
+      former.addRow(0, 1, 9, "old").addChange(DELETE, 0, 2, 9, "").commitRows();
+    }
+    executeSql("DELETE FROM events");
+
+    try (SinkDriver successor = openSuccessor(VERSIONED_SCHEMA, VERSIONED, succession)) {
+      successor.addRow(0, 1, 1, "new").addRow(0, 2, 1, "new").commitRows();
+    }
+
+    assertThat(queryText("SELECT name FROM events")).containsExactly("new", "new");
   }
 
   @Test
@@ -78,20 +114,68 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
         getConnectionOptions().withOption("table", "events").withOption("progress_table", "mover");
 
     assertThat(createSink(SCHEMA).inspectTarget(List.of(formerOptions)))
-        .isEqualTo(new TargetHistory(Set.of(FORMER_ID), true));
+        .returns(Set.of(FORMER_ID), TargetHistory::committedSinkIds)
+        .returns(true, TargetHistory::hasLoggedRows)
+        .returns(false, TargetHistory::mayHaveLoggedRows);
   }
 
   @Test
   void recognizesTheRowsOfAnUnknownSinkInATableWithoutLogPositions() throws Exception {
     executeSql("CREATE TABLE events (id bigint, name text)");
     try (SinkDriver former = openFormerSink(SCHEMA, Map.of())) {
+      assertThat(createSink(SCHEMA).inspectTarget(List.of()).mayHaveLoggedRows()).isFalse();
       former.addRow(0, 1, "a").commitRows();
     }
 
     TargetHistory history = createSink(SCHEMA).inspectTarget(List.of());
 
-    ExpectedFailure.assertFailsWith(
-        "hasLoggedRows", () -> assertThat(history.hasLoggedRows()).as("hasLoggedRows").isTrue());
+    assertThat(history.mayHaveLoggedRows()).isTrue();
+    assertThat(history.committedSinkIds()).containsExactly(FORMER_ID);
+  }
+
+  @Test
+  void recognizesARenamedTableByItsId() throws Exception {
+    String tableId;
+    try (SinkDriver former = openFormerSink(SCHEMA, Map.of())) {
+      tableId = former.getConnection().identifyStore().tableId();
+      former.addRow(0, 1, "a").commitRows();
+    }
+    executeSql("ALTER TABLE events RENAME TO renamed");
+
+    assertThat(createSink(SCHEMA, Map.of("table", "renamed")).inspectTarget(List.of()).tableIds())
+        .containsExactly(tableId);
+  }
+
+  @Test
+  void refusesTheCommitOfAnEndedSinkOnceItIsFenced() throws Exception {
+    try (SinkDriver ended = openFormerSink(SCHEMA, Map.of())) {
+      ended.addRow(0, 1, "late");
+      if (canEvictLockHolder()) {
+        ended.writeRows();
+      }
+      createSink(SCHEMA)
+          .fenceReaders(
+              new FormerSink(FORMER_ID, createFormerOptions(Map.of()), Succession.REMOVED), 0);
+
+      assertThatExceptionOfType(SinkException.class).isThrownBy(ended::commitRows);
+    }
+    assertThat(readIds()).isEmpty();
+  }
+
+  @Test
+  void skipsTheDeadLettersOfTheSinkWhoseProgressItContinues() throws Exception {
+    Map<String, String> options = Map.of("dead_letter_table", "rejects");
+    executeSql("CREATE TABLE events (id bigint CHECK (id > 0), name text)");
+    try (SinkDriver former = openFormerSink(SCHEMA, options)) {
+      former.addRow(0, -1, "a").commitRows();
+    }
+    executeSql("DELETE FROM epochlog_progress");
+
+    try (SinkDriver successor = openSuccessor(SCHEMA, options, Succession.INHERITED)) {
+      successor.addRow(0, -1, "a").commitRows();
+    }
+
+    assertThat(queryText("SELECT _seq FROM rejects")).containsExactly("0");
   }
 
   @Test
@@ -129,6 +213,32 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
   }
 
   @Test
+  void startsEveryReaderAnewIfOnlySupersededProgressIsLeft() throws Exception {
+    try (SinkDriver former = openFormerSink(SCHEMA, Map.of())) {
+      former.addRow(0, 1, "a").addRow(1, 2, "b").commitRows();
+    }
+    openSuccessor(SCHEMA, Map.of(), Succession.INHERITED).close();
+    executeSql("DROP TABLE " + createSuccessorProgressName());
+    executeSql("DROP TABLE events");
+
+    List<FormerSink> replaced =
+        List.of(new FormerSink(FORMER_ID, createFormerOptions(Map.of()), Succession.INHERITED));
+    Sink sink = createSink(SCHEMA, Map.of("progress_table", createSuccessorProgressName()));
+    for (int vnode = 0; vnode < 2; vnode++) {
+      SinkClaim claim =
+          new SinkClaim(
+              new SinkId(new UUID(2, 2)),
+              new Generation(2),
+              0,
+              new VnodeRange(vnode, vnode + 1),
+              replaced);
+      try (SinkDriver reader = claimVnodes(new SinkDriver(sink, SCHEMA, claim))) {
+        assertThat(reader.getCommittedSequence(vnode)).isZero();
+      }
+    }
+  }
+
+  @Test
   void fencesAFrozenReaderOfARemovedSink() throws Exception {
     try (SinkDriver frozen = openFormerSink(SCHEMA, UPSERT)) {
       frozen.addRow(0, 1, "old");
@@ -160,17 +270,21 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
   /** The successor differs from the former sink only in its progress table. */
   private SinkDriver createSuccessor(
       Schema schema, Map<String, String> options, Succession succession) throws SQLException {
-    ConnectorOptions formerOptions = getConnectionOptions().withOption("table", "events");
-    for (Map.Entry<String, String> option : options.entrySet()) {
-      formerOptions = formerOptions.withOption(option.getKey(), option.getValue());
-    }
     Map<String, String> nextOptions = new HashMap<>(options);
     nextOptions.put("progress_table", createSuccessorProgressName());
     return createDriver(
         schema,
         nextOptions,
         new SinkId(new UUID(2, 2)),
-        List.of(new FormerSink(FORMER_ID, formerOptions, succession)));
+        List.of(new FormerSink(FORMER_ID, createFormerOptions(options), succession)));
+  }
+
+  private ConnectorOptions createFormerOptions(Map<String, String> options) {
+    ConnectorOptions formerOptions = getConnectionOptions().withOption("table", "events");
+    for (Map.Entry<String, String> option : options.entrySet()) {
+      formerOptions = formerOptions.withOption(option.getKey(), option.getValue());
+    }
+    return formerOptions;
   }
 
   /** Returns the successor's {@code progress_table}, in another schema if the database has any. */

@@ -103,7 +103,7 @@ public abstract class SqlValidRowContract extends SqlSuccessionContract {
     executeSql("CREATE TABLE events (id bigint)");
     SinkClaim claim =
         new SinkClaim(
-            new SinkId(UUID.randomUUID()), new Generation(1), 0, ALL_VNODES, List.of(), 1);
+            new SinkId(UUID.randomUUID()), new Generation(1), 0, ALL_VNODES, List.of(), 1, false);
     try (SinkDriver driver = new SinkDriver(createSink(SCHEMA), SCHEMA, claim)) {
       driver.claimVnodes();
       driver.addRow(0, 1, "a").commitRows();

@@ -18,6 +18,9 @@ abstract class AdminCommand extends ClientCommand {
   static final String DISCARD_OPTION = "--discard-undelivered";
   static final String DISCARD_DESCRIPTION =
       "Go ahead at once, even if saved rows are lost to a sink.";
+  static final String DISCARD_RETAINED_OPTION = "--discard-retained";
+  static final String DISCARD_RETAINED_DESCRIPTION =
+      "End the sink once its target has held the rows for 60 s of a longer retention.";
   static final String DEFAULT_TIMEOUT = "10m";
   static final String TIMEOUT_DESCRIPTION = "Default: " + DEFAULT_TIMEOUT + ".";
 

@@ -19,6 +19,7 @@ import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.ColumnMessage;
+import io.epochlog.rpc.proto.DropJobRequest;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.proto.UpdateJobRequest;
@@ -299,6 +300,8 @@ public final class JobCommand extends AdminCommand {
   void dropJob(
       @Parameters(paramLabel = "NAME") String jobName,
       @Option(names = DISCARD_OPTION, description = DISCARD_DESCRIPTION) boolean discard,
+      @Option(names = DISCARD_RETAINED_OPTION, description = DISCARD_RETAINED_DESCRIPTION)
+          boolean discardsRetained,
       @Option(
               names = "--timeout",
               paramLabel = "DURATION",
@@ -307,9 +310,15 @@ public final class JobCommand extends AdminCommand {
           Duration timeout) {
     removeFromCluster(
         admin -> {
-          Runnable drop = () -> admin.dropJob(jobName, discard, createRetentionWait(timeout));
+          DropJobRequest request =
+              DropJobRequest.newBuilder()
+                  .setJobName(jobName)
+                  .setDiscardUndelivered(discard)
+                  .setDiscardRetained(discardsRetained)
+                  .build();
+          Runnable drop = () -> admin.dropJob(request, createRetentionWait(timeout));
           if (discard) {
-            drop.run();
+            EndedSinks.fenceAfterRemoval(admin, jobName, _ -> true, drop, this::printNotice);
           } else {
             PendingOutput.dropAfterWriting(admin, jobName, drop);
           }

@@ -23,6 +23,14 @@ record JobUpdater(
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   void updateJob(AdminClient admin, Duration stepTimeout, Consumer<String> printer) {
+    if (!dryRun) {
+      // A file that matches the job sends no change, and must still fence an update that has timed
+      // out.
+      admin.updateJob(
+          UpdateJobRequest.newBuilder()
+              .setJobName(admin.getJobStatus(root.getField("name").getName()).getName())
+              .build());
+    }
     Stopwatch stepStopwatch = Stopwatch.createStarted();
     for (boolean isFirstStep = true; ; isFirstStep = false) {
       ParsedUpdate step = runStep(admin, printer);

@@ -9,7 +9,9 @@ import io.epochlog.coordinator.state.BlobTable;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.NodeStatus;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -17,6 +19,8 @@ import picocli.CommandLine.Parameters;
 /** {@code epochlog node}. */
 @Command(name = "node", description = "List, drain and remove nodes.")
 public final class NodeCommand extends AdminCommand {
+  private static final int MIN_DOMAIN_COUNT = 2;
+
   @Command(name = "list", description = "List the nodes.")
   void listNodes() {
     GetStatusResponse status = queryCluster(AdminClient::getStatus);
@@ -70,22 +74,31 @@ public final class NodeCommand extends AdminCommand {
   }
 
   /** Returns why the node's load has nowhere to go, if that is so. */
-  private static Optional<String> findBlockingCause(GetStatusResponse status, NodeStatus node) {
-    long otherDomainCount =
+  static Optional<String> findBlockingCause(GetStatusResponse status, NodeStatus node) {
+    List<String> otherDomains =
         status.getNodesList().stream()
             .filter(
                 other -> other.getRole().equals(node.getRole()) && other.getState().equals("up"))
             .map(NodeStatus::getFailureDomain)
-            .distinct()
-            .count();
+            .toList();
+    int domainCount = Set.copyOf(otherDomains).size();
+    // A drain lowers no blob's spread, and blobs span two domains where there is no third.
+    int requiredDomainCount =
+        Math.clamp(
+            domainCount + (otherDomains.contains(node.getFailureDomain()) ? 0 : 1),
+            MIN_DOMAIN_COUNT,
+            BlobTable.REPLICA_COUNT);
     boolean isBlobNode = node.getRole().equals("blob");
-    if (otherDomainCount >= (isBlobNode ? BlobTable.REPLICA_COUNT : 1)) {
+    if (isBlobNode
+        ? otherDomains.size() >= BlobTable.REPLICA_COUNT && domainCount >= requiredDomainCount
+        : !otherDomains.isEmpty()) {
       return Optional.empty();
     }
     String cause =
         isBlobNode
-            ? "its replicas need other blob nodes in %s failure domains, and %s are up"
-                .formatted(BlobTable.REPLICA_COUNT, otherDomainCount)
+            ? "its replicas need %s other blob nodes in %s failure domains, and %s are up, in %s"
+                .formatted(
+                    BlobTable.REPLICA_COUNT, requiredDomainCount, otherDomains.size(), domainCount)
             : "no other worker is up";
     return Optional.of(
         "%s cannot finish draining: %s; start another node, or pass --cancel"

@@ -9,6 +9,7 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.SourceState;
+import io.epochlog.rpc.KeyVersions;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.NewSink;
@@ -77,12 +78,7 @@ final class ReplayGuard {
             job ->
                 !job.getDropped() && job.getSpec().getName().equals(request.getJob().getName()))) {
       for (SinkSpec sink : getSinks(request)) {
-        Supplier<Boolean> isEmpty =
-            Suppliers.memoize(
-                () ->
-                    SinkTargets.createSink(connectors, request.getJob(), sink)
-                        .orElseThrow()
-                        .isTargetEmpty());
+        Supplier<Boolean> isEmpty = Suppliers.memoize(() -> isTargetEmpty(request.getJob(), sink));
         TargetSearch search = createSearch(request.getJob(), sink);
         checkWritersAreKnown(search, sink);
         for (SharedTarget shared : search.findTargets(true)) {
@@ -97,7 +93,57 @@ final class ReplayGuard {
                 sink);
           }
         }
+        checkDeletedVersions(search.findTargets(false), request.getJob(), sink, isEmpty);
       }
+    }
+  }
+
+  /**
+   * Only one sink can have the versions of a table's deleted keys. It takes them over from the job
+   * that was dropped last.
+   *
+   * @param targets those of other jobs, with the dropped ones newest first
+   */
+  private static void checkDeletedVersions(
+      List<SharedTarget> targets, JobSpec job, SinkSpec sink, Supplier<Boolean> isEmpty) {
+    if (!KeyVersions.hasVersions(sink)) {
+      return;
+    }
+    List<SharedTarget> versioned =
+        targets.stream()
+            .filter(shared -> KeyVersions.hasVersions(shared.target().getSpec()))
+            .toList();
+    Optional<SharedTarget> running =
+        versioned.stream()
+            .filter(shared -> !shared.job().getDropped() && !shared.target().hasLastEpoch())
+            .findFirst();
+    Optional<SharedTarget> incompatible =
+        versioned.stream()
+            .filter(shared -> shared.job().getDropped())
+            .limit(1)
+            .flatMap(
+                last ->
+                    versioned.reversed().stream()
+                        .filter(shared -> shared.job().equals(last.job()))
+                        .limit(1))
+            .filter(
+                last ->
+                    !KeyVersions.areCompatible(
+                            job, sink, last.job().getSpec(), last.target().getSpec())
+                        && !isEmpty.get())
+            .findFirst();
+    Optional<SharedTarget> owner = running.or(() -> incompatible);
+    if (owner.isPresent()) {
+      throw new CommandException(
+          "sink %s would not know the versions of the keys that job %s deletes from %s, and could bring them back at an older version. %s. Pass %s only if the jobs have no key in common, or no row of this job is older than a delete of that one"
+              .formatted(
+                  sink.getName(),
+                  owner.get().job().getSpec().getName(),
+                  owner.get().id(),
+                  running.isPresent()
+                      ? "Drop that job first, or add the input to it with job update"
+                      : "Use that job's key, version_column and column_names, and start with its columns",
+                  OPTION));
     }
   }
 
@@ -210,7 +256,10 @@ final class ReplayGuard {
     List<SharedTarget> targets = search.findTargets(!(keepsName && needsOwnProgress));
     if (predecessor.isPresent()) {
       TargetSearch previous = createSearch(job.getSpec(), predecessor.get().getSpec());
-      targets.removeIf(shared -> shared.target().equals(predecessor.get()));
+      // A claim between two reads of the catalog may have recorded a table id.
+      TargetRecord continued = predecessor.get().toBuilder().clearTableIds().build();
+      targets.removeIf(
+          shared -> shared.target().toBuilder().clearTableIds().build().equals(continued));
       removeAccepted(targets, previous.getTargetsAtLocation());
       if (!targets.isEmpty()) {
         removeAccepted(targets, previous.findTargets(false));
@@ -237,6 +286,13 @@ final class ReplayGuard {
                     ADVICE));
       }
     }
+    if (predecessor.isEmpty()) {
+      checkDeletedVersions(
+          search.findTargets(false).stream().filter(shared -> !belongsTo(shared, job)).toList(),
+          job.getSpec(),
+          sink,
+          () -> isTargetEmpty(job.getSpec(), sink));
+    }
     return targets.stream()
         .filter(shared -> belongsTo(shared, job) && !isOwnTarget(shared, sink))
         .max(Comparator.comparingLong(shared -> shared.target().getLastEpoch()));
@@ -259,6 +315,10 @@ final class ReplayGuard {
     return shared.job().getLogId().equals(job.record().getLogId());
   }
 
+  private boolean isTargetEmpty(JobSpec job, SinkSpec sink) {
+    return SinkTargets.createSink(connectors, job, sink).orElseThrow().isTargetEmpty();
+  }
+
   private TargetSearch createSearch(JobSpec job, SinkSpec sink) {
     return new TargetSearch(connectors, jobs, job, sink);
   }
@@ -266,8 +326,8 @@ final class ReplayGuard {
   private static void checkWritersAreKnown(TargetSearch search, SinkSpec sink) {
     if (search.hasUnknownWriter()) {
       throw new CommandException(
-          ("the table of sink %s has rows from a log, but this cluster does not know their input:"
-                  + " the table was renamed or copied, or was filled by another cluster or by a job"
+          ("the table of sink %s has rows that may be from a log, but this cluster does not know their input:"
+                  + " the table was copied, or its database was written by another cluster or by a job"
                   + " that is no longer recorded. The sink might write those rows again. Choose"
                   + " another table. Otherwise %s")
               .formatted(sink.getName(), ADVICE));

@@ -7,6 +7,7 @@ import io.epochlog.client.admin.AdminClient;
 import io.epochlog.rpc.CommandSender.RetentionWait;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.RemoveSinkRequest;
 import io.epochlog.rpc.proto.RewindSinkRequest;
 import io.epochlog.rpc.proto.SinkAddition;
 import io.epochlog.rpc.proto.SinkStart;
@@ -85,6 +86,8 @@ public final class SinkCommand extends AdminCommand {
           @Nullable String replacedName,
       @Option(names = ShardLayout.OPTION, description = ShardLayout.DESCRIPTION)
           boolean areRowsMoved,
+      @Option(names = DISCARD_RETAINED_OPTION, description = DISCARD_RETAINED_DESCRIPTION)
+          boolean discardsRetained,
       @Option(
               names = "--timeout",
               paramLabel = "DURATION",
@@ -102,6 +105,7 @@ public final class SinkCommand extends AdminCommand {
             ? SinkAddition.newBuilder()
                 .setStart(SinkStart.START_REPLACING_SINK)
                 .setOtherSinkName(replacedName)
+                .setDiscardRetained(discardsRetained)
             : parseOption(
                 "--from", position == null ? "backlog" : position, SinkChanger::parseStart);
     RetentionWait wait = createRetentionWait(timeout);
@@ -177,14 +181,29 @@ public final class SinkCommand extends AdminCommand {
       @Parameters(paramLabel = "JOB") String jobName,
       @Parameters(paramLabel = "SINK") String sinkName,
       @Option(names = DISCARD_OPTION, description = DISCARD_DESCRIPTION) boolean discard,
+      @Option(names = DISCARD_RETAINED_OPTION, description = DISCARD_RETAINED_DESCRIPTION)
+          boolean discardsRetained,
       @Option(
               names = "--timeout",
               paramLabel = "DURATION",
               defaultValue = RETENTION_TIMEOUT,
               description = RETENTION_TIMEOUT_DESCRIPTION)
           Duration timeout) {
+    RemoveSinkRequest request =
+        RemoveSinkRequest.newBuilder()
+            .setJobName(jobName)
+            .setSinkName(sinkName)
+            .setDiscardUndelivered(discard)
+            .setDiscardRetained(discardsRetained)
+            .build();
     removeFromCluster(
-        admin -> admin.removeSink(jobName, sinkName, discard, createRetentionWait(timeout)),
+        admin ->
+            EndedSinks.fenceAfterRemoval(
+                admin,
+                jobName,
+                sinkName::equals,
+                () -> admin.removeSink(request, createRetentionWait(timeout)),
+                this::printNotice),
         "Removed sink " + sinkName + ".");
   }
 

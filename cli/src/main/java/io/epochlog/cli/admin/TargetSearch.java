@@ -14,6 +14,8 @@ import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.TargetRecord;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -33,6 +35,11 @@ final class TargetSearch {
   /** Tables with the same name elsewhere. Their ids are the name. */
   private final List<SharedTarget> sameName = new ArrayList<>();
 
+  /** Tables with another name, which may have been renamed. Their ids are empty. */
+  private final List<SharedTarget> otherName = new ArrayList<>();
+
+  private final Set<SinkId> knownSinkIds = new HashSet<>();
+
   private @Nullable TargetHistory history;
   private Optional<String> readFailure = Optional.empty();
 
@@ -43,6 +50,7 @@ final class TargetSearch {
     Set<String> ids = SinkTargets.identifyTargets(connectors, job, spec);
     for (JobRecord other : jobs) {
       for (TargetRecord target : other.getTargetsList()) {
+        knownSinkIds.add(SinkId.parse(target.getSinkId()));
         if (target
             .getSpec()
             .getConnector()
@@ -56,7 +64,9 @@ final class TargetSearch {
                   () ->
                       tableName
                           .filter(_ -> hasSameName(other.getSpec(), target.getSpec()))
-                          .ifPresent(name -> sameName.add(new SharedTarget(other, target, name))));
+                          .ifPresentOrElse(
+                              name -> sameName.add(new SharedTarget(other, target, name)),
+                              () -> otherName.add(new SharedTarget(other, target, ""))));
         }
       }
     }
@@ -84,14 +94,33 @@ final class TargetSearch {
                     + readFailure.get()));
       }
     }
+    for (SharedTarget other : otherName) {
+      List<String> tableIds = other.target().getTableIdsList();
+      if (!tableIds.isEmpty()
+          && hasProgress(other.target().getSinkId())
+          && !Collections.disjoint(tableIds, fetchHistory().tableIds())) {
+        targets.add(
+            new SharedTarget(
+                other.job(),
+                other.target(),
+                "table %s (under its former name)".formatted(tableName.orElse(""))));
+      }
+    }
     return targets;
   }
 
   /**
    * Returns whether the table has rows of a log, although no sink of the catalog has written it.
+   * Rows without a log position count if the store has the progress of an unknown sink.
    */
   boolean hasUnknownWriter() {
-    return sameLocation.isEmpty() && fetchHistory().hasLoggedRows() && findTargets(false).isEmpty();
+    if (!sameLocation.isEmpty()) {
+      return false;
+    }
+    TargetHistory found = fetchHistory();
+    return (found.hasLoggedRows()
+            || (found.mayHaveLoggedRows() && !knownSinkIds.containsAll(found.committedSinkIds())))
+        && findTargets(false).isEmpty();
   }
 
   boolean hasProgress(String sinkId) {

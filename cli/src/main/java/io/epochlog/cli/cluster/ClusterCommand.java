@@ -147,7 +147,7 @@ public final class ClusterCommand extends BaseCommand {
     List<NodeDefinition> nodes = InventoryParser.parseFile(inventoryFile);
     ClusterFiles files = new ClusterFiles(outputDirectory.toAbsolutePath().normalize());
     if (replacesAuthority) {
-      files.replaceAuthority();
+      files.replaceAuthority(nodes);
     }
     files.writeFiles(nodes, false);
     for (NodeDefinition node : nodes) {

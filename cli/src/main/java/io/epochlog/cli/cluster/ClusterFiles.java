@@ -51,15 +51,9 @@ record ClusterFiles(Path directory) {
   }
 
   void writeFiles(List<NodeDefinition> nodes, boolean isPlaintext) throws IOException {
-    List<CoordinatorAddress> coordinators =
-        nodes.stream()
-            .filter(node -> node.role() == Role.COORDINATOR)
-            .map(node -> new CoordinatorAddress(node.id(), node.getRpcAddress()))
-            .toList();
+    List<CoordinatorAddress> coordinators = listCoordinators(nodes);
     List<ClusterConfig> stored = readStoredConfigs();
-    stored.stream()
-        .findFirst()
-        .ifPresent(config -> checkCoordinatorsUnchanged(config, coordinators));
+    checkCoordinatorsUnchanged(stored, coordinators);
     List<TlsFiles> credentials =
         stored.stream().flatMap(config -> Stream.ofNullable(config.tls())).toList();
     Optional<String> storedId = findClusterId(stored);
@@ -85,8 +79,10 @@ record ClusterFiles(Path directory) {
   }
 
   /** Creates a new authority, and deletes the certificates that {@link #writeFiles} then issues. */
-  void replaceAuthority() throws IOException {
-    Optional<String> clusterId = findClusterId(readStoredConfigs());
+  void replaceAuthority(List<NodeDefinition> nodes) throws IOException {
+    List<ClusterConfig> stored = readStoredConfigs();
+    checkCoordinatorsUnchanged(stored, listCoordinators(nodes));
+    Optional<String> clusterId = findClusterId(stored);
     if (clusterId.isEmpty()) {
       return;
     }
@@ -144,13 +140,23 @@ record ClusterFiles(Path directory) {
 
   /** Two nodes with different member lists could each form a majority. */
   private void checkCoordinatorsUnchanged(
-      ClusterConfig stored, List<CoordinatorAddress> coordinators) {
-    List<NodeId> storedIds = listIds(stored.coordinators());
+      List<ClusterConfig> stored, List<CoordinatorAddress> coordinators) {
+    if (stored.isEmpty()) {
+      return;
+    }
+    List<NodeId> storedIds = listIds(stored.getFirst().coordinators());
     if (!storedIds.equals(listIds(coordinators))) {
       throw new CommandException(
           "the cluster in %s has the coordinators %s, which cannot be changed to %s; keep them, or use another directory for a new cluster"
               .formatted(directory, storedIds, listIds(coordinators)));
     }
+  }
+
+  private static List<CoordinatorAddress> listCoordinators(List<NodeDefinition> nodes) {
+    return nodes.stream()
+        .filter(node -> node.role() == Role.COORDINATOR)
+        .map(node -> new CoordinatorAddress(node.id(), node.getRpcAddress()))
+        .toList();
   }
 
   private static List<NodeId> listIds(List<CoordinatorAddress> coordinators) {

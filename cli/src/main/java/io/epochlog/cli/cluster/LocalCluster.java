@@ -54,12 +54,12 @@ public final class LocalCluster implements AutoCloseable {
     DurableFiles.createDirectories(directory.toAbsolutePath());
     Path realDirectory = directory.toRealPath();
     LocalCluster cluster = new LocalCluster(realDirectory, layout, options);
+    List<NodeDefinition> definitions = layout.defineNodes(realDirectory, options.getZoneCount());
     if (options.replacesAuthority() && !layout.isPlaintext()) {
-      cluster.replaceAuthority();
+      cluster.replaceAuthority(definitions);
     }
     // A node that cannot get a certificate must not enter the layout.
-    cluster.files.writeFiles(
-        layout.defineNodes(realDirectory, options.getZoneCount()), layout.isPlaintext());
+    cluster.files.writeFiles(definitions, layout.isPlaintext());
     layout.writeFile(realDirectory.resolve(LAYOUT_FILE_NAME));
     if (!options.isDetached()) {
       Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
@@ -217,13 +217,13 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private void replaceAuthority() throws IOException {
+  private void replaceAuthority(List<NodeDefinition> definitions) throws IOException {
     if (nodes.stream().anyMatch(node -> node.findProcess().isPresent())) {
       throw new CommandException(
           "running nodes would not trust a new authority; first run: epochlog cluster down --dir "
               + files.directory());
     }
-    files.replaceAuthority();
+    files.replaceAuthority(definitions);
   }
 
   private static Optional<String> findReadinessProblem(

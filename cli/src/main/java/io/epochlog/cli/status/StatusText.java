@@ -176,6 +176,11 @@ public final class StatusText {
     job.getWarningsList().forEach(warning -> facts.addRow("warning", warning));
     for (SinkStatus sink : job.getSinksList()) {
       addProblems(facts, sink.getName() + " ", sink.getWaitingForList(), sink.getLastError());
+      if (sink.getFailoverSuspected()) {
+        facts.addRow(
+            sink.getName() + " warning",
+            "no retained row is released for up to 60 s, because a host of its URL does not answer and may have been promoted");
+      }
     }
     return "Job %s: %s, generation %s, parallelism %s\n%s\n%s"
         .formatted(

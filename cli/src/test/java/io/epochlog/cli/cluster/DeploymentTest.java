@@ -94,6 +94,23 @@ class DeploymentTest {
   }
 
   @Test
+  void keepsAuthorityAndCredentialsIfTheirReplacementIsRefused() throws IOException {
+    configureCluster(INVENTORY);
+    Path output = directory.resolve("output");
+    String authority = Files.readString(output.resolve("authority/authority.crt"));
+    Path inventory =
+        Files.writeString(
+            directory.resolve("other.yaml"), INVENTORY.replace("coordinator-0", "coordinator-1"));
+
+    CommandResult result =
+        runCommand("cluster", "configure", inventory, "--output", output, "--replace-authority");
+
+    assertThat(result.errors()).contains("cannot be changed");
+    assertThat(output.resolve("authority/authority.crt")).hasContent(authority);
+    assertTrusted(readConfig("blob-0").cluster(), Role.BLOB);
+  }
+
+  @Test
   void replacesAuthorityAndAllCredentialsOnRequest() throws IOException {
     configureCluster(INVENTORY);
     ClusterConfig before = readConfig("blob-0").cluster();

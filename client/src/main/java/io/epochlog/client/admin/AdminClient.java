@@ -159,22 +159,21 @@ public final class AdminClient implements AutoCloseable {
 
   /**
    * Deletes a job and its log. Unless rows are to be discarded, it fails if any are undelivered,
-   * and waits until each target has held its rows for the job's retention, or for 60 s if that is
-   * less.
+   * and waits until each target has held its rows for the job's retention. It fails instead of
+   * waiting if that retention exceeds 60 s.
    */
   public void dropJob(String jobName, boolean discardUndelivered) {
-    dropJob(jobName, discardUndelivered, DEFAULT_RETENTION_WAIT);
+    dropJob(
+        DropJobRequest.newBuilder()
+            .setJobName(jobName)
+            .setDiscardUndelivered(discardUndelivered)
+            .build(),
+        DEFAULT_RETENTION_WAIT);
   }
 
-  /** Like {@link #dropJob(String, boolean)}, with another timeout for the retention. */
-  public void dropJob(String jobName, boolean discardUndelivered, RetentionWait wait) {
-    sendCommand(
-        Request.newBuilder()
-            .setDropJob(
-                DropJobRequest.newBuilder()
-                    .setJobName(jobName)
-                    .setDiscardUndelivered(discardUndelivered)),
-        wait);
+  /** Like {@link #dropJob(String, boolean)}, with all options. */
+  public void dropJob(DropJobRequest request, RetentionWait wait) {
+    sendCommand(Request.newBuilder().setDropJob(request), wait);
   }
 
   /** Changes the settings of a sink that are present in {@code request}. */
@@ -204,19 +203,20 @@ public final class AdminClient implements AutoCloseable {
    * were saved before this call.
    */
   public void removeSink(String jobName, String sinkName, boolean discardUndelivered) {
-    removeSink(jobName, sinkName, discardUndelivered, DEFAULT_RETENTION_WAIT);
-  }
-
-  /** Like {@link #removeSink(String, String, boolean)}, with another timeout for the retention. */
-  public void removeSink(
-      String jobName, String sinkName, boolean discardUndelivered, RetentionWait wait) {
-    RemoveSinkRequest.Builder removal =
+    removeSink(
         RemoveSinkRequest.newBuilder()
             .setJobName(jobName)
             .setSinkName(sinkName)
-            .setDiscardUndelivered(discardUndelivered);
+            .setDiscardUndelivered(discardUndelivered)
+            .build(),
+        DEFAULT_RETENTION_WAIT);
+  }
+
+  /** Like {@link #removeSink(String, String, boolean)}, with all options. */
+  public void removeSink(RemoveSinkRequest request, RetentionWait wait) {
+    RemoveSinkRequest.Builder removal = request.toBuilder();
     getStatus().getJobsList().stream()
-        .filter(job -> job.getName().equals(jobName))
+        .filter(job -> job.getName().equals(request.getJobName()))
         .forEach(job -> removal.setThroughEpoch(job.getCommittedEpoch()));
     changeJob(ChangeJobRequest.newBuilder().setRemoveSink(removal).build(), wait);
   }

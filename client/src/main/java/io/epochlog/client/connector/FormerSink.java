@@ -11,8 +11,10 @@ import io.epochlog.core.id.SinkId;
 public record FormerSink(SinkId sinkId, ConnectorOptions options, Succession succession) {
   /** How the present sink relates to the former one. */
   public enum Succession {
-    /** The former sink belonged to another job. */
+    /** The former sink belonged to another job, with the same key and versions. */
     OTHER_JOB,
+    /** The former sink belonged to another job, whose keys or versions may have another meaning. */
+    OTHER_SCHEMA,
     /** The former sink was removed from the job of the present one. */
     REMOVED,
     /** The present sink has replaced it, and starts after its last row. */

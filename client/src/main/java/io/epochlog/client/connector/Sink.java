@@ -101,6 +101,12 @@ public interface Sink {
    */
   default void prepareForRestore(int shardIndex) throws SinkException {}
 
+  /**
+   * Makes a shard refuse every later commit of {@code ended}, a removed sink with the options of
+   * this one. The command line calls it after the removal.
+   */
+  default void fenceReaders(FormerSink ended, int shardIndex) throws SinkException {}
+
   /** Creates an unopened connection, without I/O. {@link SinkConnection#claimVnodes} opens it. */
   SinkConnection createConnection(SinkClaim claim);
 }

@@ -11,6 +11,8 @@ import java.util.List;
  * @param formerSinks the sinks that this one has replaced, newest first, and then removed ones
  * @param addedColumnCount how many of the schema's last columns are known to have been added to the
  *     running job
+ * @param wasRewound whether an administrator has rewound the sink, so that a restore may have left
+ *     out some of its tables
  */
 public record SinkClaim(
     SinkId sinkId,
@@ -18,7 +20,8 @@ public record SinkClaim(
     int shardIndex,
     VnodeRange vnodes,
     List<FormerSink> formerSinks,
-    int addedColumnCount) {
+    int addedColumnCount,
+    boolean wasRewound) {
   /** Creates the claim of a sink that follows no other. */
   public SinkClaim(SinkId sinkId, Generation generation, int shardIndex, VnodeRange vnodes) {
     this(sinkId, generation, shardIndex, vnodes, List.of());
@@ -31,6 +34,6 @@ public record SinkClaim(
       int shardIndex,
       VnodeRange vnodes,
       List<FormerSink> formerSinks) {
-    this(sinkId, generation, shardIndex, vnodes, formerSinks, 0);
+    this(sinkId, generation, shardIndex, vnodes, formerSinks, 0, false);
   }
 }

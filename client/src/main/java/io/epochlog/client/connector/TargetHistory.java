@@ -9,5 +9,17 @@ import java.util.Set;
  * @param committedSinkIds the sinks that have committed rows, according to the progress in the
  *     store
  * @param hasLoggedRows whether the table certainly has rows from some log, of any cluster
+ * @param mayHaveLoggedRows whether it has rows that do not show if they are from a log
+ * @param tableIds each {@link StoreIdentity#tableId} that a sink may have reported for the table,
+ *     under any name
  */
-public record TargetHistory(Set<SinkId> committedSinkIds, boolean hasLoggedRows) {}
+public record TargetHistory(
+    Set<SinkId> committedSinkIds,
+    boolean hasLoggedRows,
+    boolean mayHaveLoggedRows,
+    Set<String> tableIds) {
+  /** Creates the history of a table without an id, whose rows show where they are from. */
+  public TargetHistory(Set<SinkId> committedSinkIds, boolean hasLoggedRows) {
+    this(committedSinkIds, hasLoggedRows, false, Set.of());
+  }
+}

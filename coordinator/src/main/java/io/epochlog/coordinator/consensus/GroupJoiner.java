@@ -5,11 +5,13 @@ import io.epochlog.core.id.NodeId;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.RaftDeparture;
 import io.epochlog.rpc.proto.RaftRequest;
 import io.epochlog.rpc.proto.RaftResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -79,7 +81,7 @@ public final class GroupJoiner {
       return;
     }
     Map<NodeId, RaftResponse> answers = new TreeMap<>();
-    Map<NodeId, String> errors = new TreeMap<>();
+    Map<NodeId, RpcException> errors = new TreeMap<>();
     CompletableFuture<?>[] calls =
         membership.getPeers().stream()
             .map(peer -> pollPeer(peer, answers, errors))
@@ -103,32 +105,47 @@ public final class GroupJoiner {
   }
 
   private CompletableFuture<?> pollPeer(
-      NodeId peer, Map<NodeId, RaftResponse> answers, Map<NodeId, String> errors) {
+      NodeId peer, Map<NodeId, RaftResponse> answers, Map<NodeId, RpcException> errors) {
     return peers
         .queryPeer(peer, RaftRequest.Kind.GET_MEMBER_STATE, POLL_TIMEOUT)
         .handle(
             (response, failure) ->
                 failure == null
                     ? answers.put(peer, response)
-                    : errors.put(peer, RpcException.convertFailure(failure).getMessage()));
+                    : errors.put(peer, RpcException.convertFailure(failure)));
   }
 
-  private void recordDecision(JoinRule.Decision decision, Map<NodeId, String> errors) {
+  private void recordDecision(JoinRule.Decision decision, Map<NodeId, RpcException> errors) {
     if (decision instanceof JoinRule.Join) {
       joined.complete(null);
     }
     waitReason =
         switch (decision) {
-          case JoinRule.Wait wait ->
-              ("%s. Start every coordinator, on an empty disk if its own is lost. To continue"
-                      + " with a majority instead, which may lose commits, create %s"
-                      + " (docs/coordinator.md)")
-                  .formatted(wait.reason(), forceJoinFile.toAbsolutePath());
+          case JoinRule.Wait wait -> explainWait(wait.reason(), errors.values(), forceJoinFile);
           case JoinRule.Join join -> "catching up to entry " + join.minimumEntry().getIndex();
         };
     if (!member.isCaughtUp() && loop.getNanoTime() - nextReportNanos >= 0) {
       nextReportNanos = loop.getNanoTime() + REPORT_INTERVAL.toNanos();
-      LOG.warn("{} is waiting: {}. Peer errors: {}", membership.self(), waitReason, errors);
+      LOG.warn(
+          "{} is waiting: {}. Peer errors: {}",
+          membership.self(),
+          waitReason,
+          Maps.transformValues(errors, error -> String.valueOf(error.getMessage())));
     }
+  }
+
+  /** A peer that refuses this member, as one of another release does, has not lost its disk. */
+  static String explainWait(
+      String reason, Collection<RpcException> peerErrors, Path forceJoinFile) {
+    return peerErrors.stream()
+        .filter(error -> error.getCode() == ErrorCode.PERMISSION_DENIED)
+        .findFirst()
+        .map(refusal -> reason + ". " + refusal.getMessage())
+        .orElseGet(
+            () ->
+                ("%s. Start every coordinator, on an empty disk if its own is lost. To continue"
+                        + " with a majority instead, which may lose commits, create %s"
+                        + " (docs/coordinator.md)")
+                    .formatted(reason, forceJoinFile.toAbsolutePath()));
   }
 }

@@ -65,6 +65,7 @@ final class LaneSession {
   private boolean truncationInFlight;
   private boolean connectionFailed;
   private boolean pauseConfirmed;
+  private boolean isFailoverSuspected;
   private int stalePollCount;
   private OptionalLong lastSentAtNanos = OptionalLong.empty();
 
@@ -114,6 +115,7 @@ final class LaneSession {
         .setClaimedVnodes(sink.getClaims().encodeClaimedVnodes(getRange()))
         .setStore(sink.getClaims().getStore(getRange()))
         .addAllFormerSinks(formerSinks)
+        .setRewound(sink.getClaims().getRewindCount() > 0)
         .build();
   }
 
@@ -139,6 +141,10 @@ final class LaneSession {
 
   String getError() {
     return truncationError.isEmpty() ? error : truncationError;
+  }
+
+  boolean isFailoverSuspected() {
+    return isFailoverSuspected;
   }
 
   boolean hasConnectionFailed() {
@@ -197,6 +203,7 @@ final class LaneSession {
     lastSentAtNanos = OptionalLong.of(report.getSentAtNanos());
     state = report.getState();
     connectionFailed = report.getConnectionFailed();
+    isFailoverSuspected = report.getFailoverSuspected();
     error = report.getError().isEmpty() ? "" : lane.worker().getNodeId() + ": " + report.getError();
     if (state == LaneState.LANE_RUNNING || report.getConnectionFailed()) {
       ConnectorUse use =

@@ -302,6 +302,7 @@ public final class ReaderController {
   private void describeRunningLanes(SinkStatus.Builder status) {
     status.setLaneCount(lanes.size()).setState(lanes.isEmpty() ? "starting" : "running");
     lanes.stream().flatMap(LaneSession::describeMissingActors).forEach(status::addWaitingFor);
+    status.setFailoverSuspected(lanes.stream().anyMatch(LaneSession::isFailoverSuspected));
     STATES_BY_SEVERITY.stream()
         .flatMap(state -> lanes.stream().filter(lane -> lane.getState() == state))
         .findFirst()

@@ -169,9 +169,15 @@ public final class ClaimReview {
     if (claim.getProgressMissing()) {
       return Optional.of(
           ("the sink's progress is missing: it was stored for vnodes %s, so rows could be written"
-                  + " twice; restore the progress together with the rows, or if the target has none of"
-                  + " this sink's rows, run: %s --trust-target")
-              .formatted(vnodes, formatCommand()));
+                  + " twice; restore the progress together with the rows%s, or if the target has none of"
+                  + " this sink's rows%s, run: %s --trust-target")
+              .formatted(
+                  vnodes,
+                  inheritsProgress()
+                      ? " (after a backup from before sink add --replace, drop every progress table that it lacks)"
+                      : "",
+                  inheritsProgress() ? " and none of the sinks that it has replaced" : "",
+                  formatCommand()));
     }
     boolean hasNewTable = isReplaced(StoreIdentityMessage::getTableId);
     if (hasNewTable == isReplaced(StoreIdentityMessage::getProgressId)
@@ -189,13 +195,15 @@ public final class ClaimReview {
         "%s; restore both from one backup%s and run: %s; if the rows match the progress, add --trust-target"
             .formatted(
                 problem,
-                hasNewTable
-                        && sink.getReplacedSinks().stream()
-                            .anyMatch(FormerSinkMessage::getProgressInherited)
+                hasNewTable && inheritsProgress()
                     ? " (if that is from before sink add --replace, drop the new progress table, or if other sinks use it, delete the rows of sink_id %s and add --trust-target)"
                         .formatted(sink.getId())
                     : "",
                 formatCommand()));
+  }
+
+  private boolean inheritsProgress() {
+    return sink.getReplacedSinks().stream().anyMatch(FormerSinkMessage::getProgressInherited);
   }
 
   private Optional<String> findAmbiguousTimeline() {

@@ -4,10 +4,12 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnknownFieldSet;
 import io.epochlog.coordinator.proto.SnapshotHeader;
+import io.epochlog.rpc.KeyVersions;
 import io.epochlog.rpc.proto.FormerSinkMessage;
 import io.epochlog.rpc.proto.GetJobCatalogRequest;
 import io.epochlog.rpc.proto.GetJobCatalogResponse;
 import io.epochlog.rpc.proto.JobRecord;
+import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.TargetRecord;
 import java.util.ArrayDeque;
@@ -41,6 +43,19 @@ final class JobCatalog {
         throw new IllegalStateException(
             "the record of log " + withoutSplits.getLogId() + " is malformed", malformed);
       }
+    }
+  }
+
+  private record RemovedSink(JobSpec job, boolean isOtherJob, TargetRecord target) {
+    FormerSinkMessage toMessage(JobSpec successorJob, SinkSpec successor) {
+      return FormerSinkMessage.newBuilder()
+          .setSinkId(target.getSinkId())
+          .setConnector(target.getSpec().getConnector())
+          .setOtherJob(isOtherJob)
+          .setOtherSchema(
+              isOtherJob
+                  && !KeyVersions.areCompatible(job, target.getSpec(), successorJob, successor))
+          .build();
     }
   }
 
@@ -145,9 +160,7 @@ final class JobCatalog {
    */
   List<FormerSinkMessage> listRemovedSinks(
       Collection<LogState> logs, LogState ownLog, SinkSpec sink) {
-    List<TargetRecord> ownTargets =
-        formerTargetsByLogId.getOrDefault(ownLog.getId().toString(), List.of());
-    Stream<TargetRecord> removed =
+    Stream<RemovedSink> removed =
         logs.stream()
             .flatMap(
                 log ->
@@ -155,24 +168,24 @@ final class JobCatalog {
                         .getOrDefault(log.getId().toString(), List.of())
                         .reversed()
                         .stream()
-                        .filter(target -> log.findSink(target.getSinkId()) == null));
-    Stream<TargetRecord> dropped =
+                        .filter(target -> log.findSink(target.getSinkId()) == null)
+                        .map(
+                            target -> new RemovedSink(log.getSpec(), !log.equals(ownLog), target)));
+    Stream<RemovedSink> dropped =
         droppedJobs.reversed().stream()
-            .flatMap(job -> job.withoutSplits().getTargetsList().reversed().stream());
+            .map(DroppedJob::withoutSplits)
+            .flatMap(
+                job ->
+                    job.getTargetsList().reversed().stream()
+                        .map(target -> new RemovedSink(job.getSpec(), true, target)));
     List<String> table = findTableName(sink);
     return Stream.of(removed, dropped)
         .flatMap(
-            targets ->
-                targets
-                    .filter(target -> findTableName(target.getSpec()).equals(table))
+            sinks ->
+                sinks
+                    .filter(former -> findTableName(former.target().getSpec()).equals(table))
                     .limit(MAX_FENCED_SINK_COUNT))
-        .map(
-            target ->
-                FormerSinkMessage.newBuilder()
-                    .setSinkId(target.getSinkId())
-                    .setConnector(target.getSpec().getConnector())
-                    .setOtherJob(!ownTargets.contains(target))
-                    .build())
+        .map(former -> former.toMessage(ownLog.getSpec(), sink))
         .toList();
   }
 
@@ -222,7 +235,10 @@ final class JobCatalog {
   }
 
   private static TargetRecord.Builder createTarget(SinkState sink) {
-    return TargetRecord.newBuilder().setSinkId(sink.getId().toString()).setSpec(sink.getSpec());
+    return TargetRecord.newBuilder()
+        .setSinkId(sink.getId().toString())
+        .setSpec(sink.getSpec())
+        .addAllTableIds(sink.getClaims().listTableIds());
   }
 
   private static JobRecord removeDetail(JobRecord job) {

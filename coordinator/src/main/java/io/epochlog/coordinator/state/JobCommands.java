@@ -114,6 +114,10 @@ final class JobCommands {
       spec.getSchemaBuilder().addColumns(update.getAddedColumn());
     }
     boolean addsColumn = !spec.getSchema().equals(log.getSpec().getSchema());
+    if (addsColumn && hasIdentity && spec.getInitialColumnCount() == 0) {
+      // An earlier release has submitted the job.
+      spec.setInitialColumnCount(log.getSpec().getSchema().getColumnsCount());
+    }
     checkSpec(spec.build());
     log.setSpec(spec.build());
     if (update.hasPaused()) {
@@ -139,7 +143,8 @@ final class JobCommands {
         "job " + request.getJobName());
     if (!request.getDiscardUndelivered()) {
       log.getSinks().forEach(sink -> SinkRemoval.checkVerified(log, sink));
-      log.getSinks().forEach(sink -> checkRetained(log, sink, log.getCommittedEpoch().value()));
+      long epoch = log.getCommittedEpoch().value();
+      log.getSinks().forEach(sink -> checkRetained(log, sink, epoch, request.getDiscardRetained()));
     }
     state.removeLog(log);
   }
@@ -176,7 +181,7 @@ final class JobCommands {
       SinkRemoval.checkTargetReached(log, replaced);
       record = replaced.createSuccessorRecord();
     } else {
-      checkRetained(log, replaced, log.getCommittedEpoch().value());
+      checkRetained(log, replaced, log.getCommittedEpoch().value(), addition.getDiscardRetained());
     }
     if (hasIdentity) {
       record.addAllReplacedSinks(replaced.listAsReplaced(inherits));
@@ -300,7 +305,7 @@ final class JobCommands {
     }
     if (!request.getDiscardUndelivered()) {
       SinkRemoval.checkVerified(log, sink);
-      checkRetained(log, sink, epoch);
+      checkRetained(log, sink, epoch, request.getDiscardRetained());
     }
     state.removeSink(log, sink);
   }
@@ -323,9 +328,9 @@ final class JobCommands {
                     log.getSinks().stream().map(sink -> sink.getSpec().getName()).toList()));
   }
 
-  private void checkRetained(LogState log, SinkState sink, long epoch) {
+  private void checkRetained(LogState log, SinkState sink, long epoch, boolean discardsRetained) {
     if (hasIdentity) {
-      SinkRemoval.checkRetained(log, sink, epoch);
+      SinkRemoval.checkRetained(log, sink, epoch, discardsRetained);
     }
   }
 

@@ -116,10 +116,9 @@ public final class Retention {
 
   /**
    * Returns whether each row of {@code log} through {@code epoch} is released, or the sink was seen
-   * to hold it for the guaranteed duration.
+   * to hold it for {@code duration}.
    */
-  boolean isHeldThrough(long epoch, LogState log) {
-    long guaranteedMillis = getGuaranteedDuration(log.getSpec()).toMillis();
+  boolean isHeldThrough(long epoch, LogState log, Duration duration) {
     PositionTest covers =
         (positions, vnode) ->
             positions.getEpoch(vnode) >= epoch
@@ -127,7 +126,7 @@ public final class Retention {
     int[] pending = streamVnodes().filter(vnode -> !covers.isHeld(released, vnode)).toArray();
     for (RetentionMark mark : marks) {
       VnodePositions marked = decodeMark(mark);
-      long dueMillis = mark.getTimeMs() + guaranteedMillis;
+      long dueMillis = mark.getTimeMs() + duration.toMillis();
       pending =
           Arrays.stream(pending)
               .filter(

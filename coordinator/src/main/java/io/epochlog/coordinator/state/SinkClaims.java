@@ -135,6 +135,13 @@ public final class SinkClaims {
     return stores.get(findShardIndex(range));
   }
 
+  List<String> listTableIds() {
+    return stores.stream()
+        .map(StoreIdentityMessage::getTableId)
+        .filter(id -> !id.isEmpty())
+        .toList();
+  }
+
   VnodeRange getShardRange(VnodeRange range) {
     return allVnodes.getPart(findShardIndex(range), stores.size());
   }

@@ -4,6 +4,7 @@ import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 
 import io.epochlog.rpc.proto.ErrorCode;
+import java.time.Duration;
 
 /**
  * Decides whether a sink may end with its retained rows. Only those rows can repair a target that
@@ -29,16 +30,29 @@ final class SinkRemoval {
   }
 
   /**
-   * Refuses a sink unless its present target has held the rows through {@code epoch} for the
-   * guaranteed retention.
+   * Refuses a sink unless its present target has held the rows through {@code epoch} for the job's
+   * retention. No command waits for a retention above the guaranteed one.
+   *
+   * @param discardsRetained whether the guaranteed retention is enough
    */
-  static void checkRetained(LogState log, SinkState sink, long epoch) {
+  static void checkRetained(LogState log, SinkState sink, long epoch, boolean discardsRetained) {
     checkTargetReached(log, sink);
-    if (!sink.getRetention().isHeldThrough(epoch, log)) {
+    Duration retention = Retention.getDuration(log.getSpec());
+    Duration guaranteed = Retention.getGuaranteedDuration(log.getSpec());
+    require(
+        discardsRetained
+            || !Retention.exceedsDefault(log.getSpec())
+            || sink.getRetention().isHeldThrough(epoch, log, retention),
+        ErrorCode.FAILED_PRECONDITION,
+        "sink %s has rows within the job's retention of %d s, which a lagging standby or a backup of its target may lack. Repeat the command once the job has saved no row for that long, or pass --discard-retained if no standby lags by over %d s and no earlier backup will be restored",
+        sink.getSpec().getName(),
+        retention.toSeconds(),
+        guaranteed.toSeconds());
+    if (!sink.getRetention().isHeldThrough(epoch, log, guaranteed)) {
       refuseRemoval(
           sink,
           "has rows that its target has not been seen to hold for "
-              + Retention.getGuaranteedDuration(log.getSpec()).toSeconds()
+              + guaranteed.toSeconds()
               + " s, and that a failover could lose");
     }
   }

@@ -11,13 +11,14 @@ import io.epochlog.rpc.proto.CommandIdentity;
 import io.epochlog.rpc.proto.FormerSinkMessage;
 import io.epochlog.rpc.proto.SinkStart;
 import io.epochlog.rpc.proto.StoreIdentityMessage;
-import io.epochlog.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sink has committed 40 rows in the last 20 s. */
 class SinkRemovalTest extends StateMachineFixture {
@@ -38,15 +39,11 @@ class SinkRemovalTest extends StateMachineFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"drop,60", "drop,3600", "remove,60", "replace,60", "replace,3600"})
+  @CsvSource({"drop,60", "drop,3600", "remove,60", "remove,3600", "replace,60", "replace,3600"})
   void endsASinkOnlyOnceItsTargetHasHeldTheRowsForAMinute(String verb, int retentionSeconds) {
     setRetention(retentionSeconds);
-    Command.Builder command =
-        switch (verb) {
-          case "drop" -> createDrop();
-          case "remove" -> createRemoval();
-          default -> createReplacement(/* inheritsProgress= */ false);
-        };
+    Command.Builder command = createEndingCommand(verb, retentionSeconds > 60);
+
     advanceClock(11, true);
     assertRefused(command, PENDING);
     advanceClock(100, false);
@@ -56,19 +53,16 @@ class SinkRemovalTest extends StateMachineFixture {
     applyCommand(command);
   }
 
-  @Test
-  void keepsTheRowsOfADroppedJobForARetentionAboveAMinute() {
-    setRetention(3600);
-    advanceClock(13, true);
+  @ParameterizedTest
+  @ValueSource(strings = {"drop", "remove", "replace"})
+  void keepsTheRowsOfASinkForARetentionAboveAMinute(String verb) {
+    setRetention(600);
+    Command.Builder command = createEndingCommand(verb, /* discardsRetained= */ false);
+    advanceClock(110, true);
+    assertRefused(command, "--discard-retained");
 
-    machine.applyCommand(createDrop().build());
-
-    ExpectedFailure.assertFailsWith(
-        "the log with the retained rows",
-        () ->
-            assertThat(machine.getState().findLog(LOG_ID))
-                .as("the log with the retained rows")
-                .isNotNull());
+    advanceClock(30, true);
+    applyCommand(command);
   }
 
   @Test
@@ -142,6 +136,24 @@ class SinkRemovalTest extends StateMachineFixture {
   }
 
   @Test
+  void recordsTheColumnCountOfAnEarlierReleasesJobAtItsFirstAddition() {
+    for (String name : List.of("first", "second")) {
+      Command.Builder update = createCommand();
+      update
+          .getUpdateJobBuilder()
+          .setJobName("job")
+          .getAddedColumnBuilder()
+          .setName(name)
+          .setType("int64");
+      applyCommand(name.equals("first") ? update.clearIdentity() : update);
+    }
+
+    assertThat(getLog().getSpec().getInitialColumnCount())
+        .isEqualTo(getLog().getSpec().getSchema().getColumnsCount() - 1)
+        .isPositive();
+  }
+
+  @Test
   void namesARemovedSinkToALaterOne() {
     Command.Builder removal = createRemoval();
     removal.getRemoveSinkBuilder().setDiscardUndelivered(true);
@@ -183,6 +195,25 @@ class SinkRemovalTest extends StateMachineFixture {
 
   private static Command.Builder createCommand() {
     return Command.newBuilder().setIdentity(CommandIdentity.getDefaultInstance());
+  }
+
+  private Command.Builder createEndingCommand(String verb, boolean discardsRetained) {
+    Command.Builder command;
+    switch (verb) {
+      case "drop" -> {
+        command = createDrop();
+        command.getDropJobBuilder().setDiscardRetained(discardsRetained);
+      }
+      case "remove" -> {
+        command = createRemoval();
+        command.getRemoveSinkBuilder().setDiscardRetained(discardsRetained);
+      }
+      default -> {
+        command = createReplacement(/* inheritsProgress= */ false);
+        command.getChangeJobBuilder().getAddSinkBuilder().setDiscardRetained(discardsRetained);
+      }
+    }
+    return command;
   }
 
   private static Command.Builder createDrop() {

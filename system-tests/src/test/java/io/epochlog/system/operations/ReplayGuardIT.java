@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -172,7 +173,10 @@ class ReplayGuardIT extends WarehouseFixture {
     submitJob(formatJob(SOURCE, formatWarehouse()));
     waitForCompletion("events");
     cluster.dropDeliveredJob("events");
-    executeSql(url, "ALTER TABLE events RENAME TO renamed");
+    executeSql(
+        url,
+        "ALTER TABLE events RENAME TO renamed; UPDATE epochlog_progress SET sink_id = '%s'"
+            .formatted(new UUID(1, 1)));
     String unreadable =
         formatSink("warehouse", createDatabase(database + "_copy"), "table: events")
             .replace("user: postgres", "user: unknown");
@@ -184,22 +188,34 @@ class ReplayGuardIT extends WarehouseFixture {
     String renamed = formatJob(SOURCE, formatSink("warehouse", url, "table: renamed"));
     assertThat(runRefusedCommand("job", "submit", writeFile("job.yaml", renamed)))
         .contains("does not know their input", "--allow-replay");
+
+    executeSql(url, "ALTER TABLE renamed DROP COLUMN _vnode");
+    assertThat(runRefusedCommand("job", "submit", writeFile("job.yaml", renamed)))
+        .contains("does not know their input");
   }
 
   @Test
-  void refusesTheInputOfARenamedTableThatARecordedSinkHasWrittenToo() throws Exception {
+  void refusesEarlierInputOfATableThatARecordedSinkHasWrittenToo() throws Exception {
     submitJob(formatJob(SOURCE, formatWarehouse()));
     waitForCompletion("events");
+    String firstSinkId = cluster.getJob().getSinks(0).getSinkId();
     cluster.dropDeliveredJob("events");
     executeSql(url, "ALTER TABLE events RENAME TO renamed");
     String sink = formatSink("warehouse", url, "table: renamed");
     writeInput("b.csv", createRows(ROW_COUNT, ROW_COUNT + 10));
     String later = formatJob("path: input/b.csv", sink).replace("name: events", "name: later");
-    cluster.runCommand("job", "submit", writeFile("later.yaml", later), "--allow-replay");
+    cluster.runCommand("job", "submit", writeFile("later.yaml", later));
 
-    CommandResult result =
-        cluster.tryCommand("job", "submit", writeFile("job.yaml", formatJob(SOURCE, sink)));
+    String replay = writeFile("job.yaml", formatJob(SOURCE, sink));
+    assertThat(runRefusedCommand("job", "submit", replay))
+        .contains("a.csv", "the dropped job events");
 
+    // The first job's progress becomes that of another cluster.
+    executeSql(
+        url,
+        "UPDATE epochlog_progress SET sink_id = '%s' WHERE sink_id = '%s'"
+            .formatted(new UUID(1, 1), firstSinkId));
+    CommandResult result = cluster.tryCommand("job", "submit", replay);
     ExpectedFailure.assertFailsWith("Submitted job", () -> assertThat(result.output()).isEmpty());
   }
 

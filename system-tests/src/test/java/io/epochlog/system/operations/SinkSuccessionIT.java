@@ -1,9 +1,11 @@
 package io.epochlog.system.operations;
 
+import io.epochlog.testing.ExpectedFailure;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.epochlog.testing.ExpectedFailure;
+import io.epochlog.system.TestCluster.CommandResult;
 import io.epochlog.testing.PostgresServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,8 +13,10 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sink that is replaced, updated or dropped loses no row that its target could still lack. */
 class SinkSuccessionIT extends WarehouseFixture {
@@ -69,8 +73,9 @@ class SinkSuccessionIT extends WarehouseFixture {
   }
 
   /** The triggers make the server hold a commit that it has received. */
-  @Test
-  void commitsNothingAfterItsJobIsDropped() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void commitsNothingAfterItsJobIsDropped(boolean isTargetReachable) throws Throwable {
     executeSql(
         url,
         """
@@ -92,14 +97,79 @@ class SinkSuccessionIT extends WarehouseFixture {
       submitJob(
           formatJob(SOURCE, formatSink("warehouse", url, "table: events, lock_timeout: 10m")));
       await().atMost(Duration.ofMinutes(1)).until(() -> !executeSql(url, waitersSql).isEmpty());
-      cluster.runCommand("job", "drop", "events", "--discard-undelivered");
+      postgres.executeSql(
+          "ALTER DATABASE %s ALLOW_CONNECTIONS %b".formatted(database, isTargetReachable));
+      CommandResult drop = cluster.tryCommand("job", "drop", "events", "--discard-undelivered");
+      assertThat(drop.exitCode()).isZero();
+      assertThat(drop.errors().contains("can still arrive"))
+          .as(drop.errors())
+          .isEqualTo(!isTargetReachable);
+      postgres.executeSql("ALTER DATABASE %s ALLOW_CONNECTIONS true".formatted(database));
     }
     executeSql(url, "BEGIN; LOCK TABLE events; COMMIT");
 
     List<String> rows = readRows(url, "events");
-    ExpectedFailure.assertFailsWith(
-        "rows committed after the drop",
-        () -> assertThat(rows).as("rows committed after the drop").isEmpty());
+    Executable check = () -> assertThat(rows).as("rows committed after the drop").isEmpty();
+    if (isTargetReachable) {
+      check.execute();
+    } else {
+      ExpectedFailure.assertFailsWith("rows committed after the drop", check);
+    }
+  }
+
+  @Test
+  void keepsTheDeletedVersionsOfADroppedJobAndRefusesASecondRunningOne() throws Exception {
+    String sink = formatSink("warehouse", url, "table: events, mode: upsert, version_column: day");
+    writeInput("b.csv", createRows(0, 10));
+    writeInput("c.csv", createRows(10, 20));
+    submitJob(formatJob("path: input/b.csv", sink) + "retention: 1h\n");
+    waitForCompletion("events");
+    String next =
+        writeFile(
+            "next.yaml",
+            formatJob("path: input/c.csv", sink).replace("name: events", "name: next"));
+    assertThat(runRefusedCommand("job", "submit", next)).contains("Drop that job first");
+
+    assertThat(runRefusedCommand("job", "drop", "events")).contains("--discard-retained");
+    cluster.dropDeliveredJob("events");
+    String otherKey = formatJob("path: input/c.csv", sink).replace("type: int64", "type: int32");
+    assertThat(runRefusedCommand("job", "submit", writeFile("job.yaml", otherKey)))
+        .contains("Use that job's key");
+    cluster.runCommand("job", "submit", next);
+    waitForCompletion("next");
+
+    assertThat(
+            executeSql(
+                url,
+                "SELECT (SELECT count(*) FROM information_schema.columns WHERE column_name LIKE 'adopted_by_%')"))
+        .containsExactly("1");
+    assertThat(readRows(url, "events")).isEqualTo(createRows(0, 20));
+  }
+
+  @Test
+  void fencesEarlierCommandsWithAnUpdateThatChangesNothing() throws Exception {
+    String job = formatJob(SOURCE, formatWarehouse());
+    submitJob(job);
+    long commandCount = cluster.getAdmin().getJobCatalog().getCommandCount();
+
+    assertThat(cluster.runCommand("job", "update", writeFile("job.yaml", job)))
+        .contains("already matches");
+    assertThat(cluster.getAdmin().getJobCatalog().getCommandCount()).isGreaterThan(commandCount);
+  }
+
+  @Test
+  void checksEachColumnThatAnUpdateAdds() throws Exception {
+    executeSql(
+        url, "CREATE TABLE events (id bigint, day date, city text NOT NULL DEFAULT '', note text)");
+    submitJob(formatJob(SLOW_SOURCE, formatWarehouse()));
+    String widened =
+        formatJob(SLOW_SOURCE, formatWarehouse())
+            .replace(
+                "type: date}",
+                "type: date}, {name: city, type: string}, {name: note, type: string}");
+
+    assertThat(runRefusedCommand("job", "update", writeFile("job.yaml", widened)))
+        .contains("city", "remove NOT NULL");
   }
 
   @Test

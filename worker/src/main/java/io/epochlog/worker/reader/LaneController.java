@@ -177,6 +177,7 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
             .setLane(lane.id())
             .setSentAtNanos(loop.getNanoTime())
             .setConfirmedTimeMs(confirmedTimeMillis)
+            .setFailoverSuspected(checkedTimeMillis > confirmedTimeMillis)
             .setMinMemoryBytes(sink.getMinLeaseBytes())
             .setProgress(committer.measureProgress());
     if (state instanceof AwaitingVerdict awaiting) {

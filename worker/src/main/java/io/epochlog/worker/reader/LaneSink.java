@@ -134,7 +134,8 @@ final class LaneSink {
                 listFormerSinks(),
                 job.getInitialColumnCount() == 0
                     ? 0
-                    : job.getSchema().getColumnsCount() - job.getInitialColumnCount()));
+                    : job.getSchema().getColumnsCount() - job.getInitialColumnCount(),
+                lane.assignment().getRewound()));
   }
 
   /** Called on the executor. */
@@ -145,6 +146,9 @@ final class LaneSink {
   private static Succession findSuccession(FormerSinkMessage former) {
     if (former.getReplaced()) {
       return former.getProgressInherited() ? Succession.INHERITED : Succession.REPLACED;
+    }
+    if (former.getOtherSchema()) {
+      return Succession.OTHER_SCHEMA;
     }
     return former.getOtherJob() ? Succession.OTHER_JOB : Succession.REMOVED;
   }

@@ -130,10 +130,12 @@ class SinkFailureTest extends LaneFixture {
     server.laneResponse.setRetentionTimeMs(10_000);
     runForSeconds(2);
     assertThat(server.lastReport.getConfirmedTimeMs()).isZero();
+    assertThat(server.lastReport.getFailoverSuspected()).isTrue();
 
     sink.isFailoverSuspected = false;
     server.laneResponse.setRetentionTimeMs(15_000);
     runForSeconds(2);
+    assertThat(server.lastReport.getFailoverSuspected()).isFalse();
     assertThat(server.lastReport.getConfirmedTimeMs()).isEqualTo(15_000);
   }
 

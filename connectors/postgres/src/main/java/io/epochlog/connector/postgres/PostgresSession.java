@@ -3,6 +3,7 @@ package io.epochlog.connector.postgres;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
@@ -204,12 +205,14 @@ final class PostgresSession implements SqlSession {
     hasCrossKeyConstraint = target.hasCrossKeyConstraint(sqlOptions);
     mergesKeys = sqlOptions.mergesKeys(target.listInexactKeyColumns());
     if (!sqlOptions.needsKeyTable(target.listInexactKeyColumns())) {
-      return writer;
+      return LegacyKeyCheck.wrapWriter(writer, target);
     }
     guard.addKeyTable();
     TableCatalog catalog = new TableCatalog(this, opened, sqlOptions);
-    return new PostgresKeyTable(target, catalog, tables.getKeyTable())
-        .createOrderingWriter(writer, sqlOptions);
+    return LegacyKeyCheck.wrapWriter(
+        new PostgresKeyTable(target, catalog, tables.getKeyTable())
+            .createOrderingWriter(writer, sqlOptions, describeTable(tables.getKeyTable())),
+        target);
   }
 
   @Override
@@ -265,6 +268,41 @@ final class PostgresSession implements SqlSession {
     VnodeRange allVnodes = new VnodeRange(0, VnodeRange.MAX_VNODE_COUNT);
     new SessionName(new SinkClaim(sinkId, new Generation(Long.MAX_VALUE), 0, allVnodes))
         .evictPredecessors(requireNonNull(connection), isPooled);
+  }
+
+  @Override
+  public List<Integer> listSessionIds(SinkId sinkId) throws SQLException {
+    return SessionName.listProcessIds(requireNonNull(connection), sinkId);
+  }
+
+  @Override
+  public List<String> listSearchSchemas(ConnectorOptions other) {
+    List<String> otherUrls = PostgresOptions.parseUrls(other);
+    List<String> schemas =
+        PostgresTargets.listSearchSchemas(
+            otherUrls.get(Math.min(claim.shardIndex(), otherUrls.size() - 1)),
+            other.findString("user").orElse(null));
+    return schemas.equals(PostgresTargets.listSearchSchemas(url, options.user()))
+        ? List.of()
+        : schemas;
+  }
+
+  /** The index gets the new name too, so that a dump with the former table can be restored. */
+  @Override
+  public void renameKeyTable(TableName source, TableName target, boolean replacesTarget)
+      throws SQLException {
+    String schema = target.schema() != null ? target.schema() : findSchema(target);
+    alterTable(
+        source,
+        (replacesTarget ? "DROP TABLE IF EXISTS " + target + ";" : "")
+            + "ALTER TABLE %s RENAME TO %s; ALTER INDEX IF EXISTS %s RENAME TO %s; ALTER TABLE %s SET SCHEMA %s"
+                .formatted(
+                    source,
+                    TableName.quoteIdentifier(target.name()),
+                    new TableName(source.schema(), source.name() + "_pkey"),
+                    TableName.quoteIdentifier(target.name() + "_pkey"),
+                    new TableName(source.schema(), target.name()),
+                    TableName.quoteIdentifier(schema)));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.epochlog.connector.postgres;
 
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.connector.sql.CommittedSinks;
+import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableColumn;
 import io.epochlog.connector.sql.TableName;
 import java.sql.Connection;
@@ -36,5 +37,37 @@ record PostgresShardReader(PostgresOptions options) implements CommittedSinks.Sh
   @Override
   public boolean isPermissionError(SQLException error) {
     return INSUFFICIENT_PRIVILEGE.equals(error.getSQLState());
+  }
+
+  @Override
+  public List<String> listTableIds(Connection connection, TableName table) throws SQLException {
+    return Statements.queryRows(
+        connection,
+        "SELECT concat(to_regclass(?)::oid)",
+        row -> row.getString(1),
+        table.toString());
+  }
+
+  /** Every role may read the size of a table, which is 0 until its first row and after TRUNCATE. */
+  @Override
+  public boolean mayHaveRows(Connection connection, TableName table) throws SQLException {
+    return hidesRows(connection, table)
+        ? queryCondition(
+            connection,
+            Relation.buildTreeSql(List.of(table))
+                + "SELECT sum(pg_relation_size(id)) > 0 FROM tree")
+        : CommittedSinks.ShardReader.super.mayHaveRows(connection, table);
+  }
+
+  @Override
+  public boolean hidesRows(Connection connection, TableName table) throws SQLException {
+    return queryCondition(
+        connection,
+        "SELECT NOT has_table_privilege(%1$s, 'SELECT') OR row_security_active(%1$s)"
+            .formatted(TransactionPrologue.buildRegclass(table)));
+  }
+
+  private static boolean queryCondition(Connection connection, String sql) throws SQLException {
+    return Statements.queryRows(connection, sql, row -> row.getBoolean(1)).getFirst();
   }
 }

@@ -3,7 +3,6 @@ package io.epochlog.connector.postgres;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
-import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.SinkFactory;
 import io.epochlog.client.connector.TargetHistory;
@@ -87,7 +86,7 @@ public final class PostgresSinkFactory implements SinkFactory {
     }
 
     @Override
-    public SinkConnection createConnection(SinkClaim claim) {
+    public SqlSinkConnection createConnection(SinkClaim claim) {
       return new SqlSinkConnection(
           new PostgresSession(options, claim, hazards, hosts.get(claim.shardIndex())),
           options.sql(),

@@ -14,6 +14,8 @@ import java.util.Locale;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
 
@@ -41,6 +43,19 @@ final class PostgresTargets {
       }
     }
     return ids;
+  }
+
+  /** Returns the search path of a login, unless its role or its database sets another. */
+  static List<String> listSearchSchemas(String url, @Nullable String user) {
+    Properties parsed = requireNonNull(Driver.parseURL(url, null));
+    List<String> schemas = splitProperty(PGProperty.CURRENT_SCHEMA, parsed);
+    return schemas.isEmpty()
+        ? Stream.concat(Stream.ofNullable(user), Stream.of("public")).toList()
+        : schemas.stream()
+            .map(
+                name ->
+                    name.startsWith("\"") ? name.replace("\"", "") : name.toLowerCase(Locale.ROOT))
+            .toList();
   }
 
   private static String getDefaultSchema(Properties parsed) {

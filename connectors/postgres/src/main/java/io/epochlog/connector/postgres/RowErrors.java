@@ -1,10 +1,13 @@
 package io.epochlog.connector.postgres;
 
+import io.epochlog.connector.sql.ColumnMapping;
 import io.epochlog.connector.sql.SqlSession.Violation;
 import io.epochlog.connector.sql.Statements;
+import io.epochlog.connector.sql.TableName;
 import io.epochlog.connector.sql.WriteMode;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.postgresql.util.PSQLException;
@@ -38,6 +41,17 @@ final class RowErrors {
         AND coalesce(pg_partition_root(conrelid), conrelid) = coalesce(pg_partition_root(confrelid), confrelid)
       """;
 
+  /**
+   * Selects the unwritten columns, unless a named constraint omits them. Column 0 is the whole row.
+   */
+  private static final String OTHER_COLUMNS_SQL =
+      """
+      SELECT FROM pg_attribute
+      WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped AND attname <> ALL (?)
+        AND NOT EXISTS (SELECT FROM pg_constraint
+          WHERE conrelid = attrelid AND conname = ? AND NOT conkey && ARRAY[0, attnum]::int2[])
+      """;
+
   private RowErrors() {}
 
   static boolean isRowError(SQLException error) {
@@ -51,6 +65,28 @@ final class RowErrors {
   static boolean isValueError(SQLException error) {
     return String.valueOf(error.getSQLState()).matches("22...|23502|23514")
         && isFromStatement(error);
+  }
+
+  /**
+   * Returns whether the value error {@code error} may involve a column that the sink does not
+   * write. Runs after the statement has been rolled back.
+   */
+  static boolean mayConcernDefaults(KeyedTarget target, SQLException error) throws SQLException {
+    ServerErrorMessage message = findMessage(error).orElseThrow();
+    String[] writtenNames = ColumnMapping.listTargetNames(target.columns()).toArray(String[]::new);
+    if (message.getColumn() != null) {
+      return !List.of(writtenNames).contains(message.getColumn());
+    }
+    return !Statements.queryRows(
+            target.connection(),
+            OTHER_COLUMNS_SQL,
+            _ -> true,
+            message.getTable() == null
+                ? target.name().toString()
+                : new TableName(message.getSchema(), message.getTable()).toString(),
+            writtenNames,
+            String.valueOf(message.getConstraint()))
+        .isEmpty();
   }
 
   /** In mode append no row gives up a unique value, so a duplicate is one in any order. */

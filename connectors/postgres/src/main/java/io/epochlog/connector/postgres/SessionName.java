@@ -1,6 +1,8 @@
 package io.epochlog.connector.postgres;
 
 import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.connector.sql.Statements;
+import io.epochlog.core.id.SinkId;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -34,16 +36,25 @@ record SessionName(SinkClaim claim) {
         connection,
         EVICT_SQL,
         row -> row.getString(1),
-        "^" + getPrefix() + "([0-9]+)/([0-9]+)(?:/([0-9]+))?$",
+        "^" + getPrefix(claim.sinkId()) + "([0-9]+)/([0-9]+)(?:/([0-9]+))?$",
         isPooled,
         claim.generation().value(),
         claim.vnodes().end(),
         claim.vnodes().start());
   }
 
+  /** Returns the sessions of a sink in this database. Every role sees their names. */
+  static List<Integer> listProcessIds(Connection connection, SinkId sinkId) throws SQLException {
+    return Statements.queryRows(
+        connection,
+        "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND application_name LIKE ? ORDER BY pid",
+        row -> row.getInt(1),
+        getPrefix(sinkId) + "%");
+  }
+
   @Override
   public String toString() {
-    return getPrefix()
+    return getPrefix(claim.sinkId())
         + claim.generation()
         + "/"
         + claim.vnodes().start()
@@ -51,7 +62,7 @@ record SessionName(SinkClaim claim) {
         + claim.vnodes().end();
   }
 
-  private String getPrefix() {
-    return "epochlog/" + claim.sinkId().toString().replace("-", "") + "/";
+  private static String getPrefix(SinkId sinkId) {
+    return "epochlog/" + sinkId.toString().replace("-", "") + "/";
   }
 }

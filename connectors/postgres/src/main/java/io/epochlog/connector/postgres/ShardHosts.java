@@ -17,10 +17,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Finds the newest primary among the hosts of one shard's URL. Thread-safe. */
@@ -123,16 +125,22 @@ final class ShardHosts {
   }
 
   /**
-   * Returns whether the host of {@code connected} has only just returned, and another host has not.
+   * Returns whether another host is unreachable, and that is new or the host of {@code connected}
+   * has only just returned.
    */
   boolean isReturnIncomplete(PrimaryServer connected) {
+    Set<String> unreachableUrls =
+        hosts.stream()
+            .filter(host -> !host.getUrl().equals(connected.url()) && !host.isReachable())
+            .map(HostProber::getUrl)
+            .collect(Collectors.toSet());
     return returnPeriod.recordContact(
             connected.url(),
             connected.identity().startTime(),
+            unreachableUrls,
             connected.connectNanos(),
             System.nanoTime())
-        && hosts.stream()
-            .anyMatch(host -> !host.getUrl().equals(connected.url()) && !host.isReachable());
+        && !unreachableUrls.isEmpty();
   }
 
   /** Waits for every host, except for slow ones once there is a usable primary. */

@@ -83,8 +83,16 @@ final class UpsertWriter implements RowWriter {
             error,
             "let that trigger fire on UPDATE too, without a column list, WHEN, TG_OP or OLD");
     return Optional.of(
-        (rows, rowIndexes) ->
-            (hasInsertOnlyTrigger() ? trial : updates).writeRows(rows, rowIndexes));
+        (rows, rowIndexes) -> {
+          if (!hasInsertOnlyTrigger()) {
+            updates.writeRows(rows, rowIndexes);
+          } else if (RowErrors.mayConcernDefaults(target, error)) {
+            trial.writeRows(rows, rowIndexes);
+          } else {
+            // The trial would pass if the trigger itself has made the invalid value.
+            throw error;
+          }
+        });
   }
 
   private boolean hasInsertOnlyTrigger() throws SQLException {

@@ -79,6 +79,21 @@ abstract class PostgresFixture {
     return driver;
   }
 
+  SinkDriver openRewoundDriver(ConnectorOptions options) throws SinkException {
+    SinkClaim claim =
+        new SinkClaim(
+            sinkId,
+            new Generation(2),
+            0,
+            new VnodeRange(0, 1),
+            List.of(),
+            0,
+            /* wasRewound= */ true);
+    SinkDriver driver = closeAfterTest(new SinkDriver(createSink(options), SCHEMA, claim));
+    driver.claimVnodes();
+    return driver;
+  }
+
   static List<String> queryColumn(PostgresServer server, String sql) throws SQLException {
     try (Connection connection = server.openConnection()) {
       return Statements.queryRows(connection, sql, row -> row.getString(1));

@@ -4,14 +4,17 @@ import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.epochlog.client.connector.FormerSink;
 import io.epochlog.connector.sql.Statements;
+import io.epochlog.core.id.SinkId;
 import io.epochlog.core.schema.Schema;
-import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.PostgresServer;
+import io.epochlog.testing.SinkDriver;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -206,6 +209,22 @@ abstract class PostgresRejectionContract extends PostgresLockContract {
         .contains("sequence 1", "fire on UPDATE too");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"NOT NULL", "CHECK (name IS NOT NULL)"})
+  void deadLettersAnUpdateThatAnInsertTriggerMakesInvalid(String constraint) throws Exception {
+    executeSql(
+        "CREATE TABLE events (id bigint PRIMARY KEY, name text %s, note text); INSERT INTO events VALUES (1, 'old'), (2, 'old')"
+            .formatted(constraint));
+    createTrigger("BEFORE INSERT", "NEW.name = nullif(trim(NEW.name), '')");
+    openDriver(SCHEMA, createDeadLetterOptions("upsert"))
+        .addRow(0, 1, " ")
+        .addRow(0, 2, " b ")
+        .commitRows();
+
+    assertThat(queryText("SELECT name FROM events ORDER BY id")).containsExactly("old", "b");
+    assertThat(queryText("SELECT _seq FROM rejects")).containsExactly("0");
+  }
+
   /** The view shows the stored letter only to a statement without a timeout. */
   @Test
   void readsDeadLettersWithoutTheStatementTimeout() throws Exception {
@@ -232,23 +251,59 @@ abstract class PostgresRejectionContract extends PostgresLockContract {
   }
 
   @Test
+  void continuesFromAPredecessorWithAnotherSearchPath() throws Exception {
+    executeSql("CREATE SCHEMA extensions");
+    SinkId formerId = new SinkId(new UUID(1, 1));
+    String url = getServer().getUrl() + "?currentSchema=extensions";
+    try (SinkDriver former = createDriver(SCHEMA, Map.of("url", url), formerId, List.of())) {
+      former.claimVnodes();
+      former.addRow(0, 1, "a").commitRows();
+    }
+    FormerSink replaced =
+        new FormerSink(
+            formerId,
+            getConnectionOptions().withOption("table", "events").withOption("url", url),
+            FormerSink.Succession.INHERITED);
+
+    try (SinkDriver successor =
+        createDriver(
+            SCHEMA,
+            Map.of("table", "extensions.events"),
+            new SinkId(new UUID(2, 2)),
+            List.of(replaced))) {
+      successor.claimVnodes();
+      assertThat(successor.getCommittedSequence(0)).isOne();
+    }
+  }
+
+  @Test
   void keepsLatestValuesOfEqualKeys() throws Exception {
     executeSql("CREATE EXTENSION citext");
     assertKeepsLatestValuesOfEqualKeys("citext");
   }
 
-  @Test
-  void findsFloatKeyThatTheFirstReleaseStoredInAnIntegerColumn() throws Exception {
+  @ParameterizedTest
+  @CsvSource({
+    "increment,float32,123456790,11",
+    "upsert,float32,123456790,10",
+    "upsert,float64,1234567890123456800,10"
+  })
+  void stopsAtAFloatKeyThatTheFirstReleaseStoredInAnIntegerColumn(
+      String mode, String type, String storedKey, String expectedHits) throws Exception {
     executeSql(
-        "CREATE TABLE events (id bigint PRIMARY KEY, hits bigint); INSERT INTO events VALUES (123456790, 1)");
-    openDriver(createSchema("id float32", "hits int64"), Map.of("mode", "increment"))
-        .addRow(0, Float.parseFloat("123456792"), 10)
-        .commitRows();
-    List<String> rowCount = queryText("SELECT 'rows: ' || count(*) FROM events");
-    ExpectedFailure.assertFailsWith(
-        "rows: 2", () -> assertThat(rowCount).containsExactly("rows: 1"));
-    assertThat(queryText("SELECT DISTINCT id::real::bigint FROM events"))
-        .as("the upgrade's conversion")
-        .containsExactly("123456792");
+        "CREATE TABLE events (id bigint PRIMARY KEY, hits bigint); INSERT INTO events VALUES (%s, 1)"
+            .formatted(storedKey));
+    Object key =
+        type.equals("float32") ? (Object) Float.valueOf(storedKey) : Double.valueOf(storedKey);
+    ThrowingCallable attempt =
+        () ->
+            openDriver(createSchema("id " + type, "hits int64"), createDeadLetterOptions(mode))
+                .addRow(0, key, 10)
+                .commitRows();
+
+    String message = assertFailure(REJECTED, attempt).contains("release 0.1.0").actual();
+    executeSql(message.substring(message.indexOf("UPDATE")));
+    assertThatCode(attempt).doesNotThrowAnyException();
+    assertThat(queryText("SELECT hits FROM events")).containsExactly(expectedHits);
   }
 }

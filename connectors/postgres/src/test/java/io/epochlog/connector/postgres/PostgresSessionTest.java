@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.Sink;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.PgBouncer;
@@ -83,20 +84,31 @@ final class PostgresSessionTest extends PostgresFixture {
   }
 
   @Test
-  void skipsStoredDeadLettersThatItMayNotRead() throws Exception {
+  void stopsAfterARewindAtDeadLettersThatItMayNotRead() throws Exception {
     ConnectorOptions options =
         createLoader(server, server.getPort()).withOption("dead_letter_table", "rejects");
     openDriver(options, 1).close();
     server.executeSql(
         "ALTER TABLE events ADD CHECK (id > 0); REVOKE SELECT ON rejects FROM loader");
-    for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
-      server.executeSql("DELETE FROM epochlog_progress");
-      openDriver(options, 1).addRow(0, -1).commitRows();
-    }
-    List<String> letterCount = queryColumn(server, "SELECT 'letters: ' || count(*) FROM rejects");
+    openDriver(options, 1).addRow(0, -1).commitRows();
+    server.executeSql("DELETE FROM epochlog_progress");
 
-    ExpectedFailure.assertFailsWith(
-        "letters: 2", () -> assertThat(letterCount).containsExactly("letters: 1"));
+    assertThatThrownBy(() -> openRewoundDriver(options).addRow(0, -1).commitRows())
+        .hasMessageContaining("GRANT SELECT (sink_id, _vnode, _seq)");
+    server.executeSql("GRANT SELECT (sink_id, _vnode, _seq) ON rejects TO loader");
+    openRewoundDriver(options).addRow(0, -1).commitRows();
+    assertThat(queryColumn(server, "SELECT count(*) FROM rejects")).containsExactly("1");
+  }
+
+  @Test
+  void reportsRowsThatTheRoleMayNotReadAsPossiblyLogged() throws Exception {
+    Sink sink =
+        createSink(createLoader(server, server.getPort()).withOption("progress_table", "own"));
+    server.executeSql("CREATE TABLE events (id bigint, _vnode integer)");
+    assertThat(sink.inspectTarget(List.of()).mayHaveLoggedRows()).isFalse();
+
+    server.executeSql("INSERT INTO events VALUES (1, 0)");
+    assertThat(sink.inspectTarget(List.of()).mayHaveLoggedRows()).isTrue();
   }
 
   @ParameterizedTest

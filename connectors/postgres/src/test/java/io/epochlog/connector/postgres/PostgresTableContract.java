@@ -5,21 +5,24 @@ import static io.epochlog.client.connector.SinkException.Kind.RETRYABLE;
 import static io.epochlog.core.row.Operation.DELETE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.FormerSink;
 import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.schema.Schema;
-import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.PostgresServer;
 import io.epochlog.testing.SinkDriver;
 import io.epochlog.testing.SqlValidRowContract;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,7 +65,7 @@ abstract class PostgresTableContract extends SqlValidRowContract {
   }
 
   @Test
-  void fencesARemovedSinkWhoseProgressOnlyAnotherRoleMayUpdate() throws Exception {
+  void waitsForTheSessionsOfARemovedSinkThatItMayNotFence() throws Exception {
     SinkId formerId = new SinkId(new UUID(1, 1));
     FormerSink removed =
         new FormerSink(
@@ -71,20 +74,57 @@ abstract class PostgresTableContract extends SqlValidRowContract {
             FormerSink.Succession.OTHER_JOB);
     Map<String, String> options =
         Map.of("user", "follower", "password_env", "PATH", "progress_table", "own");
-    try (SinkDriver frozen = createDriver(SCHEMA, Map.of(), formerId, List.of());
-        SinkDriver successor =
-            createDriver(SCHEMA, options, new SinkId(new UUID(2, 2)), List.of(removed))) {
+    Callable<Boolean> claim =
+        () -> {
+          try (SinkDriver successor =
+              createDriver(SCHEMA, options, new SinkId(new UUID(2, 2)), List.of(removed))) {
+            return !successor.claimVnodes().isEmpty();
+          }
+        };
+    try (SinkDriver frozen = createDriver(SCHEMA, Map.of(), formerId, List.of())) {
       frozen.claimVnodes();
       executeSql(
           "CREATE ROLE follower LOGIN PASSWORD $p$%s$p$; GRANT ALL ON SCHEMA public TO follower; GRANT ALL ON events TO follower"
               .formatted(System.getenv("PATH")));
-      successor.claimVnodes();
-
-      frozen.addRow(0, 1, "late").commitRows();
+      assertFailure(SinkException.Kind.RETRYABLE, claim::call).contains("pg_terminate_backend");
     }
 
-    List<String> names = queryText("SELECT name FROM events");
-    ExpectedFailure.assertFailsWith("late", () -> assertThat(names).isEmpty());
+    await().atMost(Duration.ofMinutes(1)).ignoreExceptions().until(claim);
+  }
+
+  @Test
+  void replacesItsKeyTableWithThePredecessorsAfterARestore() throws Exception {
+    SinkId formerId = new SinkId(new UUID(1, 1));
+    List<FormerSink> replaced =
+        List.of(
+            new FormerSink(
+                formerId,
+                getConnectionOptions().withOption("table", "events"),
+                FormerSink.Succession.INHERITED));
+    try (SinkDriver former = createDriver(VERSIONED_SCHEMA, VERSIONED, formerId, List.of())) {
+      former.claimVnodes();
+      former.addRow(0, 1, 1, "old").commitRows();
+    }
+    String keyTable = "epochlog_keys_" + formerId.toString().replace("-", "");
+    executeSql(
+        "CREATE TABLE saved_keys AS TABLE %s; CREATE TABLE saved_progress AS TABLE epochlog_progress"
+            .formatted(keyTable));
+
+    for (int version : List.of(9, 2)) {
+      try (SinkDriver successor =
+          createDriver(VERSIONED_SCHEMA, VERSIONED, new SinkId(new UUID(2, 2)), replaced)) {
+        successor.claimVnodes();
+        successor.addRow(0, 1, version, "new").commitRows();
+      }
+      assertThat(queryText("SELECT version FROM events"))
+          .containsExactly(Integer.toString(version));
+      executeSql(
+          """
+          CREATE TABLE %1$s AS TABLE saved_keys; ALTER TABLE %1$s ADD CONSTRAINT %1$s_pkey PRIMARY KEY (key_1);
+          TRUNCATE epochlog_progress; INSERT INTO epochlog_progress TABLE saved_progress; UPDATE events SET version = 1
+          """
+              .formatted(keyTable));
+    }
   }
 
   @ParameterizedTest

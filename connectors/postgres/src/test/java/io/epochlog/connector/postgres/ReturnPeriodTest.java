@@ -2,6 +2,7 @@ package io.epochlog.connector.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -37,14 +38,29 @@ final class ReturnPeriodTest {
     assertThat(recordContact("a", 0, 100)).isFalse();
     assertThat(
             period.recordContact(
-                "a", "later", TimeUnit.SECONDS.toNanos(104), TimeUnit.SECONDS.toNanos(104)))
+                "a",
+                "later",
+                Set.of(),
+                TimeUnit.SECONDS.toNanos(104),
+                TimeUnit.SECONDS.toNanos(104)))
         .isTrue();
   }
 
-  private boolean recordContact(String host, long connectSecond, long nowSecond) {
+  @Test
+  void startsAgainWhenAnotherHostStopsAnswering() {
+    assertThat(recordContact("a", 0, 0, "c")).isTrue();
+    assertThat(recordContact("a", 0, 100, "c")).isFalse();
+    assertThat(recordContact("a", 0, 110, "b", "c")).isTrue();
+    assertThat(recordContact("a", 0, 169, "b", "c")).isTrue();
+    assertThat(recordContact("a", 0, 170, "b", "c")).isFalse();
+  }
+
+  private boolean recordContact(
+      String host, long connectSecond, long nowSecond, String... unreachableHosts) {
     return period.recordContact(
         host,
         "start",
+        Set.of(unreachableHosts),
         TimeUnit.SECONDS.toNanos(connectSecond),
         TimeUnit.SECONDS.toNanos(nowSecond));
   }

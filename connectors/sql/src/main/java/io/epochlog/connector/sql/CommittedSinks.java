@@ -28,6 +28,19 @@ public final class CommittedSinks {
     default boolean isPermissionError(SQLException error) {
       return false;
     }
+
+    /** Implements {@link TargetHistory#tableIds} for an existing table. */
+    List<String> listTableIds(Connection connection, TableName table) throws SQLException;
+
+    /** Returns whether an existing table has a row, or may have one that the user does not see. */
+    default boolean mayHaveRows(Connection connection, TableName table) throws SQLException {
+      return hasRow(connection, "SELECT 1 FROM " + table);
+    }
+
+    /** Returns whether the user may not read all rows of an existing table. */
+    default boolean hidesRows(Connection connection, TableName table) throws SQLException {
+      return false;
+    }
   }
 
   private static final String VNODE_COLUMN_NAME = "_vnode";
@@ -40,6 +53,8 @@ public final class CommittedSinks {
       throws SinkException {
     Set<SinkId> ids = new HashSet<>();
     boolean hasLoggedRows = false;
+    boolean mayHaveLoggedRows = false;
+    Set<String> tableIds = new HashSet<>();
     for (int shardIndex = 0; shardIndex < options.shardCount(); shardIndex++) {
       try (Connection connection = reader.openConnection(shardIndex).orElse(null)) {
         if (connection == null) {
@@ -52,12 +67,29 @@ public final class CommittedSinks {
                 Statements.queryRows(connection, sql, row -> SinkId.parse(row.getString(1))));
           }
         }
-        hasLoggedRows = hasLoggedRows || hasLoggedRows(options.table(), connection, reader);
+        TableName table =
+            reader.describeTable(connection, options.table()).isEmpty()
+                ? options.table().toLowerCase()
+                : options.table();
+        List<TableColumn> columns = reader.describeTable(connection, table);
+        if (columns.isEmpty()) {
+          continue;
+        }
+        tableIds.addAll(reader.listTableIds(connection, table));
+        // A sink fills in the log position where the table has its columns. It needs no right to
+        // read.
+        boolean hasPositions =
+            columns.stream().anyMatch(column -> column.name().equals(VNODE_COLUMN_NAME));
+        hasLoggedRows = hasLoggedRows || (hasPositions && hasLoggedRows(table, connection, reader));
+        mayHaveLoggedRows =
+            mayHaveLoggedRows
+                || ((!hasPositions || reader.hidesRows(connection, table))
+                    && reader.mayHaveRows(connection, table));
       } catch (SQLException e) {
         throw new SinkException(SinkException.Kind.RETRYABLE, String.valueOf(e.getMessage()), e);
       }
     }
-    return new TargetHistory(ids, hasLoggedRows);
+    return new TargetHistory(ids, hasLoggedRows, mayHaveLoggedRows, tableIds);
   }
 
   /** The progress of a table in another schema says nothing about this one. */
@@ -77,21 +109,15 @@ public final class CommittedSinks {
         .toList();
   }
 
-  /**
-   * A sink fills in the log position where the table has its columns. It needs no right to read.
-   */
+  private static boolean hasRow(Connection connection, String query) throws SQLException {
+    return !Statements.queryRows(connection, query + " LIMIT 1", row -> row.getInt(1)).isEmpty();
+  }
+
   private static boolean hasLoggedRows(TableName table, Connection connection, ShardReader reader)
       throws SQLException {
-    TableName resolved =
-        reader.describeTable(connection, table).isEmpty() ? table.toLowerCase() : table;
-    if (reader.describeTable(connection, resolved).stream()
-        .noneMatch(column -> column.name().equals(VNODE_COLUMN_NAME))) {
-      return false;
-    }
-    String sql =
-        "SELECT 1 FROM %s WHERE %s IS NOT NULL LIMIT 1".formatted(resolved, VNODE_COLUMN_NAME);
     try {
-      return !Statements.queryRows(connection, sql, row -> row.getInt(1)).isEmpty();
+      return hasRow(
+          connection, "SELECT 1 FROM %s WHERE %s IS NOT NULL".formatted(table, VNODE_COLUMN_NAME));
     } catch (SQLException e) {
       if (reader.isPermissionError(e)) {
         return false;

@@ -1,6 +1,7 @@
 package io.epochlog.connector.sql;
 
 import com.google.common.collect.Maps;
+import io.epochlog.client.connector.FormerSink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.row.RowBatch;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -83,6 +85,13 @@ final class DeadLetterTable {
   /** Inserts the letter of {@code row}, unless the table has it. */
   void insertRow(RowBuffer buffer, int row, String reason) throws SQLException, SinkException {
     RowBatch rows = buffer.getRows();
+    if (!isReadable && claim.wasRewound()) {
+      throw new SinkException(
+          SinkException.Kind.REJECTED,
+          "dead_letter_table %1$s may have a rejected row from before the sink's rewind, and this user may not read it; run: GRANT SELECT (sink_id, _vnode, _seq) ON %1$s TO that user"
+              .formatted(table),
+          null);
+    }
     if (isReadable && hasLetter(rows.getVnode(row), rows.getSequence(row))) {
       return;
     }
@@ -139,15 +148,14 @@ final class DeadLetterTable {
     Map<Integer, LongStream.Builder> builders = new HashMap<>();
     Statements.visitRows(
         connection,
-        "SELECT _vnode, _seq FROM %s WHERE sink_id = ? AND _vnode >= ? AND _vnode < ? AND _seq >= ?"
-            .formatted(table),
+        "SELECT _vnode, _seq FROM %s WHERE sink_id IN (%s) AND _vnode >= ? AND _vnode < ? AND _seq >= ?"
+            .formatted(table, joinSinkIds()),
         letter -> {
           int vnode = letter.getInt(1);
           if (letter.getLong(2) >= progress.getClaimedSequence(vnode)) {
             builders.computeIfAbsent(vnode, _ -> LongStream.builder()).add(letter.getLong(2));
           }
         },
-        claim.sinkId().toString(),
         claim.vnodes().start(),
         claim.vnodes().end(),
         IntStream.range(claim.vnodes().start(), claim.vnodes().end())
@@ -156,5 +164,16 @@ final class DeadLetterTable {
             .orElse(0));
     return Map.copyOf(
         Maps.transformValues(builders, builder -> builder.build().sorted().toArray()));
+  }
+
+  /** A rewind reaches back into the rows of the sinks whose progress this one continues. */
+  private String joinSinkIds() {
+    return Stream.concat(
+            Stream.of(claim.sinkId()),
+            claim.formerSinks().stream()
+                .filter(former -> former.succession() == FormerSink.Succession.INHERITED)
+                .map(FormerSink::sinkId))
+        .map(id -> "'" + id + "'")
+        .collect(Collectors.joining(", "));
   }
 }

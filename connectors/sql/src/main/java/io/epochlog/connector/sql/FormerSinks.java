@@ -9,6 +9,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Takes over a table from the sinks that wrote it before: fences them, and continues from their
@@ -39,10 +40,7 @@ final class FormerSinks {
     this.claim = claim;
   }
 
-  /**
-   * Makes every later transaction of the former sinks fail, and ends their open ones. Progress that
-   * this user may not update is another team's, unless this sink continues from it.
-   */
+  /** Makes every later transaction of the former sinks fail, and ends their open ones. */
   void fenceSinks() throws SQLException, SinkException {
     for (FormerSink former : claim.formerSinks()) {
       try {
@@ -60,7 +58,20 @@ final class FormerSinks {
                   .formatted(former.sinkId(), error.getMessage()),
               e);
         }
+        requireNoSession(former);
       }
+    }
+  }
+
+  /** A reader without a session cannot commit, because no claim of an ended sink is accepted. */
+  private void requireNoSession(FormerSink former) throws SQLException, SinkException {
+    List<Integer> processIds = session.listSessionIds(former.sinkId());
+    if (!processIds.isEmpty()) {
+      throw new SinkException(
+          SinkException.Kind.RETRYABLE,
+          "the former sink %s of this table still has sessions (pid %s), and this user may not update its progress table to fence them; end them with pg_terminate_backend"
+              .formatted(former.sinkId(), processIds),
+          null);
     }
   }
 
@@ -103,6 +114,39 @@ final class FormerSinks {
     return inherited.listProgress();
   }
 
+  /**
+   * Returns the newest predecessors whose rows are all superseded. In a store without progress of
+   * this sink, those have outlived the progress that superseded them.
+   */
+  List<FormerSink> listSuperseded() throws SQLException {
+    List<FormerSink> superseded = new ArrayList<>();
+    for (FormerSink former : listInherited()) {
+      TableName table = resolveProgressTable(former);
+      String sql = "SELECT DISTINCT generation FROM %s WHERE sink_id = ?".formatted(table);
+      List<Long> generations =
+          catalog.hasTable(table)
+              ? Statements.queryRows(
+                  connection, sql, row -> row.getLong(1), former.sinkId().toString())
+              : List.of();
+      if (generations.equals(List.of(SUPERSEDED_GENERATION))) {
+        superseded.add(former);
+      } else if (!generations.isEmpty()) {
+        break;
+      }
+    }
+    return superseded;
+  }
+
+  /** Keeps every reader of this sink from continuing after the rows of {@code outdated}. */
+  void deleteProgress(List<FormerSink> outdated) throws SQLException {
+    for (FormerSink former : outdated) {
+      Statements.executeUpdate(
+          connection,
+          "DELETE FROM %s WHERE sink_id = ?".formatted(resolveProgressTable(former)),
+          former.sinkId().toString());
+    }
+  }
+
   /** Runs once this sink has its own progress in the store, and before its first commit there. */
   void supersedeProgress() throws SQLException {
     for (FormerSink former : listInherited()) {
@@ -129,45 +173,100 @@ final class FormerSinks {
   }
 
   /**
-   * Renames the key table of the job's previous sink of this table to {@code keyTable}, because
-   * only that has the versions of deleted keys. A table that was emptied after a removal starts
-   * anew, and the positions in another job's key table are those of another log.
+   * Renames the key table of this table's previous sink to {@code keyTable}, because only that has
+   * the versions of deleted keys. A table that was emptied after a removal or a drop starts anew.
    */
-  void adoptKeyTable(TableName keyTable) throws SQLException {
+  void adoptKeyTable(TableName keyTable) throws SQLException, SinkException {
+    if (options.mode() == WriteMode.APPEND) {
+      return;
+    }
     for (FormerSink former : claim.formerSinks()) {
-      if (former.succession() == Succession.OTHER_JOB
-          || !hasSameTable(former)
-          || options.mode() == WriteMode.APPEND
-          || catalog.hasTable(keyTable)
-          || (former.succession() == Succession.REMOVED
-              && !session.mayHaveRows(catalog.resolveName(options.table())))) {
+      Optional<TableName> source = findKeyTable(former);
+      if (source.isEmpty()) {
         continue;
       }
-      TableName source = SinkTables.getKeyTable(former.sinkId(), resolveProgressTable(former));
-      try {
-        moveTable(source, keyTable);
-      } catch (SQLException e) {
-        // Another reader of this sink may have been first.
-        if (connection.isClosed() || !catalog.hasTable(keyTable)) {
-          throw e;
-        }
+      boolean replacesOwn = former.succession() == Succession.INHERITED && isRestoredCopy();
+      if (replacesOwn || (!catalog.hasTable(keyTable) && continuesKeys(former))) {
+        moveKeyTable(former, source.get(), keyTable, replacesOwn);
       }
+      return;
     }
   }
 
-  /** Does nothing if {@code source} is missing. Only PostgreSQL has several schemas. */
-  private void moveTable(TableName source, TableName target) throws SQLException {
-    TableName moved = new TableName(target.schema(), source.name());
-    if (catalog.hasTable(source) && !catalog.hasTable(moved)) {
-      String schema = target.schema() != null ? target.schema() : session.findSchema(target);
-      session.alterTable(
-          source,
-          "ALTER TABLE %s SET SCHEMA %s".formatted(source, TableName.quoteIdentifier(schema)));
+  /** The key table of another job that this user cannot see belongs to another team's table. */
+  private Optional<TableName> findKeyTable(FormerSink former) throws SQLException {
+    boolean isOtherJob = isOtherJob(former);
+    if (isOtherJob && (!options.keyOrder().hasVersion() || mayHaveOtherSearchPath(former))) {
+      return Optional.empty();
     }
-    if (catalog.hasTable(moved)) {
-      session.alterTable(
-          moved,
-          "ALTER TABLE %s RENAME TO %s".formatted(moved, TableName.quoteIdentifier(target.name())));
+    try {
+      if (!hasSameTable(former)) {
+        return Optional.empty();
+      }
+      TableName table =
+          locateTable(former, SinkTables.getKeyTable(former.sinkId(), getProgressName(former)));
+      return catalog.hasTable(table) ? Optional.of(table) : Optional.empty();
+    } catch (SQLException e) {
+      if (isOtherJob && INSUFFICIENT_PRIVILEGE.equals(e.getSQLState())) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  private static boolean isOtherJob(FormerSink former) {
+    return former.succession() == Succession.OTHER_JOB
+        || former.succession() == Succession.OTHER_SCHEMA;
+  }
+
+  /** Tables of one name in several schemas can share the schema of their progress table. */
+  private boolean mayHaveOtherSearchPath(FormerSink former) {
+    TableName progressTable = SqlSinkOptions.parseProgressTable(former.options());
+    return SqlSinkOptions.parseTable(former.options()).schema() == null
+        && progressTable != null
+        && progressTable.schema() != null
+        && !session.listSearchSchemas(former.options()).isEmpty();
+  }
+
+  /** Returns whether the predecessor's tables are from before this sink's first claim. */
+  private boolean isRestoredCopy() throws SQLException {
+    List<ProgressRow> rows = readInheritedRows();
+    return !rows.isEmpty() && rows.getLast().generation() != SUPERSEDED_GENERATION;
+  }
+
+  private boolean continuesKeys(FormerSink former) throws SQLException {
+    return switch (former.succession()) {
+      case INHERITED, REPLACED -> true;
+      case REMOVED, OTHER_JOB -> session.mayHaveRows(catalog.resolveName(options.table()));
+      case OTHER_SCHEMA -> false;
+    };
+  }
+
+  private void moveKeyTable(
+      FormerSink former, TableName source, TableName target, boolean replacesTarget)
+      throws SQLException, SinkException {
+    try {
+      if (isOtherJob(former)) {
+        AdoptedKeyTable.markTable(session, source, claim.sinkId());
+      }
+      session.renameKeyTable(source, target, replacesTarget);
+    } catch (SQLException e) {
+      // Another reader of this sink may have been first.
+      if (connection.isClosed()) {
+        throw e;
+      } else if (catalog.hasTable(source)) {
+        boolean isDenied = INSUFFICIENT_PRIVILEGE.equals(e.getSQLState());
+        throw new SinkException(
+            isDenied ? SinkException.Kind.REJECTED : SinkException.Kind.RETRYABLE,
+            "cannot take over the key table %s, which has the versions of deleted keys: %s%s"
+                .formatted(
+                    source,
+                    session.translateError(e).getMessage(),
+                    isDenied
+                        ? "; make this sink's user its owner, or drop it to continue without those versions"
+                        : ""),
+            e);
+      }
     }
   }
 
@@ -185,6 +284,31 @@ final class FormerSinks {
   }
 
   private TableName resolveProgressTable(FormerSink former) throws SQLException {
+    return locateTable(former, getProgressName(former));
+  }
+
+  /** A predecessor in the same table may have found {@code table} through another search path. */
+  private TableName locateTable(FormerSink former, TableName table) throws SQLException {
+    if (table.schema() != null || former.succession() != Succession.INHERITED) {
+      return table;
+    }
+    List<String> schemas = new ArrayList<>(session.listSearchSchemas(former.options()));
+    if (!schemas.isEmpty()) {
+      schemas.add(
+          options.table().schema() != null
+              ? catalog.resolveName(options.table()).schema()
+              : session.findSchema(catalog.resolveName(options.table())));
+    }
+    for (String schema : schemas) {
+      TableName candidate = catalog.resolveName(new TableName(schema, table.name()));
+      if (catalog.hasTable(candidate)) {
+        return candidate;
+      }
+    }
+    return table;
+  }
+
+  private TableName getProgressName(FormerSink former) throws SQLException {
     return catalog.resolveProgressTable(
         catalog.resolveName(SqlSinkOptions.parseTable(former.options())),
         SqlSinkOptions.parseProgressTable(former.options()));

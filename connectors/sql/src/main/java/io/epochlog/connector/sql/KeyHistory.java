@@ -8,6 +8,7 @@ import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import io.epochlog.connector.sql.KeyChange.Kind;
 import io.epochlog.connector.sql.KeyChange.Order;
+import io.epochlog.core.id.VnodeRange;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -45,12 +46,30 @@ final class KeyHistory {
     }
   }
 
+  /**
+   * Encodes only a versioned delete that the table shows, as a change before every other position.
+   */
+  byte[] encodeDeletedVersion() {
+    return encodeChanges(
+        changes.stream()
+            .limit(1)
+            .filter(change -> change.kind() == Kind.DELETE)
+            .map(
+                change ->
+                    new KeyChange(Kind.DELETE, VnodeRange.MAX_VNODE_COUNT, -1, change.version()))
+            .toList());
+  }
+
   byte[] encodeChanges() {
+    return encodeChanges(changes);
+  }
+
+  private byte[] encodeChanges(List<KeyChange> encoded) {
     ByteArrayDataOutput output = ByteStreams.newDataOutput();
     output.writeByte(FORMAT_VERSION);
     output.writeShort(options.versionIndex());
-    output.writeShort(changes.size());
-    for (KeyChange change : changes) {
+    output.writeShort(encoded.size());
+    for (KeyChange change : encoded) {
       output.writeByte(change.kind().ordinal());
       output.writeShort(change.vnode());
       output.writeLong(change.epoch());

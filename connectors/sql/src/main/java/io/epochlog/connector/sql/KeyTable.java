@@ -28,10 +28,16 @@ public interface KeyTable {
     }
   }
 
-  /** Returns a writer that orders each key's rows before it passes them to {@code writer}. */
-  default RowWriter createOrderingWriter(RowWriter writer, SqlSinkOptions options) {
+  /**
+   * Returns a writer that orders each key's rows before it passes them to {@code writer}.
+   *
+   * @param columns those of this table
+   */
+  default RowWriter createOrderingWriter(
+      RowWriter writer, SqlSinkOptions options, List<TableColumn> columns) {
     return options.mode() == WriteMode.UPSERT
-        ? new NewestRowWriter(writer, this, options)
+        ? new NewestRowWriter(
+            writer, AdoptedKeyTable.wrapTable(this, columns, options.keyOrder()), options)
         : new LatestValueWriter(writer, this, options);
   }
 

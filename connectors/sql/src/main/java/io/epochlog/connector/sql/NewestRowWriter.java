@@ -82,7 +82,8 @@ final class NewestRowWriter implements RowWriter {
         throw createUnorderedError();
       }
     }
-    keyTable.writeHistories(Maps.transformValues(historiesByRowId, KeyHistory::encodeChanges));
+    keyTable.writeHistories(
+        Maps.transformValues(historiesByRowId, history -> history.encodeChanges()));
   }
 
   private KeyChange createChange(RowBuffer rows, int row) throws SQLException {

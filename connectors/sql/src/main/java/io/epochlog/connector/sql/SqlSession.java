@@ -1,5 +1,6 @@
 package io.epochlog.connector.sql;
 
+import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
@@ -151,6 +152,32 @@ public interface SqlSession {
 
   /** Ends the sessions of a sink that no longer exists, so that they keep no lock. */
   default void evictSink(SinkId sinkId) throws SQLException {}
+
+  /** Returns the process ids of the sessions that any reader of a sink has in this database. */
+  default List<Integer> listSessionIds(SinkId sinkId) throws SQLException {
+    return List.of();
+  }
+
+  /**
+   * Returns where a sink with the options {@code other} looks for a table without a schema, or
+   * nothing if this session does the same.
+   */
+  default List<String> listSearchSchemas(ConnectorOptions other) {
+    return List.of();
+  }
+
+  /**
+   * Renames a key table in one transaction.
+   *
+   * @param replacesTarget whether to drop a {@code target} that has outlived the restore of single
+   *     tables
+   */
+  default void renameKeyTable(TableName source, TableName target, boolean replacesTarget)
+      throws SQLException {
+    alterTable(
+        source,
+        "ALTER TABLE %s RENAME TO %s".formatted(source, TableName.quoteIdentifier(target.name())));
+  }
 
   /** Returns the schema in which a {@code table} without one is found, or would be created. */
   default String findSchema(TableName table) throws SQLException {

@@ -1,13 +1,21 @@
 package io.epochlog.connector.sql;
 
 import io.epochlog.client.connector.CombiningRule;
+import io.epochlog.client.connector.FormerSink;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.MemoryDemand;
 import io.epochlog.client.connector.Sink;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.SinkId;
+import io.epochlog.core.id.VnodeRange;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -75,5 +83,24 @@ public interface SqlSink extends Sink {
   @Override
   default MemoryDemand getMemoryDemand() {
     return SqlSinkConnection.computeMemoryDemand(getSqlOptions());
+  }
+
+  @Override
+  SqlSinkConnection createConnection(SinkClaim claim);
+
+  @Override
+  default void fenceReaders(FormerSink ended, int shardIndex) throws SinkException {
+    // It has short timeouts, and creates no missing database file.
+    checkAccess(shardIndex);
+    SinkClaim claim =
+        new SinkClaim(
+            new SinkId(UUID.randomUUID()),
+            new Generation(1),
+            shardIndex,
+            new VnodeRange(0, 1),
+            List.of(ended));
+    try (SqlSinkConnection connection = createConnection(claim)) {
+      connection.fenceFormerSinks();
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.epochlog.connector.sql;
 import static java.util.Objects.requireNonNull;
 
 import io.epochlog.client.connector.ChangeBatch;
+import io.epochlog.client.connector.FormerSink;
 import io.epochlog.client.connector.MemoryDemand;
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.SinkClaim;
@@ -92,6 +93,16 @@ public final class SqlSinkConnection implements SinkConnection {
       session.verifyCommit();
       progress = store;
       return stored;
+    } catch (SQLException | SinkException e) {
+      throw closeAfterError(e);
+    }
+  }
+
+  /** Opens the connection only to fence the former sinks of the claim. */
+  void fenceFormerSinks() throws SinkException {
+    try {
+      connection = session.openConnection();
+      new FormerSinks(session, connection, options, claim).fenceSinks();
     } catch (SQLException | SinkException e) {
       throw closeAfterError(e);
     }
@@ -239,6 +250,14 @@ public final class SqlSinkConnection implements SinkConnection {
       throws SQLException, SinkException {
     if (!hasProgress(opened, catalog, progressTable)) {
       formerSinks.fenceSinks();
+      if (initial.stream().noneMatch(VnodeProgress::isMissing)) {
+        // After --trust-target, the table does not have the rows of progress that a restore has
+        // left.
+        List<FormerSink> superseded = formerSinks.listSuperseded();
+        if (!hasProgress(opened, catalog, progressTable)) {
+          formerSinks.deleteProgress(superseded);
+        }
+      }
       formerSinks.adoptKeyTable(SinkTables.getKeyTable(claim.sinkId(), progressTable));
     }
     // Another reader supersedes these rows only after it has stored its own progress.

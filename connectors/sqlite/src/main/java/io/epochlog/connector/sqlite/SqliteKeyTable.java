@@ -58,7 +58,8 @@ final class SqliteKeyTable implements KeyTable {
   public void lockKeys(RowBuffer rows, int[] rowIndexes) throws SQLException {
     Statements.executeBatch(
         connection,
-        "INSERT OR IGNORE INTO %s VALUES (%sx'')".formatted(table, "?, ".repeat(converters.size())),
+        "INSERT OR IGNORE INTO %s (%s, history) VALUES (%sx'')"
+            .formatted(table, String.join(", ", columnNames), "?, ".repeat(converters.size())),
         Ints.asList(rowIndexes),
         (statement, row) -> bindKey(statement, rows, row));
   }

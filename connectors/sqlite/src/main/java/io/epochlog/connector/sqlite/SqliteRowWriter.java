@@ -114,7 +114,10 @@ final class SqliteRowWriter implements RowWriter {
             ? failure.getResultCode() == SQLiteErrorCode.SQLITE_CONSTRAINT_CHECK
                 || failure.getResultCode() == SQLiteErrorCode.SQLITE_CONSTRAINT_NOTNULL
             : error.getCause() instanceof SQLiteException;
-    if (options.mode() != WriteMode.UPSERT || !mayConcernDefaults) {
+    // Without other columns, the trial would pass only because the trigger has caused the error.
+    boolean isTriggerError =
+        table.hasBeforeInsertTrigger() && table.columnCount() == columns.size();
+    if (options.mode() != WriteMode.UPSERT || !mayConcernDefaults || isTriggerError) {
       return Optional.empty();
     }
     RowWriter updates = (rows, rowIndexes) -> writeRows(rows, rowIndexes, buildUpdateSql());

@@ -212,7 +212,7 @@ final class SqliteSession implements SqlSession {
     Connection opened = requireNonNull(connection);
     TableCatalog catalog = new TableCatalog(this, opened, options);
     return new SqliteKeyTable(opened, catalog, tables.getKeyTable(), keyColumns, collations)
-        .createOrderingWriter(writer, options);
+        .createOrderingWriter(writer, options, describeTable(tables.getKeyTable()));
   }
 
   @Override

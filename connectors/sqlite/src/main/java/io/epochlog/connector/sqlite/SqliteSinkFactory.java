@@ -8,7 +8,6 @@ import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.Locations;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
-import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.SinkFactory;
 import io.epochlog.client.connector.TargetHistory;
@@ -167,6 +166,11 @@ public final class SqliteSinkFactory implements SinkFactory {
     }
 
     @Override
+    public List<String> listTableIds(Connection connection, TableName table) throws SQLException {
+      return TableMarkers.listTableIds(connection, table);
+    }
+
+    @Override
     public boolean isTargetEmpty() {
       return files.stream().allMatch(this::isTableEmpty);
     }
@@ -228,7 +232,7 @@ public final class SqliteSinkFactory implements SinkFactory {
     }
 
     @Override
-    public SinkConnection createConnection(SinkClaim claim) {
+    public SqlSinkConnection createConnection(SinkClaim claim) {
       SqliteSession session =
           new SqliteSession(
               files.get(claim.shardIndex()), options, lockTimeout, marksTables, rolledBackRows);

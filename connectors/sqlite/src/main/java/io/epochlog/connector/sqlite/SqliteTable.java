@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 record SqliteTable(
     TableName name,
+    int columnCount,
     boolean hasTriggers,
     boolean hasBeforeInsertTrigger,
     boolean discardsOnConflict,
@@ -103,6 +104,7 @@ record SqliteTable(
             : definitions;
     return new SqliteTable(
         table,
+        readColumns(connection, table).size(),
         hasTriggers,
         triggers.stream().anyMatch(BEFORE_INSERT_PATTERN.asPredicate()),
         definitions.stream().anyMatch(DISCARDING_CLAUSE_PATTERN.asPredicate()),

@@ -1,6 +1,7 @@
 package io.epochlog.connector.sqlite;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.connector.sql.SinkTables;
@@ -8,6 +9,7 @@ import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableName;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -51,6 +53,15 @@ final class TableMarkers {
     prefix = tables.getPrivateTable("marker").name() + "_";
     targetPattern = Pattern.compile(prefix + "(\\p{XDigit}+)_(\\p{XDigit}+)_(\\d{1,18})");
     progressPattern = Pattern.compile(prefix + "(\\p{XDigit}+)");
+  }
+
+  /** Returns the id that each sink has given to the target table {@code table}. */
+  static List<String> listTableIds(Connection connection, TableName table) throws SQLException {
+    return Statements.queryRows(
+        connection,
+        "SELECT name FROM sqlite_schema WHERE name GLOB 'epochlog_marker_*_*_*_*' AND tbl_name = ? COLLATE NOCASE",
+        row -> Splitter.on('_').splitToList(row.getString(1)).get(3),
+        table.name());
   }
 
   /**

@@ -296,6 +296,19 @@ final class SqliteSinkTest extends SqlValidRowContract {
   }
 
   @Test
+  void deadLettersAnUpdateThatFailsInsideAnInsertTrigger() throws Exception {
+    executeSql("CREATE TABLE events (id bigint PRIMARY KEY, name text)");
+    executeSql("CREATE TABLE audit (name text CHECK (name <> 'bad'))");
+    executeSql("INSERT INTO events VALUES (1, 'old')");
+    executeSql(
+        "CREATE TRIGGER on_row BEFORE INSERT ON events BEGIN INSERT INTO audit VALUES (NEW.name); END");
+    openDriver(SCHEMA, createDeadLetterOptions("upsert")).addRow(0, 1, "bad").commitRows();
+
+    assertThat(queryText("SELECT name FROM events")).containsExactly("old");
+    assertThat(queryText("SELECT _seq FROM rejects")).containsExactly("0");
+  }
+
+  @Test
   void keepsLatestValuesOfEqualKeys() throws Exception {
     assertKeepsLatestValuesOfEqualKeys("text COLLATE NOCASE");
   }

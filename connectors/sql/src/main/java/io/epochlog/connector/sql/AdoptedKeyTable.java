@@ -1,0 +1,98 @@
+package io.epochlog.connector.sql;
+
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import io.epochlog.core.id.SinkId;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A key table that a job has taken over from another. The epochs and vnodes in that job's histories
+ * are those of another log, so only the versions of its deleted keys count.
+ *
+ * <p>The name of an empty column holds a tag of the present job, which precedes each history that
+ * this job writes. Taking a table over therefore rewrites no row.
+ */
+final class AdoptedKeyTable implements KeyTable {
+  private static final String COLUMN_PREFIX = "adopted_by_";
+
+  /** No history has this format version. */
+  private static final byte TAG_MARKER = Byte.MAX_VALUE;
+
+  private final KeyTable table;
+  private final KeyOrderOptions options;
+  private final ByteString header;
+
+  private AdoptedKeyTable(KeyTable table, KeyOrderOptions options, String columnName) {
+    this.table = table;
+    this.options = options;
+    byte[] tag = HexFormat.of().parseHex(columnName.substring(COLUMN_PREFIX.length()));
+    header = ByteString.copyFrom(Bytes.concat(new byte[] {TAG_MARKER}, tag));
+  }
+
+  /** Returns {@code table} itself unless its {@code columns} show that it was taken over. */
+  static KeyTable wrapTable(KeyTable table, List<TableColumn> columns, KeyOrderOptions options) {
+    return findTagColumn(columns)
+        .<KeyTable>map(name -> new AdoptedKeyTable(table, options, name))
+        .orElse(table);
+  }
+
+  /** Makes all histories in {@code table} those of another job than that of {@code sinkId}. */
+  static void markTable(SqlSession session, TableName table, SinkId sinkId) throws SQLException {
+    String name =
+        COLUMN_PREFIX
+            + HexFormat.of().formatHex(Longs.toByteArray(sinkId.value().getLeastSignificantBits()));
+    Optional<String> previousName = findTagColumn(session.describeTable(table));
+    if (previousName.isEmpty()) {
+      session.alterTable(table, "ALTER TABLE %s ADD COLUMN %s integer".formatted(table, name));
+    } else if (!previousName.get().equals(name)) {
+      session.alterTable(
+          table,
+          "ALTER TABLE %s RENAME COLUMN %s TO %s".formatted(table, previousName.get(), name));
+    }
+  }
+
+  private static Optional<String> findTagColumn(List<TableColumn> columns) {
+    return columns.stream()
+        .map(TableColumn::name)
+        .filter(name -> name.startsWith(COLUMN_PREFIX))
+        .findFirst();
+  }
+
+  @Override
+  public void lockKeys(RowBuffer rows, int[] rowIndexes) throws SQLException {
+    table.lockKeys(rows, rowIndexes);
+  }
+
+  @Override
+  public List<Entry> readEntries(RowBuffer rows, int[] rowIndexes) throws SQLException {
+    List<Entry> entries = new ArrayList<>();
+    for (Entry entry : table.readEntries(rows, rowIndexes)) {
+      ByteString stored = entry.history();
+      ByteString history =
+          !stored.isEmpty() && stored.byteAt(0) == TAG_MARKER
+              ? stored.substring(header.size())
+              : stored;
+      entries.add(
+          new Entry(
+              entry.rowId(),
+              stored.startsWith(header)
+                  ? history
+                  : ByteString.copyFrom(new KeyHistory(history, options).encodeDeletedVersion())));
+    }
+    return entries;
+  }
+
+  @Override
+  public void writeHistories(Map<String, byte[]> historiesByRowId) throws SQLException {
+    table.writeHistories(
+        Maps.transformValues(
+            historiesByRowId, history -> Bytes.concat(header.toByteArray(), history)));
+  }
+}

@@ -1,0 +1,45 @@
+package io.epochlog.rpc;
+
+import io.epochlog.rpc.proto.ColumnMessage;
+import io.epochlog.rpc.proto.ConnectorOption;
+import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.SinkSpec;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Decides whether the sink of one job can continue from the key versions of another job's. */
+public final class KeyVersions {
+  private static final String VERSION_OPTION = "version_column";
+  private static final String COLUMN_NAME_PREFIX = "column_names.";
+
+  private KeyVersions() {}
+
+  /** Returns whether {@code sink} orders the rows of a key by a version. */
+  public static boolean hasVersions(SinkSpec sink) {
+    return sink.getConnector().getOptionsList().stream()
+        .anyMatch(option -> option.getKey().equals(VERSION_OPTION));
+  }
+
+  /**
+   * Returns whether both have the same key and version column, and one schema extends the other.
+   */
+  public static boolean areCompatible(
+      JobSpec job, SinkSpec sink, JobSpec otherJob, SinkSpec otherSink) {
+    List<ColumnMessage> columns = job.getSchema().getColumnsList();
+    List<ColumnMessage> otherColumns = otherJob.getSchema().getColumnsList();
+    int commonCount = Math.min(columns.size(), otherColumns.size());
+    return columns.subList(0, commonCount).equals(otherColumns.subList(0, commonCount))
+        && job.getSchema().getKeyList().equals(otherJob.getSchema().getKeyList())
+        && listColumnOptions(sink).equals(listColumnOptions(otherSink));
+  }
+
+  private static Set<ConnectorOption> listColumnOptions(SinkSpec sink) {
+    return sink.getConnector().getOptionsList().stream()
+        .filter(
+            option ->
+                option.getKey().equals(VERSION_OPTION)
+                    || option.getKey().startsWith(COLUMN_NAME_PREFIX))
+        .collect(Collectors.toSet());
+  }
+}
