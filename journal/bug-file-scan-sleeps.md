@@ -6,7 +6,7 @@
 
 **Cause.** A step of a scan or a verification yields no row. The worker cuts short only 16 sleeps after empty polls, so that a faulty plug-in cannot spin, and every later step waited 500 ms.
 
-**Fix.** A poll takes steps for up to 250 ms. The scan still sleeps two thirds of the time, and starts again after a recovery.
+**Fix.** A poll takes steps for up to 250 ms. The scan still sleeps two thirds of the time, and starts again after a recovery; [a later fix](bug-file-scan-restarts.md) ended both.
 
 **Cost.** Such a poll occupies a source thread for 250 ms.
 

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class ChangeDetector {
       "files must be complete at submission: once this one is, run epochlog job update with the job file";
 
   private final Path file;
+  private final FileOptions options;
   private final Charset encoding;
   private final long submittedSizeBytes;
   private @Nullable FileVersion openedVersion;
@@ -40,9 +42,10 @@ final class ChangeDetector {
   private Duration awaitedAge = Duration.ZERO;
 
   /** Creates a detector. {@code submittedSizeBytes} is null if the job does not record it. */
-  ChangeDetector(Path file, Charset encoding, @Nullable Long submittedSizeBytes) {
+  ChangeDetector(Path file, FileOptions options, @Nullable Long submittedSizeBytes) {
     this.file = file;
-    this.encoding = encoding;
+    this.options = options;
+    this.encoding = options.encoding();
     this.submittedSizeBytes =
         Objects.requireNonNullElse(submittedSizeBytes, FileOffset.UNKNOWN_SIZE);
   }
@@ -98,16 +101,17 @@ final class ChangeDetector {
     if (version.sizeBytes() != offset.fileSizeBytes()) {
       return true;
     }
-    if (offset.needsVerification(version)) {
-      return Files.isReadable(file);
+    if (version.equals(finishedVersion)) {
+      return false;
     }
     // In another encoding the checksum costs a pass over the file, too much for each recovery.
-    boolean needsChecksum =
-        finishedVersion == null
-            ? encoding.equals(StandardCharsets.UTF_8)
-            : !version.equals(finishedVersion);
-    if (needsChecksum && !FileIdentity.beginsWith(file, encoding, offset.position())) {
-      return Files.isReadable(file);
+    boolean needsVerification = offset.needsVerification(version);
+    if (needsVerification || finishedVersion != null || encoding.equals(StandardCharsets.UTF_8)) {
+      // The reader could not verify a file of a former encoding.
+      Optional<Charset> readEncoding = FileIdentity.findEncoding(file, options, offset.position());
+      if (readEncoding.isEmpty() || (needsVerification && readEncoding.get().equals(encoding))) {
+        return Files.isReadable(file);
+      }
     }
     finishedVersion = version;
     return false;

@@ -1,5 +1,6 @@
 package io.epochlog.connector.file;
 
+import com.google.protobuf.ByteString;
 import io.epochlog.connector.file.FileOffset.Position;
 import io.epochlog.connector.text.Convention;
 import io.epochlog.connector.text.Conventions;
@@ -7,8 +8,10 @@ import io.epochlog.connector.text.InputException;
 import io.epochlog.core.row.InvalidValueException;
 import io.epochlog.core.row.RowBatch;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * value is saved by a convention that a later line contradicts.
  */
 final class ConventionScan implements Conventions {
+  /** The position, two line numbers and two flags. */
+  static final int STATE_BYTES = 46;
+
   /** These bound the time of a poll. */
   private static final int MAX_RECORDS_PER_STEP = 2000;
 
@@ -46,6 +52,37 @@ final class ConventionScan implements Conventions {
       return scanRecords(input, scratch);
     } finally {
       position = input.getLines().getPosition();
+    }
+  }
+
+  Convention getSubject() {
+    return subject;
+  }
+
+  /** Returns nothing after a failure, which a later scan then meets again. */
+  Optional<ByteString> encodeState() {
+    ByteBuffer bytes = ByteBuffer.allocate(STATE_BYTES);
+    bytes.putLong(position.byteCount()).putLong(position.lineCount());
+    bytes.putInt(position.fingerprint()).putLong(position.digest());
+    for (Convention convention : List.of(subject, subject.getOpposite())) {
+      bytes.putLong(firstLineNumbers.getOrDefault(convention, 0L));
+      bytes.put((byte) (candidates.contains(convention) ? 1 : 0));
+    }
+    return firstFailure == null ? Optional.of(ByteString.copyFrom(bytes.flip())) : Optional.empty();
+  }
+
+  /** Continues from a result of {@link #encodeState} for the same subject. */
+  void restoreState(ByteString state) {
+    ByteBuffer bytes = state.asReadOnlyByteBuffer();
+    position = new Position(bytes.getLong(), bytes.getLong(), bytes.getInt(), bytes.getLong());
+    for (Convention convention : List.of(subject, subject.getOpposite())) {
+      long firstLineNumber = bytes.getLong();
+      if (firstLineNumber > 0) {
+        firstLineNumbers.put(convention, firstLineNumber);
+      }
+      if (bytes.get() != 0) {
+        candidates.add(convention);
+      }
     }
   }
 

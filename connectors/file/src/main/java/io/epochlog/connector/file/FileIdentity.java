@@ -9,25 +9,21 @@ import io.epochlog.client.connector.Split;
 import io.epochlog.connector.file.FileOffset.Position;
 import java.io.IOException;
 import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** Recognizes the files that a job has read, also after they were moved or copied. */
 final class FileIdentity {
   /** Up to this many pairs of files are all compared. Beyond it, those of equal size or path. */
   private static final long MAX_PAIR_COUNT = 10_000;
 
-  /** An update may change the encoding after a file has finished, and offsets do not record it. */
-  private static final List<Charset> USUAL_ENCODINGS =
-      List.of(StandardCharsets.UTF_8, Charset.forName("windows-1252"), StandardCharsets.ISO_8859_1);
-
   private record KnownFile(Path path, FileOffset offset) {}
+
+  private record Prefix(Charset encoding, long byteCount) {}
 
   private FileIdentity() {}
 
@@ -52,14 +48,21 @@ final class FileIdentity {
       if (knownByPath.containsKey(Locations.resolvePath(file))) {
         return Optional.of("file " + file);
       }
-      Map<Long, Optional<Integer>> fingerprints = new HashMap<>();
-      for (KnownFile known :
-          comparesAll ? knownBySize.values() : knownBySize.get(Files.size(file))) {
+      long sizeBytes = Files.size(file);
+      Map<Prefix, Optional<Integer>> fingerprints = new HashMap<>();
+      for (KnownFile known : comparesAll ? knownBySize.values() : knownBySize.get(sizeBytes)) {
         Position position = known.offset.position();
-        if (fingerprints
-            .computeIfAbsent(
-                position.byteCount(), count -> readFingerprint(file, options.encoding(), count))
-            .equals(Optional.of(position.fingerprint()))) {
+        List<Charset> encodings =
+            sizeBytes == known.offset.fileSizeBytes()
+                ? options.listPossibleEncodings()
+                : options.listKnownEncodings();
+        if (encodings.stream()
+            .map(encoding -> new Prefix(encoding, position.byteCount()))
+            .map(
+                key ->
+                    fingerprints.computeIfAbsent(
+                        key, _ -> readFingerprint(file, key.encoding, key.byteCount)))
+            .anyMatch(Optional.of(position.fingerprint())::equals)) {
           return Optional.of(
               "file %s, which has the lines read from %s".formatted(file, known.path));
         }
@@ -74,17 +77,22 @@ final class FileIdentity {
         .equals(Optional.of(position.fingerprint()));
   }
 
+  /** Returns the first encoding in which {@code file} has the input before {@code position}. */
+  static Optional<Charset> findEncoding(Path file, FileOptions options, Position position) {
+    return options.listPossibleEncodings().stream()
+        .filter(encoding -> beginsWith(file, encoding, position))
+        .findFirst();
+  }
+
   /** Returns whether a finished {@code file} now has other content of the same size. */
-  static boolean isReplaced(Path file, Charset encoding, FileOffset offset) {
+  static boolean isReplaced(Path file, FileOptions options, FileOffset offset) {
     FileVersion version = FileVersion.readVersion(file);
     return offset.finished()
         && version != null
         && version.sizeBytes() == offset.fileSizeBytes()
         && version.getModifiedNanos() != offset.modifiedNanos()
         && Files.isReadable(file)
-        && Stream.concat(Stream.of(encoding), USUAL_ENCODINGS.stream())
-            .distinct()
-            .noneMatch(candidate -> hasSavedInput(file, candidate, offset.position()));
+        && !hasSavedInput(file, options, offset.position());
   }
 
   static String describeReplacement(Path file) {
@@ -95,13 +103,18 @@ final class FileIdentity {
   /**
    * Returns whether {@code file} equals {@code original}, of which {@code offset} has been read.
    */
-  static boolean isCopy(Path file, Path original, Charset encoding, FileOffset offset)
+  static boolean isCopy(Path file, Path original, FileOptions options, FileOffset offset)
       throws IOException {
     if (offset.finished()) {
       return Files.size(file) == offset.fileSizeBytes()
-          && hasSavedInput(file, encoding, offset.position());
+          && hasSavedInput(file, options, offset.position());
     }
     return Files.isReadable(original) && Files.mismatch(file, original) < 0;
+  }
+
+  private static boolean hasSavedInput(Path file, FileOptions options, Position position) {
+    return options.listPossibleEncodings().stream()
+        .anyMatch(encoding -> hasSavedInput(file, encoding, position));
   }
 
   /** Like {@link #beginsWith}, but reads all that input. */

@@ -26,7 +26,10 @@ record FileOffset(
   private static final FileOffset START =
       new FileOffset(Position.START, false, UNKNOWN_SIZE, false, 0, 0);
   private static final byte FORMAT_VERSION = 3;
-  private static final int ENCODED_BYTES = 48;
+
+  /** {@link ScanCheckpoints} may follow. */
+  static final int ENCODED_BYTES = 48;
+
   private static final int VERSION_2_BYTES = 32;
   private static final int VERSION_1_BYTES = 22;
 
@@ -57,7 +60,7 @@ record FileOffset(
     boolean isVersion2 = version == 2 && encoded.size() == VERSION_2_BYTES;
     if (!isVersion1
         && !isVersion2
-        && (version != FORMAT_VERSION || encoded.size() != ENCODED_BYTES)) {
+        && (version != FORMAT_VERSION || encoded.size() < ENCODED_BYTES)) {
       throw new IllegalArgumentException(
           "file offset has format version %d and %d bytes; expected version %d and %d bytes"
               .formatted(version, encoded.size(), FORMAT_VERSION, ENCODED_BYTES));

@@ -1,5 +1,6 @@
 package io.epochlog.connector.file;
 
+import com.google.common.hash.Hashing;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.connector.text.FieldMapping;
 import io.epochlog.connector.text.FieldNames;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The options of a file source. Null means that the files decide; see docs/connectors/file.md. */
@@ -31,7 +34,15 @@ record FileOptions(
     @Nullable Boolean quotedNulls,
     @Nullable Character decimalSeparator,
     FieldMapping mapping,
-    Map<String, Long> fileSizes) {
+    Map<String, Long> fileSizes,
+    List<Charset> formerEncodings,
+    long optionsHash) {
+  /** An update records the encodings that it replaces, because offsets do not. */
+  private static final String FORMER_ENCODINGS_KEY = "former_encodings";
+
+  /** Earlier releases recorded none. */
+  private static final List<Charset> USUAL_ENCODINGS =
+      List.of(StandardCharsets.UTF_8, Charset.forName("windows-1252"), StandardCharsets.ISO_8859_1);
 
   static FileOptions parse(ConnectorOptions options) {
     List<String> patterns = options.getList("path");
@@ -53,7 +64,34 @@ record FileOptions(
         findBoolean(options, "quoted_nulls"),
         options.findValue("decimal_separator", FileOptions::parseDecimalSeparator).orElse(null),
         FieldMapping.parse(options),
-        FileSizes.parseSizes(options));
+        FileSizes.parseSizes(options),
+        options.getList(FORMER_ENCODINGS_KEY).stream().map(FileOptions::parseEncoding).toList(),
+        Hashing.murmur3_128()
+            .hashUnencodedChars(new TreeMap<>(options.getValuesByKey()).toString())
+            .asLong());
+  }
+
+  /** Returns the encodings that the job is known to have had, the present one first. */
+  List<Charset> listKnownEncodings() {
+    return Stream.concat(Stream.of(encoding), formerEncodings.stream()).distinct().toList();
+  }
+
+  /** Returns the encodings in which a finished file may have been read, the present one first. */
+  List<Charset> listPossibleEncodings() {
+    return Stream.concat(listKnownEncodings().stream(), USUAL_ENCODINGS.stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns {@code updated} with the encodings of these stored options that it replaces. */
+  ConnectorOptions recordEncodings(ConnectorOptions updated) {
+    Charset next = parse(updated).encoding();
+    String[] names =
+        listKnownEncodings().stream()
+            .filter(known -> !known.equals(next))
+            .map(Charset::name)
+            .toArray(String[]::new);
+    return names.length == 0 ? updated : updated.withOption(FORMER_ENCODINGS_KEY, names);
   }
 
   /** Returns the matcher of a CSV header, in which a path such as {@code a.b} is one name. */

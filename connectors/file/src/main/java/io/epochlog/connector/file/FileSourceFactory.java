@@ -64,12 +64,12 @@ public final class FileSourceFactory implements SourceFactory {
     for (Split split : ended.splits()) {
       Path file = options.baseDirectory().resolve(split.id());
       FileOffset offset = FileOffset.decode(split.offset()).withInferredSize(options.encoding());
-      if (FileIdentity.isReplaced(file, options.encoding(), offset)) {
+      if (FileIdentity.isReplaced(file, options, offset)) {
         return Optional.of(FileIdentity.describeReplacement(file));
       }
-      ChangeDetector changes = new ChangeDetector(file, options.encoding(), null);
+      ChangeDetector changes = new ChangeDetector(file, options, null);
       if (changes.hasGrown(offset)
-          && FileIdentity.beginsWith(file, options.encoding(), offset.position())) {
+          && FileIdentity.findEncoding(file, options, offset.position()).isPresent()) {
         FileChangedException growth = changes.createGrowthError(offset, offset.fileSizeBytes());
         return Optional.of(
             "%s, line %d: %s".formatted(file, growth.getLineNumber(), growth.getMessage()));

@@ -29,7 +29,7 @@ final class FileSourceReader implements SourceReader {
   /** The time after which a poll leaves the other finished files to the next one. */
   private static final long CHECK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  /** A worker may sleep 500 ms after a poll without rows, so one step for each poll would crawl. */
+  /** A worker may sleep 500 ms after a brief poll without rows, so single steps would crawl. */
   private static final long PREPARATION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final List<SplitReader> splits;

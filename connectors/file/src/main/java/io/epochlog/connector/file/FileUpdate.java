@@ -39,7 +39,10 @@ final class FileUpdate {
     List<String> addedIds = findAddedFiles(current, findMatchingFiles(current, stored, updated));
     splitIds.addAll(addedIds);
     return new SourceUpdate(
-        FileSizes.recordSizes(requested.withBaseDirectory(base), splitIds, stored.fileSizes()),
+        FileSizes.recordSizes(
+            stored.recordEncodings(requested).withBaseDirectory(base),
+            splitIds,
+            stored.fileSizes()),
         addedIds);
   }
 
@@ -75,9 +78,7 @@ final class FileUpdate {
   private static void checkNotReplaced(Split split, FileOptions stored) {
     Path file = stored.baseDirectory().resolve(split.id());
     if (FileIdentity.isReplaced(
-        file,
-        stored.encoding(),
-        FileOffset.decode(split.offset()).withInferredSize(stored.encoding()))) {
+        file, stored, FileOffset.decode(split.offset()).withInferredSize(stored.encoding()))) {
       throw new InvalidOptionException("path", FileIdentity.describeReplacement(file));
     }
   }
@@ -143,7 +144,7 @@ final class FileUpdate {
             && FileIdentity.isCopy(
                 candidate,
                 original,
-                stored.encoding(),
+                stored,
                 FileOffset.decode(split.offset()).withInferredSize(stored.encoding()))) {
           filesByRealPath.remove(candidate);
           originals.add(Locations.resolvePath(original));

@@ -47,6 +47,7 @@ final class SplitReader {
   private final Schema schema;
   private final ReaderMemory memory;
   private final ChangeDetector changes;
+  private final ScanCheckpoints checkpoints;
   private FileOffset offset;
   private ByteString encodedOffset;
 
@@ -71,9 +72,10 @@ final class SplitReader {
     this.schema = schema;
     this.memory = memory;
     file = options.baseDirectory().resolve(split.id());
-    changes = new ChangeDetector(file, options.encoding(), options.fileSizes().get(split.id()));
+    changes = new ChangeDetector(file, options, options.fileSizes().get(split.id()));
     offset = FileOffset.decode(split.offset()).withInferredSize(options.encoding());
     encodedOffset = split.offset();
+    checkpoints = new ScanCheckpoints(split.offset(), options, schema);
     conventionFlags = offset.conventions();
   }
 
@@ -144,6 +146,9 @@ final class SplitReader {
       outcome = Outcome.STOPPED;
       scan = null;
       conventionFlags = offset.conventions();
+      checkpoints.clearScans();
+      encodedOffset =
+          encodedOffset.substring(0, Math.min(encodedOffset.size(), FileOffset.ENCODED_BYTES));
     }
     if (outcome != Outcome.MORE_AVAILABLE) {
       closeFile();
@@ -176,7 +181,10 @@ final class SplitReader {
       input = new OpenFile(file, options, schema, current, memory);
       input.getLines().seekPosition(current.getPosition());
     }
-    if (!current.runStep(input, scratch)) {
+    boolean isComplete = current.runStep(input, scratch);
+    checkpoints.recordScan(current, offset);
+    setOffset(offset);
+    if (!isComplete) {
       return false;
     }
     closeFile();
@@ -238,7 +246,7 @@ final class SplitReader {
     try {
       return appendRows(records, output, rowCountLimit, valueBytesLimit);
     } catch (ScanRequiredException e) {
-      scan = new ConventionScan(e.getConvention());
+      scan = checkpoints.resumeScan(e.getConvention(), offset);
       scanCauseLineNumber = lines.getRecordLineNumber();
       closeFile();
       return Outcome.MORE_AVAILABLE;
@@ -284,6 +292,9 @@ final class SplitReader {
       }
       return Outcome.MORE_AVAILABLE;
     } finally {
+      if (output.getRowCount() > initialRowCount || finished) {
+        checkpoints.clearScans();
+      }
       // The offset moves only with rows, so a header stays editable until a row under it is saved.
       boolean hasRows = output.getRowCount() > initialRowCount || offset.position().lineCount() > 0;
       Position position = hasRows ? lines.getPosition() : Position.START;
@@ -314,7 +325,7 @@ final class SplitReader {
 
   private void setOffset(FileOffset newOffset) {
     offset = newOffset;
-    encodedOffset = newOffset.encode();
+    encodedOffset = checkpoints.encodeOffset(newOffset);
   }
 
   private SplitError describeFailure(IOException failure) {

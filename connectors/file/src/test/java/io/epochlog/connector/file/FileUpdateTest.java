@@ -13,6 +13,7 @@ import io.epochlog.client.connector.Split;
 import io.epochlog.connector.file.FileFixture.Outcome;
 import io.epochlog.core.id.VnodeRange;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -101,6 +102,30 @@ final class FileUpdateTest {
     Files.setLastModifiedTime(directory.resolve("a.csv"), FileTime.fromMillis(1000));
 
     assertThat(factory.findChangedInput(createState(finished, true))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UTF-8, windows-1252", "windows-1252, UTF-8", "x-MacRoman, UTF-8"})
+  void keepsAFinishedFileFinishedAfterAChangeOfEncoding(String before, String after)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve("a.csv"), TEXT, Charset.forName(before));
+    Outcome finished = files.setOption("encoding", before).resolveOptions().readAll();
+    SourceState first = createState(finished, true);
+    ConnectorOptions updated =
+        factory.resolveUpdate(first, first.options().withOption("encoding", after)).options();
+    updated
+        .getValuesByKey()
+        .forEach((key, values) -> files.setOption(key, values.toArray(String[]::new)));
+    SourceState second = createState(finished, true);
+
+    assertThat(files.readRows(finished.offsets(), 9))
+        .matches(again -> again.rows().isEmpty() && again.errors().isEmpty());
+    Files.setLastModifiedTime(file, FileTime.fromMillis(1000));
+    assertThat(files.readRows(finished.offsets(), 9).errors()).isEmpty();
+
+    Files.move(file, Files.createDirectory(directory.resolve("moved")).resolve("a.csv"));
+    assertThat(updateFrom("moved", second).addedSplitIds()).isEmpty();
+    assertThat(factory.findReplayedInput(second, updated, List.of("moved/a.csv"))).isPresent();
   }
 
   @Test

@@ -1,0 +1,80 @@
+package io.epochlog.connector.file;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.epochlog.connector.text.Convention;
+import io.epochlog.core.schema.Schema;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The progress of the scans that precede a file's next row. It follows the {@link FileOffset} in a
+ * split's offset, so that a scan continues after a recovery.
+ */
+final class ScanCheckpoints {
+  private static final int ENTRY_BYTES = Long.BYTES + ConventionScan.STATE_BYTES;
+
+  private final FileOptions options;
+  private final Schema schema;
+  private final Map<Long, ByteString> statesByKey = new LinkedHashMap<>();
+
+  ScanCheckpoints(ByteString splitOffset, FileOptions options, Schema schema) {
+    this.options = options;
+    this.schema = schema;
+    for (int start = FileOffset.ENCODED_BYTES;
+        start + ENTRY_BYTES <= splitOffset.size();
+        start += ENTRY_BYTES) {
+      statesByKey.put(
+          splitOffset.asReadOnlyByteBuffer().getLong(start),
+          splitOffset.substring(start + Long.BYTES, start + ENTRY_BYTES));
+    }
+  }
+
+  /** Continues a scan for {@code subject} of the same version of the file, or starts one. */
+  ConventionScan resumeScan(Convention subject, FileOffset offset) {
+    statesByKey
+        .keySet()
+        .retainAll(Arrays.stream(Convention.values()).map(any -> computeKey(any, offset)).toList());
+    ConventionScan scan = new ConventionScan(subject);
+    ByteString state = statesByKey.get(computeKey(subject, offset));
+    if (state != null) {
+      scan.restoreState(state);
+    }
+    return scan;
+  }
+
+  void recordScan(ConventionScan scan, FileOffset offset) {
+    scan.encodeState()
+        .ifPresent(state -> statesByKey.put(computeKey(scan.getSubject(), offset), state));
+  }
+
+  void clearScans() {
+    statesByKey.clear();
+  }
+
+  /** Returns {@code offset} with the scans. */
+  ByteString encodeOffset(FileOffset offset) {
+    ByteString encoded = offset.encode();
+    for (Map.Entry<Long, ByteString> entry : statesByKey.entrySet()) {
+      ByteString key =
+          ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(0, entry.getKey()));
+      encoded = encoded.concat(key).concat(entry.getValue());
+    }
+    return encoded;
+  }
+
+  /** Covers everything on which the findings of a scan depend. */
+  private long computeKey(Convention subject, FileOffset offset) {
+    return Hashing.murmur3_128()
+        .newHasher()
+        .putLong(options.optionsHash())
+        .putUnencodedChars(schema.columns().toString())
+        .putInt(FileConventions.getFlag(subject))
+        .putLong(offset.fileSizeBytes())
+        .putLong(offset.modifiedNanos())
+        .hash()
+        .asLong();
+  }
+}
