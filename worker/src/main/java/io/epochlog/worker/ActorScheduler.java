@@ -306,6 +306,7 @@ final class ActorScheduler {
 
   private Turn.Poll startPoll(ScheduledActor actor) {
     actor.pollState = PollState.POLLING;
+    actor.pollStartNanos = getElapsedNanos();
     actor.pollDetached = false;
     actor.inputAnnounced = false;
     pollingTurnCount++;
@@ -407,7 +408,7 @@ final class ActorScheduler {
 
   private void scheduleNextPoll(ScheduledActor actor, PollResult result) {
     cutBytes += result.byteCount();
-    actor.recordPolledBytes(result.byteCount());
+    actor.recordPolledBytes(result.byteCount(), getElapsedNanos());
     readyActors.chargePoll(actor, result.byteCount());
     actor.saturated &= result.outcome() == PollOutcome.MORE_AVAILABLE;
     boolean hasErrors = !actor.actor.getErrors().isEmpty();

@@ -1,5 +1,6 @@
 package io.epochlog.worker;
 
+import java.time.Duration;
 import java.util.Comparator;
 
 /** An actor's scheduling state, guarded by the lock of its {@link ActorScheduler}. */
@@ -34,9 +35,13 @@ final class ScheduledActor {
    */
   private static final int MAX_EARLY_WAKE_COUNT = 16;
 
+  /** A poll of this duration has done work, such as a scan, and is no busy loop. */
+  private static final long MIN_WORKING_POLL_NANOS = Duration.ofMillis(100).toNanos();
+
   final SourceActor actor;
   PollState pollState = PollState.STARTING;
   long wakeNanos;
+  long pollStartNanos;
   int abandonedPollCount;
 
   /** Whether a turn is using the actor. A detached poll is not. */
@@ -60,6 +65,7 @@ final class ScheduledActor {
   boolean hadErrors;
 
   private int earlyWakeCount;
+  private boolean wokenEarly;
   private long lastSleepNanos;
   private long intervalNanos;
   private long bytesSinceSleep;
@@ -75,11 +81,15 @@ final class ScheduledActor {
         || (pollState == PollState.POLLING && !pollDetached);
   }
 
-  void recordPolledBytes(long byteCount) {
+  /** An empty poll that an announcement has caused renews no early wake, so false ones end. */
+  void recordPolledBytes(long byteCount, long nowNanos) {
     bytesSinceSleep += byteCount;
-    if (byteCount == 0 && !inputAnnounced) {
+    if (byteCount == 0 && !inputAnnounced && !wokenEarly) {
       earlyWakeCount = 0;
+    } else if (byteCount == 0 && nowNanos - pollStartNanos >= MIN_WORKING_POLL_NANOS) {
+      earlyWakeCount = Math.max(0, earlyWakeCount - 1);
     }
+    wokenEarly = false;
   }
 
   /** Returns whether announced input ends the actor's sleep, and counts it if so. */
@@ -90,6 +100,7 @@ final class ScheduledActor {
       return false;
     }
     earlyWakeCount++;
+    wokenEarly = true;
     return true;
   }
 

@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.client.connector.SplitError;
 import io.epochlog.core.row.Operation;
+import io.epochlog.core.row.RowBatch;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.WriterAssignment;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -185,9 +190,65 @@ class SourcePollingTest {
       fixture.runForMillis(1);
     }
 
+    assertThat(source.pollCount - pollCount).isLessThan(100);
+  }
+
+  @Test
+  void keepsPollingASourceThatWorksForLongWithoutReturningRows() {
+    long startNanos = fixture.cluster.getNanoTime();
+    source.afterPoll =
+        _ -> {
+          source.inputListener.run();
+          if (source.pollCount < 100) {
+            fixture.runForMillis(250);
+          }
+        };
+    fixture.startGeneration(1, 1);
+    fixture.cluster.runUntil(() -> source.pollCount >= 100, Duration.ofMinutes(2));
+
+    assertThat(Duration.ofNanos(fixture.cluster.getNanoTime() - startNanos))
+        .as("100 polls of 250 ms")
+        .isLessThan(Duration.ofSeconds(30));
+  }
+
+  @Test
+  void boundsTheHeapOfPollsWhenManySourcesSwitchToLargeRows() {
+    long limitBytes = 8 << 20;
+    WorkerFixture limited = new WorkerFixture(4, limitBytes);
+    WriterAssignment.Builder assignment = limited.createAssignment(1, 1);
+    limited.source.rowsPerSplit = 1;
+    limited.coordinator.assignWriters(
+        IntStream.range(0, 16)
+            .mapToObj(
+                job -> {
+                  assignment.getStartPhaseBuilder().setLogId(new UUID(2, job).toString());
+                  return assignment.build();
+                })
+            .toArray(WriterAssignment[]::new));
+    limited.runForMillis(5000);
+    AtomicLong heldBytes = new AtomicLong();
+    Consumer<RowBatch> appendLargeRow =
+        output -> {
+          output
+              .beginRow()
+              .setLong(0, 1)
+              .setBytes(1, new byte[1 << 20])
+              .endRow(Operation.INSERT, 0);
+          heldBytes.addAndGet(output.getValueBytes());
+          // The other jobs' polls start within this one, and none returns before the last.
+          limited.runForMillis(1000);
+          limited.source.afterPoll = _ -> {};
+        };
+
+    limited.source.afterPoll = appendLargeRow;
+    limited.runForMillis(1000);
+
     assertFailsWith(
-        "empty polls",
-        () -> assertThat(source.pollCount - pollCount).as("empty polls").isLessThan(500));
+        "heap of the running polls",
+        () ->
+            assertThat(heldBytes.get())
+                .as("heap of the running polls")
+                .isLessThanOrEqualTo(limitBytes));
   }
 
   @Test

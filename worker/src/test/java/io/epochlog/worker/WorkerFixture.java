@@ -28,9 +28,6 @@ import java.util.TreeMap;
 
 /** A worker with a scripted source and scripted peers. */
 final class WorkerFixture {
-  private static final BufferOptions BUFFERS =
-      new BufferOptions(1024, 1, 1 << 20, 1 << 30, 4096, 4096, 100_000);
-
   final FakeCluster cluster = new FakeCluster(1);
   final MemoryBlobNodes blobNodes = new MemoryBlobNodes(cluster, 4);
   final ScriptedCoordinator coordinator = new ScriptedCoordinator(cluster, blobNodes);
@@ -42,6 +39,12 @@ final class WorkerFixture {
   private long nextEpoch = 1;
 
   WorkerFixture(int processorCount) {
+    this(processorCount, 1 << 30);
+  }
+
+  WorkerFixture(int processorCount, long pollMemoryBytes) {
+    BufferOptions buffers =
+        new BufferOptions(1024, 1, 1 << 20, pollMemoryBytes, 4096, 4096, 100_000);
     node.setProcessorCount(processorCount);
     worker =
         Worker.start(
@@ -56,7 +59,7 @@ final class WorkerFixture {
                 coordinator.getClusterConfig()),
             new ConnectorRegistry(List.of(source), List.of()),
             new WorkerOptions(
-                SourceOptions.DEFAULT, BUFFERS, UploadOptions.DEFAULT, ReaderOptions.DEFAULT));
+                SourceOptions.DEFAULT, buffers, UploadOptions.DEFAULT, ReaderOptions.DEFAULT));
   }
 
   void runForMillis(long millis) {
