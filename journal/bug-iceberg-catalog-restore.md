@@ -6,6 +6,6 @@ Found by two independent model testers, of the Iceberg sink and of the operator'
 
 **Fix.** New tables lack the property, as is Iceberg's default. The sink removes it from an existing table, unless `write.metadata.previous-versions-max` shows that a user chose a limit. Deriving a limit from the retention was considered and not built: other writers' commits count toward it, and a backup beyond the retention would still leave the table unreadable.
 
-**Cost.** Metadata files stay until orphan removal. Each lists all snapshots, so without maintenance their total size grows with the square of the number of commits.
+**Cost.** Metadata files stay until orphan removal. Each lists all snapshots, so without maintenance their total size grows with the square of the number of commits. [A later fix](bug-iceberg-metadata-growth.md) ended that.
 
 **Test.** `DurabilityTest.continuesFromCatalogBackupThatIsOlderThanTheMetadataLog`.

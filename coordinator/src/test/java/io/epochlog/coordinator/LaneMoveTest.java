@@ -91,6 +91,21 @@ class LaneMoveTest {
     assertThat(next.getPhase().getEpoch()).isEqualTo(2);
   }
 
+  @Test
+  void passesTheRaisedTimeoutOfAMovedLaneToItsSuccessor() {
+    coordinator = new ScriptedCoordinator(job -> job, sink -> sink.setCoordinated(true));
+    ReportLaneRequest.Builder report =
+        ReportLaneRequest.newBuilder()
+            .setLane(ScriptedCoordinator.getLaneId("worker-1", listLanes("worker-1").getFirst()));
+    report.getProgressBuilder().setCallTimeoutMs(60_000);
+    coordinator.call(LaneMessages.createReportRequest(report));
+
+    failSecondWorker();
+
+    assertThat(listLanes("worker-0"))
+        .anyMatch(lane -> pollTask("worker-0", lane, 0).getCallTimeoutMs() == 60_000);
+  }
+
   private void failSecondWorker() {
     coordinator.stopNode("worker-1");
     coordinator.runFor(Duration.ofSeconds(2));

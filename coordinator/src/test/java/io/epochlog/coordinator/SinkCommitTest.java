@@ -27,6 +27,7 @@ class SinkCommitTest {
       new ScriptedCoordinator(
           job -> job.setBacklogCapBytes(10 * EPOCH_BYTES),
           sink -> sink.setCoordinated(true).setMaxConnections(1).setCommitIntervalMs(60_000));
+  private boolean isFailoverSuspected;
 
   @Test
   void commitsBacklogInBoundedRangesAndWaitsForTheIntervalAtTheHead() {
@@ -93,6 +94,39 @@ class SinkCommitTest {
     assertThat(gap.getCommit().getNext().getRowCount()).isEqualTo(6);
   }
 
+  @Test
+  void releasesNoRowOnTheEvidenceOfASuspectedFormerPrimary() {
+    coordinator.call(
+        Request.newBuilder()
+            .setUpdateJob(
+                UpdateJobRequest.newBuilder()
+                    .setJobName(coordinator.getJob().getName())
+                    .setRetentionMs(1000)));
+    isFailoverSuspected = true;
+    commitEpochs(1);
+    CommitTask commit = reportStagedRows(finishTask(pollTask(), 0, 0));
+    assertThat(commit.getCommit().getRetentionMs()).isEqualTo(1000);
+    finishTask(commit, 1, 1);
+
+    answerReads();
+    assertThat(getSink().getRetainedRows()).isEqualTo(1);
+
+    isFailoverSuspected = false;
+    answerReads();
+    assertThat(getSink().getRetainedRows()).isZero();
+  }
+
+  /** Reports a table with one row for at least 3 s. */
+  private void answerReads() {
+    for (int index = 0; index < 15; index++) {
+      coordinator.runFor(Duration.ofMillis(200));
+      CommitTask task = pollTask();
+      if (task.hasReadProgress()) {
+        finishTask(task, 1, 1);
+      }
+    }
+  }
+
   /**
    * Commits and releases six rows. Returns the first commit, which an empty table accepts again.
    */
@@ -156,6 +190,7 @@ class SinkCommitTest {
                 ScriptedCoordinator.getLaneId(
                     nodeId, coordinator.getAssignments(nodeId).getReaders(0)))
             .setFinishedTaskId(task.getTaskId())
+            .setFailoverSuspected(isFailoverSuspected)
             .setProgress(TableProgressMessage.newBuilder().setEpoch(epoch).setRowCount(rowCount));
     return coordinator.call(Request.newBuilder().setPollCommitTask(poll)).getPollCommitTask();
   }

@@ -1,6 +1,7 @@
 package io.epochlog.client.connector;
 
 import io.epochlog.core.id.Epoch;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -12,6 +13,18 @@ import java.util.List;
  */
 public interface CoordinatedConnection extends SinkConnection {
   /**
+   * Called before the claim. A call that takes many steps, such as writing many files, may run
+   * {@code listener} on any thread after each. That restarts the call's timeout.
+   */
+  default void setProgressListener(Runnable listener) {}
+
+  /**
+   * Called before each commit with the job's retention. The table must stay readable after a
+   * restore from a backup of that age.
+   */
+  default void setRetention(Duration retention) {}
+
+  /**
    * Durably marks the table as this sink's, so that it differs from a copy of its rows even before
    * the first commit is known. It must not change the progress, and may be repeated.
    */
@@ -20,7 +33,10 @@ public interface CoordinatedConnection extends SinkConnection {
   /** Returns whether the table has the mark of {@link #markTable}. */
   boolean isTableMarked() throws SinkException;
 
-  /** Opens the connection if necessary, and returns the table's latest progress for this sink. */
+  /**
+   * Opens the connection if necessary, and returns the table's latest progress for this sink. A
+   * call of {@link #isFailoverSuspected} follows.
+   */
   TableProgress readProgress() throws SinkException;
 
   /**

@@ -83,13 +83,10 @@ public final class ConnectionMemory {
     }
   }
 
-  /** Sinks whose calls hang get no more once half of the memory is lost to such calls. */
   private boolean isEligible(Lease lease) {
     long sinkBytes = sumBytes(granted, other -> other.sinkId.equals(lease.sinkId));
-    long leakedBytes = sumBytes(granted, other -> other.leaked);
     return sinkBytes + lease.getByteCount() <= computeTargetBytes(limitBytes)
-        && leakedBytes + lease.getByteCount()
-            <= (leakedBytes > 0 && hasLeak(lease.sinkId) ? limitBytes / 2 : limitBytes);
+        && !lease.isBlockedByLeaks();
   }
 
   private boolean hasLeak(String sinkId) {
@@ -141,6 +138,23 @@ public final class ConnectionMemory {
     /** Returns the heap that the connection may hold. It never falls. */
     public long getLimitBytes() {
       return demand.minBytes() + extraBytes;
+    }
+
+    /**
+     * Returns whether hung calls hold too much for this request. For a sink that has such calls,
+     * that is half of the memory with their minimums, or three quarters in all. Leases that grew
+     * before their first hang can take half by themselves.
+     */
+    public boolean isBlockedByLeaks() {
+      long leakedBytes = getByteCount();
+      long leakedMinBytes = getByteCount();
+      for (Lease other : granted) {
+        leakedBytes += other.leaked ? other.getByteCount() : 0;
+        leakedMinBytes += other.leaked ? computeMinLeaseBytes(other.demand) : 0;
+      }
+      return hasLeak(sinkId)
+          ? leakedMinBytes > limitBytes / 2 || leakedBytes > computeTargetBytes(limitBytes)
+          : leakedBytes > limitBytes;
     }
 
     /** Raises the limit of a connection that has rows to write, as far as there is room. */

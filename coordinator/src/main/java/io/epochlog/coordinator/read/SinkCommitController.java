@@ -10,6 +10,7 @@ import io.epochlog.coordinator.phase.ReportResult;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.Truncate;
 import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.Retention;
 import io.epochlog.coordinator.state.SinkState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.LongPolls;
@@ -105,6 +106,12 @@ final class SinkCommitController {
   private int maxTaskVnodeCount = VnodeRange.MAX_VNODE_COUNT;
   private boolean closed;
 
+  /** The timeout that ended lanes have reached, until the next range is staged. */
+  private long callTimeoutMillis;
+
+  /** The retention clock at the last accepted read, which confirms nothing during a failover. */
+  private long checkedTimeMillis;
+
   /** A range may follow a read at once, so that reads slower than the clock's steps starve none. */
   private boolean isProgressFresh;
 
@@ -171,6 +178,7 @@ final class SinkCommitController {
                             / sink.getReaders().getPlan().getGroupsCount())
                     / BatchSizer.FAILURE_DIVISOR);
       }
+      callTimeoutMillis = Math.max(callTimeoutMillis, lane.getProgress().getCallTimeoutMs());
       productiveLanes.clear(vnodes.start());
     }
     ranges.forEach(StagePhase::adoptPlan);
@@ -197,7 +205,7 @@ final class SinkCommitController {
       PollCommitTaskRequest poll, Supplier<VnodeRange> laneRange) {
     if (step instanceof Reading(CommitTask task, long timeMillis)
         && task.getTaskId() == poll.getFinishedTaskId()) {
-      reviewProgress(poll.getProgress(), timeMillis);
+      reviewProgress(poll, timeMillis);
     } else if (step instanceof Committing(CommitTask task, _, long startActiveNanos)
         && task.getTaskId() == poll.getFinishedTaskId()) {
       if (poll.getProgress().equals(task.getCommit().getNext())) {
@@ -205,13 +213,16 @@ final class SinkCommitController {
         truncateLog(ranges.getFirst(), poll.getProgress());
       } else {
         ranges.clear();
-        reviewProgress(poll.getProgress(), /* retentionTimeMillis= */ 0);
+        reviewProgress(poll, /* retentionTimeMillis= */ 0);
       }
     }
     return polls
         .answerPoll(
             findTask(laneRange.get()).isPresent(),
-            () -> findTask(laneRange.get()).orElse(CommitTask.getDefaultInstance()))
+            () ->
+                findTask(laneRange.get())
+                    .map(task -> task.toBuilder().setCallTimeoutMs(callTimeoutMillis).build())
+                    .orElse(CommitTask.getDefaultInstance()))
         .thenCompose(this::confirmTask);
   }
 
@@ -227,6 +238,7 @@ final class SinkCommitController {
     }
     if (range.isComplete() && !range.isCountOnly()) {
       policy.recordStaging(CommitRangePolicy.Position.sumPoints(range.getEnd()));
+      callTimeoutMillis = 0;
       maxTaskVnodeCount = Math.min(2 * maxTaskVnodeCount, VnodeRange.MAX_VNODE_COUNT);
     }
     advanceState();
@@ -278,11 +290,12 @@ final class SinkCommitController {
   }
 
   private boolean isReadDue() {
-    return !retention.isConfirmed(log.getAllVnodes())
+    return checkedTimeMillis < sink.getRetention().getTimeMillis()
         || term.hasElapsed(lastReadActiveNanos, MAX_READ_INTERVAL);
   }
 
-  private void reviewProgress(TableProgressMessage progress, long retentionTimeMillis) {
+  private void reviewProgress(PollCommitTaskRequest poll, long retentionTimeMillis) {
+    TableProgressMessage progress = poll.getProgress();
     ClaimReport claim = ClaimReport.newBuilder().setTableRowCount(progress.getRowCount()).build();
     awaitReplication(
         claims.reviewClaim(new Generation(startPhase.getGeneration()), log.getAllVnodes(), claim),
@@ -290,7 +303,10 @@ final class SinkCommitController {
           if (verdict.hasSkipTo()) {
             commitGap(progress, verdict.getSkipTo());
           } else if (verdict.hasAccepted()) {
-            retention.recordConfirmation(log.getAllVnodes(), retentionTimeMillis);
+            if (!poll.getFailoverSuspected()) {
+              retention.recordConfirmation(log.getAllVnodes(), retentionTimeMillis);
+            }
+            checkedTimeMillis = Math.max(checkedTimeMillis, retentionTimeMillis);
             isProgressFresh = true;
             lastReadActiveNanos = term.getActiveNanos();
             resumeAtProgress(progress);
@@ -435,6 +451,7 @@ final class SinkCommitController {
         CommitStagedTask.newBuilder()
             .setExpected(expected)
             .setNext(next)
+            .setRetentionMs(Retention.getDuration(log.getSpec()).toMillis())
             .addAllDescriptions(descriptions);
     return CommitTask.newBuilder().setTaskId(drawTaskId()).setCommit(commit).build();
   }

@@ -33,7 +33,9 @@ import io.epochlog.worker.reader.stream.StepLimits;
 import io.epochlog.worker.reader.stream.StreamRange;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +67,12 @@ final class CoordinatedCommitter implements Committer {
   /** {@code releaseMemory} runs once the connection is idle. */
   private record Stopped(Runnable releaseMemory) implements State {}
 
+  private record TableState(TableProgress progress, boolean isFailoverSuspected) {
+    TableState {
+      Objects.requireNonNull(progress);
+    }
+  }
+
   private final Lane lane;
   private final GuardedLoop loop;
   private final RowRateLimiter rateLimiter;
@@ -88,6 +96,7 @@ final class CoordinatedCommitter implements Committer {
 
   private long requestCount;
   private long taskStartNanos;
+  private long callTimeoutMillis;
   private ScheduledTask timer = () -> {};
 
   CoordinatedCommitter(Lane lane, RowRateLimiter rateLimiter, Listener listener) {
@@ -156,6 +165,7 @@ final class CoordinatedCommitter implements Committer {
   public LaneProgress measureProgress() {
     boolean hasTask = state instanceof Streaming || state instanceof Calling;
     return LaneProgress.newBuilder()
+        .setCallTimeoutMs(callTimeoutMillis)
         .setUncommittedMs(
             hasTask ? Duration.ofNanos(loop.getNanoTime() - taskStartNanos).toMillis() : 0)
         .build();
@@ -226,6 +236,8 @@ final class CoordinatedCommitter implements Committer {
     SinkCaller sink = polling.sink();
     state = new Idle(sink);
     taskStartNanos = loop.getNanoTime();
+    sink.raiseCallTimeout(TimeUnit.MILLISECONDS.toNanos(task.getCallTimeoutMs()));
+    callTimeoutMillis = TimeUnit.NANOSECONDS.toMillis(sink.getCallTimeoutNanos());
     if (task.hasStage()) {
       startStaging(sink, task);
     } else if (task.hasCommit() && task.getTaskId() != fencedTaskId) {
@@ -233,14 +245,14 @@ final class CoordinatedCommitter implements Committer {
           sink,
           task,
           "commit",
-          table -> commitStagedRows(table, task.getCommit()),
+          table -> new TableState(commitStagedRows(table, task.getCommit()), false),
           this::recordProgress);
     } else if (task.hasCommit() || task.hasReadProgress()) {
       callSink(
           sink,
           task,
           "read of its progress",
-          CoordinatedConnection::readProgress,
+          table -> new TableState(table.readProgress(), table.isFailoverSuspected()),
           this::recordProgress);
     }
     advanceState();
@@ -259,7 +271,7 @@ final class CoordinatedCommitter implements Committer {
       state = new Streaming(sink, task, stream);
       if (!stage.getCountOnly() && !stream.isComplete()) {
         CompletableFuture<Boolean> preparation =
-            sink.callStaging(
+            sink.callCoordinated(
                 "request to prepare staging",
                 table -> {
                   table.prepareStaging();
@@ -341,7 +353,7 @@ final class CoordinatedCommitter implements Committer {
       BiConsumer<CommitTask, T> resultHandler) {
     state = new Calling(sink);
     loop.handleOutcome(
-        task.hasStage() ? sink.callStaging(name, call) : sink.callCoordinated(name, call),
+        sink.callCoordinated(name, call),
         result -> {
           resultHandler.accept(task, result);
           state = state instanceof Calling ? new Idle(sink) : state;
@@ -359,6 +371,7 @@ final class CoordinatedCommitter implements Committer {
 
   /** A retry repeats the whole task, so a rejected row is not narrowed down to its epoch. */
   private void failCall(SinkCaller sink, Throwable failure, String position) {
+    callTimeoutMillis = TimeUnit.NANOSECONDS.toMillis(sink.getCallTimeoutNanos());
     listener.handleFailure(sink.convertFailure(failure, position), false);
   }
 
@@ -372,8 +385,10 @@ final class CoordinatedCommitter implements Committer {
             .build();
   }
 
-  private void recordProgress(CommitTask task, TableProgress progress) {
+  private void recordProgress(CommitTask task, TableState table) {
+    TableProgress progress = table.progress();
     poll.setFinishedTaskId(task.getTaskId())
+        .setFailoverSuspected(table.isFailoverSuspected())
         .setProgress(
             TableProgressMessage.newBuilder()
                 .setEpoch(progress.epoch().value())
@@ -383,6 +398,7 @@ final class CoordinatedCommitter implements Committer {
   private static TableProgress commitStagedRows(
       CoordinatedConnection table, CommitStagedTask commit) throws SinkException {
     TableProgress next = convertProgress(commit.getNext());
+    table.setRetention(Duration.ofMillis(commit.getRetentionMs()));
     table.commitStagedRows(
         convertProgress(commit.getExpected()),
         next,

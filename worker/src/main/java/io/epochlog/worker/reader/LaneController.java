@@ -260,6 +260,11 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
   }
 
   private @Nullable ShownFailure findShownFailure() {
+    LaneFailure leak =
+        state instanceof Claiming(SinkCaller caller) ? caller.getLeakFailure() : null;
+    if (leak != null) {
+      return new ShownFailure(leak, Source.CONNECTION);
+    }
     LaneFailure readFailure = committer.getReadFailure();
     if (readFailure != null) {
       return new ShownFailure(

@@ -85,6 +85,15 @@ final class LaneLease {
                 .formatted(lane.id().getWorker().getNodeId()));
   }
 
+  /** Describes a wait for the grant that lasts until a hung call returns. */
+  @Nullable LaneFailure getLeakFailure() {
+    return lease == null || granted || !lease.isBlockedByLeaks()
+        ? null
+        : LaneFailure.createRetrying(
+            "cannot connect on %s, because hung sink calls hold its memory; restart that worker"
+                .formatted(lane.id().getWorker().getNodeId()));
+  }
+
   /** Keeps only what an abandoned call holds: the sink's buffers and {@code batchBytes} of rows. */
   void markLeaked(long batchBytes) {
     if (granted) {

@@ -104,6 +104,10 @@ public final class ReaderHost {
         .thenCompose(Function.identity());
   }
 
+  ConnectorThreads getThreads() {
+    return threads;
+  }
+
   /** Called on the reader loop. */
   LaneController startLane(ReaderAssignment assignment, Function<Lane, Sink> sinkCreator) {
     SinkClients clients =

@@ -56,6 +56,7 @@ final class SinkCaller {
   private volatile long callStartNanos;
   private volatile long batchBytes;
   private final AtomicLong sinkNanos = new AtomicLong();
+  private final AtomicLong slowestCallNanos = new AtomicLong();
   private volatile boolean closeStarted;
   private volatile boolean closeFinished;
 
@@ -66,7 +67,6 @@ final class SinkCaller {
   private String callName = "";
   private long timeoutNanos;
   private long errorDelayNanos;
-  private long slowestCallNanos;
   private @Nullable LaneFailure timeoutFailure;
   private boolean aborted;
   private long abortNanos;
@@ -211,13 +211,13 @@ final class SinkCaller {
                 call.callSink((CoordinatedConnection) Objects.requireNonNull(connection))));
   }
 
-  /**
-   * Such a call may take long in a healthy sink, so the status shows it only once it has timed out.
-   */
-  <T> CompletableFuture<T> callStaging(String name, CoordinatedCall<T> call) {
-    CompletableFuture<T> result = callCoordinated(name, call);
-    errorDelayNanos = timeoutNanos;
-    return result;
+  long getCallTimeoutNanos() {
+    return timeouts.getCallTimeoutNanos();
+  }
+
+  /** See {@link SinkTimeouts#raiseCallTimeout}. */
+  void raiseCallTimeout(long minTimeoutNanos) {
+    timeouts.raiseCallTimeout(minTimeoutNanos);
   }
 
   /**
@@ -225,8 +225,7 @@ final class SinkCaller {
    * succeed between the attempts of a stage that needs the longer timeout.
    */
   void decayTimeouts() {
-    timeouts.recordCommit(slowestCallNanos);
-    slowestCallNanos = 0;
+    timeouts.recordCommit(slowestCallNanos.getAndSet(0));
   }
 
   /** Rolls back an open transaction. No other task may be running. */
@@ -287,6 +286,11 @@ final class SinkCaller {
     return isBusy() && getCallNanos() >= errorDelayNanos
         ? describeSlowCall()
         : lease.getWaitFailure();
+  }
+
+  /** See {@link LaneLease#getLeakFailure}. */
+  @Nullable LaneFailure getLeakFailure() {
+    return lease.getLeakFailure();
   }
 
   /** Classifies a task's failure. {@code position} says which rows the task was about. */
@@ -353,14 +357,23 @@ final class SinkCaller {
       throw new CancellationException();
     }
     applyMemoryLimit();
+    if (created instanceof CoordinatedConnection table) {
+      table.setProgressListener(this::restartTimeout);
+    }
     return sink.claimVnodes(created);
+  }
+
+  /** Counts a step of the running call as a call of its own. Called on any thread. */
+  private void restartTimeout() {
+    slowestCallNanos.accumulateAndGet(getCallNanos(), Math::max);
+    callStartNanos = lane.getLoop().getNanoTime();
   }
 
   private <T> CompletableFuture<T> runTransactionTask(String name, Callable<T> task) {
     return runTask(name, timeouts.getCallTimeoutNanos(), task)
         .whenComplete(
             (result, failure) -> {
-              slowestCallNanos = Math.max(slowestCallNanos, getCallNanos());
+              slowestCallNanos.accumulateAndGet(getCallNanos(), Math::max);
               if (failure != null && timeoutFailure != null) {
                 timeouts.recordCallTimeout();
               }

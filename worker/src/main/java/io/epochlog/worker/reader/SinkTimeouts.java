@@ -76,6 +76,13 @@ final class SinkTimeouts {
     callTimeoutNanos = Math.min(2 * callTimeoutNanos, MAX_TIMEOUT_NANOS);
   }
 
+  /** Continues with the timeout that an earlier lane has reached. */
+  void raiseCallTimeout(long minTimeoutNanos) {
+    callTimeoutNanos =
+        Math.clamp(
+            minTimeoutNanos, callTimeoutNanos, Math.max(callTimeoutNanos, MAX_TIMEOUT_NANOS));
+  }
+
   /** Lets a raised timeout decay, to no less than a margin above the transaction's slowest call. */
   void recordCommit(long slowestCallNanos) {
     usualCallNanos = Math.max(slowestCallNanos, usualCallNanos / 2);

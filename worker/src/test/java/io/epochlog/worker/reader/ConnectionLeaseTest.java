@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.client.connector.MemoryDemand;
 import io.epochlog.client.isolation.ConnectorThreads;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.LaneState;
 import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +77,54 @@ class ConnectionLeaseTest extends LaneFixture {
     hung.failHungCalls();
     runForSeconds(5);
     assertThat(hung.committedRowCount).isEqualTo(8);
+  }
+
+  @Test
+  void reportsAFailedConnectionAtTheLimitOfStuckCallsAndResumesWhenTheyReturn() {
+    startLane();
+    List<Runnable> returns =
+        Stream.generate(() -> getThreads().abandonCall(new UUID(2, 0).toString(), new Thread()))
+            .limit(ConnectorThreads.MAX_STUCK_CALL_COUNT)
+            .toList();
+    runForSeconds(5);
+    assertReported(LaneState.LANE_RETRYING, "64 earlier calls to it have not returned");
+    assertThat(server.lastReport.getConnectionFailed()).isTrue();
+
+    returns.forEach(Runnable::run);
+    log.commitEpochs(1, 1);
+    runForSeconds(5);
+    assertThat(sink.committedRowCount).isEqualTo(8);
+  }
+
+  @Test
+  void resumesAfterTwoCallsWithGrownLeasesNeverReturn() {
+    hangTwoWrites(new MemoryDemand(MEBIBYTE, 20 * MEBIBYTE));
+
+    assertThat(sink.committedRowCount).isEqualTo(2);
+    runForSeconds(200);
+  }
+
+  @Test
+  void namesTheMemoryOfHungCallsAsTheCauseOfAFailedConnection() {
+    hangTwoWrites(new MemoryDemand(20 * MEBIBYTE, 20 * MEBIBYTE));
+
+    assertReported(LaneState.LANE_RETRYING, "hung sink calls hold its memory");
+    assertThat(server.lastReport.getConnectionFailed()).isTrue();
+    runForSeconds(200);
+    assertThat(sink.committedRowCount).isEqualTo(2);
+  }
+
+  /** Later writes succeed at once. */
+  private void hangTwoWrites(MemoryDemand demand) {
+    sink.demand = demand;
+    sink.ignoringAborts = true;
+    sink.writeDuration = Duration.ofSeconds(200);
+    startLane(sink, log.getPoints(new VnodeRange(0, 1), 0));
+    startLane(sink, log.getPoints(new VnodeRange(1, 2), 0));
+    log.commitEpochs(1, 1);
+    runForSeconds(5);
+    sink.writeDuration = Duration.ZERO;
+    runForSeconds(55);
   }
 
   private void startLanes(ScriptedSink target) {

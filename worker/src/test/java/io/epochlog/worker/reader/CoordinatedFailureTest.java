@@ -11,6 +11,7 @@ import io.epochlog.core.row.RowBatch;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.CommitStagedTask;
 import io.epochlog.rpc.proto.CommitTask;
+import io.epochlog.rpc.proto.Empty;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.LaneState;
 import io.epochlog.rpc.proto.Request;
@@ -28,6 +29,11 @@ class CoordinatedFailureTest extends LaneFixture {
   private int commitCount;
   private boolean hangsNextCommit;
   private Duration stageDuration = Duration.ofMillis(100);
+  private int stageStepCount = 1;
+  private long inheritedTimeoutMillis;
+  private int abortCount;
+  private Duration retention = Duration.ZERO;
+  private boolean isFailoverReported;
   private Request.BodyCase oversizedBody = Request.BodyCase.BODY_NOT_SET;
 
   @BeforeEach
@@ -67,6 +73,40 @@ class CoordinatedFailureTest extends LaneFixture {
     assertThat(commitCount - earlierCommitCount).isGreaterThanOrEqualTo(10);
   }
 
+  @Test
+  void finishesALongStageThatMakesProgressInOneAttempt() {
+    stageDuration = Duration.ofSeconds(2);
+    stageStepCount = 100;
+    for (int check = 0; check < 42; check++) {
+      runForSeconds(5);
+      assertReported(LaneState.LANE_RUNNING);
+    }
+    assertThat(abortCount).isZero();
+  }
+
+  @Test
+  void showsAHungStageBeforeItsTimeout() {
+    stageDuration = Duration.ofSeconds(50);
+    runForSeconds(5);
+    assertReported(LaneState.LANE_RETRYING, "has not answered a request to stage rows");
+  }
+
+  @Test
+  void continuesWithTheTimeoutOfAnEarlierLaneAndReportsIt() {
+    inheritedTimeoutMillis = 60_000;
+    runForSeconds(1);
+    stageDuration = Duration.ofSeconds(50);
+    runForSeconds(45);
+    assertThat(abortCount).isZero();
+    assertThat(server.lastReport.getProgress().getCallTimeoutMs()).isEqualTo(60_000);
+  }
+
+  @Test
+  void passesTheRetentionToTheTableAndASuspectedFailoverToTheCoordinator() {
+    assertThat(retention).hasMinutes(5);
+    assertThat(isFailoverReported).isTrue();
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"POLL_COMMIT_TASK", "REPORT_PHASE"})
   void showsAnOversizedMessageUntilOneGetsThrough(Request.BodyCase body) {
@@ -80,7 +120,7 @@ class CoordinatedFailureTest extends LaneFixture {
     assertReported(LaneState.LANE_RUNNING);
   }
 
-  /** Odd ids are stages, and even ones commits. */
+  /** The first task is a read. Later odd ids are stages, and even ones commits. */
   private CommitTask selectTask(Request request) {
     if (request.getBodyCase() == oversizedBody) {
       throw new RpcException(
@@ -91,9 +131,14 @@ class CoordinatedFailureTest extends LaneFixture {
         || request.getPollCommitTask().getFinishedTaskId() == taskId) {
       taskId++;
     }
-    CommitTask.Builder task = CommitTask.newBuilder().setTaskId(taskId);
+    isFailoverReported |= request.getPollCommitTask().getFailoverSuspected();
+    CommitTask.Builder task =
+        CommitTask.newBuilder().setTaskId(taskId).setCallTimeoutMs(inheritedTimeoutMillis);
+    if (taskId == 1) {
+      return task.setReadProgress(Empty.getDefaultInstance()).build();
+    }
     if (taskId % 2 == 0) {
-      return task.setCommit(CommitStagedTask.getDefaultInstance()).build();
+      return task.setCommit(CommitStagedTask.newBuilder().setRetentionMs(300_000)).build();
     }
     task.getStageBuilder().setStart(log.getPoints(log.vnodes, 0)).getPhaseBuilder().setEpoch(1);
     return task.build();
@@ -114,6 +159,23 @@ class CoordinatedFailureTest extends LaneFixture {
   private final class TableConnection implements CoordinatedConnection {
     private Runnable unblock = () -> {};
 
+    private Runnable progressListener = () -> {};
+
+    @Override
+    public void setProgressListener(Runnable listener) {
+      progressListener = listener;
+    }
+
+    @Override
+    public void setRetention(Duration newRetention) {
+      retention = newRetention;
+    }
+
+    @Override
+    public boolean isFailoverSuspected() {
+      return true;
+    }
+
     @Override
     public void markTable() {}
 
@@ -132,7 +194,10 @@ class CoordinatedFailureTest extends LaneFixture {
 
     @Override
     public byte[] stageRows() {
-      cluster.delayCurrentTask(stageDuration);
+      cluster.delayCurrentTask(stageDuration.multipliedBy(stageStepCount));
+      for (int step = 1; step < stageStepCount; step++) {
+        cluster.schedule(stageDuration.multipliedBy(step), progressListener);
+      }
       return new byte[0];
     }
 
@@ -150,6 +215,7 @@ class CoordinatedFailureTest extends LaneFixture {
 
     @Override
     public void abort() {
+      abortCount++;
       unblock.run();
     }
 

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.client.isolation.ConnectorThreads;
 import io.epochlog.client.memory.MemoryBudget;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.NodeId;
@@ -131,6 +132,11 @@ abstract class LaneFixture {
     LaneController reader = host.startLane(assignment, _ -> coordinatedSink.orElse(target));
     readers.add(reader);
     return reader;
+  }
+
+  /** Requires a started lane. */
+  ConnectorThreads getThreads() {
+    return host.getThreads();
   }
 
   void setSinkProgress(VnodeRange range, long epoch, long nextSequence) {

@@ -4,6 +4,7 @@ import static io.epochlog.testing.ExpectedFailure.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.LaneState;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,6 +97,8 @@ class SharedMemoryTest extends LaneFixture {
     startLane(sink, log.getPoints(new VnodeRange(0, 1), 0));
     runForSeconds(60);
 
+    assertReported(LaneState.LANE_RETRYING, "which slow or hung sink calls on this worker hold");
+    assertThat(server.lastReport.getConnectionFailed()).as("the lane can be moved").isTrue();
     assertFailsWith(
         "rows of the healthy sink",
         () -> assertThat(sink.committedRowCount).as("rows of the healthy sink").isOne());

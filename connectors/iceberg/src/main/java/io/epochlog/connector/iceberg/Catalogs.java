@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.CatalogUtil;
 import org.apache.iceberg.catalog.Catalog;
@@ -22,6 +23,12 @@ public final class Catalogs {
 
   /** Returns the client of the catalog whose {@code type} and {@code uri} are in the properties. */
   public static Catalog openCatalog(String name, Map<String, String> properties) {
+    return openCatalog(name, properties, new AtomicBoolean());
+  }
+
+  /** A catalog in PostgreSQL updates {@code isFailoverSuspected} before each action. */
+  static Catalog openCatalog(
+      String name, Map<String, String> properties, AtomicBoolean isFailoverSuspected) {
     Properties driverProperties = new Properties();
     driverProperties.putAll(
         PropertyUtil.propertiesWithPrefix(properties, JdbcCatalog.PROPERTY_PREFIX));
@@ -31,7 +38,7 @@ public final class Catalogs {
     tls.getProperties()
         .forEach((key, value) -> effective.put(JdbcCatalog.PROPERTY_PREFIX + key, value));
     try {
-      return buildCatalog(name, effective);
+      return buildCatalog(name, effective, isFailoverSuspected);
     } catch (UncheckedSQLException failure) {
       if (failure.getCause() instanceof SQLException cause) {
         SQLException explained = tls.explainFailure(cause);
@@ -49,7 +56,8 @@ public final class Catalogs {
         : Optional.empty();
   }
 
-  private static Catalog buildCatalog(String name, Map<String, String> properties) {
+  private static Catalog buildCatalog(
+      String name, Map<String, String> properties, AtomicBoolean isFailoverSuspected) {
     String uri = properties.getOrDefault(CatalogProperties.URI, "");
     boolean isSqlite = uri.startsWith(SQLITE_PREFIX);
     if (!isSqlite && !uri.startsWith("jdbc:postgresql:")) {
@@ -58,7 +66,9 @@ public final class Catalogs {
     JdbcCatalog catalog =
         new JdbcCatalog(
             null,
-            isSqlite ? DurableSqlitePool::new : DurablePostgresPool::new,
+            isSqlite
+                ? DurableSqlitePool::new
+                : settings -> new DurablePostgresPool(settings, isFailoverSuspected),
             /* initializeCatalogTables= */ true);
     catalog.initialize(name, properties);
     return catalog;

@@ -8,6 +8,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.apache.iceberg.jdbc.JdbcClientPool;
@@ -33,9 +34,11 @@ final class DurablePostgresPool extends JdbcClientPool {
       """;
 
   private final PrimaryConnector connector;
+  private final AtomicBoolean isFailoverSuspected;
 
-  DurablePostgresPool(Map<String, String> properties) {
+  DurablePostgresPool(Map<String, String> properties, AtomicBoolean isFailoverSuspected) {
     super(properties.get(CatalogProperties.URI), properties);
+    this.isFailoverSuspected = isFailoverSuspected;
     Properties driverProperties = new Properties();
     driverProperties.putAll(
         PropertyUtil.propertiesWithPrefix(properties, JdbcCatalog.PROPERTY_PREFIX));
@@ -60,6 +63,7 @@ final class DurablePostgresPool extends JdbcClientPool {
     return super.run(
         connection -> {
           connector.verifyPrimary(connection);
+          isFailoverSuspected.set(connector.isFailoverSuspected(connection));
           if (!Statements.queryRows(connection, UNLOGGED_SQL, _ -> true).isEmpty()) {
             throw new UnsafeCatalogException(
                 "the catalog is unlogged, so a crash would empty it; run ALTER TABLE iceberg_tables SET LOGGED");

@@ -49,6 +49,7 @@ final class FileStager {
   private final Table table;
   private final DictionaryAdvisor dictionaries;
   private final Supplier<WriterMemory> memory;
+  private final Runnable progressListener;
   private final RowView view;
   private final PartitionKey partition;
   private final PartitionKey nextPartition;
@@ -74,7 +75,9 @@ final class FileStager {
       RowView view,
       SinkClaim claim,
       DictionaryAdvisor dictionaries,
-      Supplier<WriterMemory> memory) {
+      Supplier<WriterMemory> memory,
+      Runnable progressListener) {
+    this.progressListener = progressListener;
     TableOperations operations = ((HasTableOperations) liveTable).operations();
     manifestLocation = operations.metadataFileLocation("staged-" + UUID.randomUUID() + ".avro");
     table =
@@ -256,6 +259,7 @@ final class FileStager {
             rows -> {
               writeRun(rows, 0, rows.getRowCount());
               closeFileIfFull();
+              progressListener.run();
             });
       }
     }
@@ -293,6 +297,7 @@ final class FileStager {
         .setAll(dictionaries.getProperties(table.schema()))
         .forTable(table)
         .setAll(memory.get().getParquetProperties(table))
+        .setAll(ParquetClassLoader.replaceMissingCodec(table.properties()))
         .set(TableProperties.PARQUET_ROW_GROUP_CHECK_MIN_RECORD_COUNT, chunkRowCount)
         .set(TableProperties.PARQUET_ROW_GROUP_CHECK_MAX_RECORD_COUNT, chunkRowCount)
         .set(TableProperties.PARQUET_ROW_GROUP_SIZE_TRACK_UNCOMPRESSED, "false")
@@ -329,6 +334,7 @@ final class FileStager {
     if (hasRows) {
       closedFiles.add(closing.toDataFile());
       dictionaries.recordFile(table.schema(), closing.toDataFile());
+      progressListener.run();
     }
   }
 }

@@ -1,33 +1,37 @@
 package io.epochlog.connector.iceberg;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Striped;
 import io.epochlog.client.connector.CoordinatedConnection;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TableProgress;
+import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.id.Epoch;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Schema;
-import java.io.Closeable;
-import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.locks.Lock;
 import java.util.stream.Stream;
 import org.apache.iceberg.Table;
-import org.apache.iceberg.catalog.Catalog;
 import org.apache.iceberg.exceptions.BadRequestException;
+import org.apache.iceberg.exceptions.NotFoundException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One lane's catalog client and unstaged files. */
 final class IcebergConnection implements CoordinatedConnection {
-  private static final Logger LOG = LoggerFactory.getLogger(IcebergConnection.class);
+  /** Lets one lane of a sink at a time load the snapshots in order to change the table. */
+  private static final Striped<Lock> CHANGE_LOCKS = Striped.lazyWeakLock(1024);
 
   /** Hadoop's and Iceberg's classes load others through the context class loader. */
   private static final ClassLoader CLASS_LOADER = IcebergConnection.class.getClassLoader();
@@ -48,13 +52,15 @@ final class IcebergConnection implements CoordinatedConnection {
   private volatile @Nullable Future<?> catalogCall;
   private volatile @Nullable Future<?> prefetchCall;
   private volatile boolean aborted;
+  private volatile Runnable progressListener = () -> {};
+  private volatile @Nullable Duration retention;
   private @Nullable FileStager stager;
   private boolean lastRangeHadRows;
   private WriterMemory memory;
 
   // Confined to catalogExecutor.
-  private @Nullable Catalog catalog;
-  private @Nullable Table table;
+  private final TableClient commitClient;
+  private final TableClient stagingClient;
   private @Nullable SnapshotCommitter committer;
 
   IcebergConnection(IcebergOptions options, Schema schema, SinkClaim claim) {
@@ -62,6 +68,11 @@ final class IcebergConnection implements CoordinatedConnection {
     this.schema = schema;
     this.claim = claim;
     keys = PropertyKeys.createKeys(claim);
+    commitClient = new TableClient(options, schema, keys, /* omitsSnapshots= */ false);
+    stagingClient =
+        isCommittingLane()
+            ? commitClient
+            : new TableClient(options, schema, keys, /* omitsSnapshots= */ true);
     int columnCount = schema.getColumnCount();
     memory = new WriterMemory(WriterMemory.computeDemand(columnCount).maxBytes(), columnCount);
   }
@@ -69,6 +80,26 @@ final class IcebergConnection implements CoordinatedConnection {
   @Override
   public void setMemoryLimit(long limitBytes) {
     memory = new WriterMemory(limitBytes, schema.getColumnCount());
+  }
+
+  @Override
+  public void setProgressListener(Runnable listener) {
+    progressListener = listener;
+  }
+
+  @Override
+  public void setRetention(Duration newRetention) {
+    retention = newRetention;
+  }
+
+  /** Only the committing lane needs the progress, and so the snapshots. */
+  @Override
+  public List<VnodeProgress> claimVnodes(List<VnodeProgress> initial) throws SinkException {
+    if (isCommittingLane()) {
+      return CoordinatedConnection.super.claimVnodes(initial);
+    }
+    callCatalog(this::prepareStagingTable);
+    return initial.stream().map(item -> new VnodeProgress(item.vnode(), new Epoch(0), 0)).toList();
   }
 
   @Override
@@ -90,11 +121,16 @@ final class IcebergConnection implements CoordinatedConnection {
     return callCatalog(
         () -> {
           TableProgress progress = getCommitter().readProgress();
-          if (claim.vnodes().start() == 0) {
+          if (isCommittingLane()) {
             getCommitter().confirmProgress();
           }
           return progress;
         });
+  }
+
+  @Override
+  public boolean isFailoverSuspected() {
+    return commitClient.isFailoverSuspected();
   }
 
   /** An idle lane makes no catalog call. */
@@ -144,6 +180,7 @@ final class IcebergConnection implements CoordinatedConnection {
               staged.add(StagedFiles.decodeDescription(description));
             }
           }
+          getCommitter().setRetention(retention);
           getCommitter().commitFiles(expected, next, staged);
           return true;
         });
@@ -155,6 +192,7 @@ final class IcebergConnection implements CoordinatedConnection {
                     () -> {
                       getCommitter().prefetchMetadata();
                       getCommitter().deleteStagedManifests(staged);
+                      getCommitter().deleteOldMetadata();
                       return true;
                     }));
   }
@@ -179,44 +217,65 @@ final class IcebergConnection implements CoordinatedConnection {
     } else if (stager != null) {
       stager.discardFiles();
     }
-    catalogExecutor.execute(this::closeCatalog);
+    catalogExecutor.execute(commitClient::close);
+    if (!isCommittingLane()) {
+      catalogExecutor.execute(stagingClient::close);
+    }
     catalogExecutor.shutdown();
   }
 
-  private Table getTable() throws SinkException {
-    if (catalog == null) {
-      catalog = Catalogs.openCatalog(options.catalogName(), options.resolveProperties());
-    }
-    if (table == null) {
-      table = TableSchemas.openTable(catalog, options.table(), schema, options.partitionTerms());
-      TableSchemas.prepareTable(table, schema, keys);
-    }
-    return table;
+  private boolean isCommittingLane() {
+    return claim.vnodes().start() == 0;
   }
 
   private SnapshotCommitter getCommitter() throws SinkException {
     if (committer == null) {
-      committer = new SnapshotCommitter(getTable(), keys);
+      commitClient.prepareTable();
+      committer =
+          new SnapshotCommitter(
+              commitClient.getTable(),
+              keys,
+              Runtime.getRuntime().maxMemory(),
+              () -> progressListener.run());
     }
     return committer;
   }
 
-  /** Each range is written with the table's latest schema, partitioning and properties. */
-  private FileStager createStager() throws SinkException {
-    Table current = getTable();
-    current.refresh();
-    RowView view = new RowView(current, schema, TableSchemas.prepareTable(current, schema, keys));
-    return new FileStager(current, view, claim, dictionaries, () -> memory);
+  /** Refreshes the table of {@link #stagingClient}, and returns the field id of each column. */
+  private Map<String, Integer> prepareStagingTable() throws SinkException, InterruptedException {
+    if (isCommittingLane()) {
+      return commitClient.prepareTable();
+    }
+    Optional<Map<String, Integer>> fieldIds = stagingClient.findFieldIds();
+    while (fieldIds.isEmpty()) {
+      changeTable();
+      fieldIds = stagingClient.findFieldIds();
+    }
+    return fieldIds.get();
   }
 
-  private void closeCatalog() {
-    try {
-      if (catalog instanceof Closeable closeable) {
-        closeable.close();
-      }
-    } catch (IOException | RuntimeException failure) {
-      LOG.debug("closing catalog {} failed", options.catalogName(), failure);
+  /** Prepares the table, unless another lane of this worker was doing so. */
+  private void changeTable() throws SinkException, InterruptedException {
+    Lock lock = CHANGE_LOCKS.get(claim.sinkId());
+    boolean isFirst = lock.tryLock();
+    if (!isFirst) {
+      lock.lockInterruptibly();
     }
+    try (TableClient client = new TableClient(options, schema, keys, /* omitsSnapshots= */ false)) {
+      if (isFirst) {
+        client.prepareTable();
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Each range is written with the table's latest schema, partitioning and properties. */
+  private FileStager createStager() throws SinkException, InterruptedException {
+    Map<String, Integer> fieldIds = prepareStagingTable();
+    Table current = stagingClient.getTable();
+    RowView view = new RowView(current, schema, fieldIds);
+    return new FileStager(current, view, claim, dictionaries, () -> memory, progressListener);
   }
 
   /** A request to S3 can block for minutes, so it runs where {@link #abort} interrupts it. */
@@ -273,6 +332,12 @@ final class IcebergConnection implements CoordinatedConnection {
             || first instanceof LinkageError;
     String message =
         causes.size() == 1 ? first.toString() : first.getMessage() + ": " + causes.getLast();
+    if (causes.stream().anyMatch(NotFoundException.class::isInstance)
+        && message.contains(".metadata.json")) {
+      message +=
+          "; if the catalog was restored from a backup older than the retention, set the table's"
+              + " metadata_location in it to the newest metadata file";
+    }
     // The cause is left out, because its messages are not redacted.
     return new SinkException(
         isPermanent ? SinkException.Kind.REJECTED : SinkException.Kind.RETRYABLE,

@@ -42,7 +42,8 @@ public final class LocalFileIo implements FileIO {
   /** Returns false if {@code table} is in a local directory and written through Hadoop. */
   static boolean syncsLocalFiles(Table table) {
     String location = table.location();
-    return !HADOOP_FILE_IO_NAMES.contains(table.io().getClass().getName())
+    return !HADOOP_FILE_IO_NAMES.contains(
+            SnapshotFilterFileIo.unwrapFileIo(table.io()).getClass().getName())
         || !(location.startsWith("file:") || Files.isDirectory(Path.of(location)));
   }
 

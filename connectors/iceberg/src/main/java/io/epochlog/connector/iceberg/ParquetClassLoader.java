@@ -1,10 +1,15 @@
 package io.epochlog.connector.iceberg;
 
+import com.google.common.base.Enums;
 import java.io.IOException;
 import java.net.URL;
+import java.util.Locale;
+import java.util.Map;
 import java.util.function.Supplier;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.DataWriter;
 import org.apache.iceberg.parquet.Parquet;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +35,25 @@ final class ParquetClassLoader extends ClassLoader {
     } finally {
       thread.setContextClassLoader(previousLoader);
     }
+  }
+
+  /**
+   * Returns the property that selects Iceberg's default codec, if the table names one that has no
+   * class here, such as Brotli or LZO. Each file records its own codec.
+   */
+  static Map<String, String> replaceMissingCodec(Map<String, String> tableProperties) {
+    String name = tableProperties.getOrDefault(TableProperties.PARQUET_COMPRESSION, "");
+    boolean isMissing =
+        Enums.getIfPresent(CompressionCodecName.class, name.toUpperCase(Locale.ROOT))
+            .toJavaUtil()
+            .map(CompressionCodecName::getHadoopCompressionCodecClassName)
+            .filter(type -> INSTANCE.getResource(type.replace('.', '/') + ".class") == null)
+            .isPresent();
+    return isMissing
+        ? Map.of(
+            TableProperties.PARQUET_COMPRESSION,
+            TableProperties.PARQUET_COMPRESSION_DEFAULT_SINCE_1_4_0)
+        : Map.of();
   }
 
   @Override

@@ -2,8 +2,10 @@ package io.epochlog.connector.iceberg;
 
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TableProgress;
+import io.epochlog.core.id.SinkId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.iceberg.DataFile;
@@ -24,7 +26,11 @@ import org.jspecify.annotations.Nullable;
  * ancestry is lost and the data files show that the commit's rows are there.
  */
 final class ProgressFinder {
+  /** Bounds the time that a commit spends on another sink. */
+  private static final int MAX_FILE_COUNT_FOR_OTHER_SINK = 100;
+
   private final FileIO files;
+  private final int maxFileCount;
   private final PropertyKeys keys;
   private @Nullable ProgressMarker derivedMarker;
 
@@ -32,8 +38,42 @@ final class ProgressFinder {
   private ProgressMarker lastResult = ProgressMarker.NONE;
 
   ProgressFinder(FileIO files, PropertyKeys keys) {
+    this(files, keys, Integer.MAX_VALUE);
+  }
+
+  private ProgressFinder(FileIO files, PropertyKeys keys, int maxFileCount) {
     this.files = files;
     this.keys = keys;
+    this.maxFileCount = maxFileCount;
+  }
+
+  /**
+   * Returns the properties that state the progress of the table's other sinks at its current
+   * snapshot. A sink that is paused then needs no earlier metadata file to find its progress.
+   */
+  static Map<String, String> confirmOtherSinks(
+      TableMetadata metadata, FileIO files, PropertyKeys ownKeys) {
+    Map<String, String> properties = new HashMap<>();
+    Snapshot head = metadata.currentSnapshot();
+    for (String key : metadata.properties().keySet()) {
+      if (head == null
+          || !key.startsWith(PropertyKeys.PROGRESS_PREFIX)
+          || key.equals(ownKeys.progress())) {
+        continue;
+      }
+      try {
+        PropertyKeys keys =
+            new PropertyKeys(SinkId.parse(key.substring(PropertyKeys.PROGRESS_PREFIX.length())));
+        ProgressMarker held =
+            new ProgressFinder(files, keys, MAX_FILE_COUNT_FOR_OTHER_SINK)
+                .findCurrentMarker(metadata);
+        properties.put(
+            keys.confirmedProgress(), held.withSnapshotId(head.snapshotId()).formatText());
+      } catch (SinkException | IllegalArgumentException _) {
+        // That sink reports it, if it still exists.
+      }
+    }
+    return properties;
   }
 
   /** Returns the last result that took more than the current metadata file to find. */
@@ -51,7 +91,7 @@ final class ProgressFinder {
       return ProgressMarker.NONE;
     }
     ProgressMarker lastCommit = findMarker(metadata.properties(), keys.progress());
-    SnapshotHistory history = new SnapshotHistory(metadata, files);
+    SnapshotHistory history = new SnapshotHistory(metadata, files, maxFileCount);
     boolean isDerived = false;
     boolean hasCherryPick = false;
     Snapshot snapshot = head;

@@ -1,9 +1,12 @@
 package io.epochlog.connector.iceberg;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.util.concurrent.MoreExecutors;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TableProgress;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -14,31 +17,52 @@ import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.util.Tasks;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Reads and advances one sink's progress in a table. See {@link ProgressFinder}. */
 final class SnapshotCommitter {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotCommitter.class);
   private static final int MAX_ATTEMPT_COUNT = 10;
 
+  /** A commit parses, holds and writes them all. At 5 KiB for each, a worker's heap was full. */
+  private static final long HEAP_BYTES_PER_SNAPSHOT = 8 << 10;
+
   private final Table table;
+  private final long heapBytes;
   private final TableOperations operations;
   private final PropertyKeys keys;
   private final ProgressFinder finder;
+  private final MetadataCleaner cleaner;
+  private final Runnable progressListener;
   private @Nullable ProgressMarker confirmedMarker;
 
-  SnapshotCommitter(Table table, PropertyKeys keys) {
+  /** No metadata file is deleted while it is unknown. */
+  private @Nullable Duration retention;
+
+  private boolean hasDeletionFailed;
+
+  SnapshotCommitter(Table table, PropertyKeys keys, long heapBytes, Runnable progressListener) {
+    this.heapBytes = heapBytes;
+    this.cleaner = new MetadataCleaner(table.io(), keys);
+    this.progressListener = progressListener;
     this.table = table;
     this.operations = ((HasTableOperations) table).operations();
     this.keys = keys;
     this.finder = new ProgressFinder(table.io(), keys);
   }
 
+  void setRetention(@Nullable Duration newRetention) {
+    retention = newRetention;
+  }
+
   void markTable() {
-    table.updateProperties().set(keys.tableUuid(), table.uuid().toString()).commit();
+    setProperty(keys.tableUuid(), table.uuid().toString());
   }
 
   boolean isTableMarked() {
@@ -56,7 +80,7 @@ final class SnapshotCommitter {
       return;
     }
     try {
-      table.updateProperties().set(keys.confirmedProgress(), derived.formatText()).commit();
+      setProperty(keys.confirmedProgress(), derived.formatText());
       confirmedMarker = derived;
     } catch (RuntimeException failure) {
       // The progress is valid without the property, and the next read tries again.
@@ -78,16 +102,28 @@ final class SnapshotCommitter {
     if (!finder.findProgress(operations.current()).equals(expected)) {
       checkProgress(operations.refresh(), expected);
     }
-    CommitClock.checkCommitTime(operations.current());
+    CommitClock.checkCommitTime(operations);
+    checkSnapshotCount();
     try {
       appendFiles(expected, next, staged);
-    } catch (IllegalArgumentException rejection) {
+    } catch (IllegalArgumentException | BadRequestException rejection) {
       // Otherwise the same files would be rejected after the partitioning has been corrected.
       for (StagedFiles lane : staged) {
         lane.checkSpecIsDefault(operations.current());
       }
       throw rejection;
     }
+  }
+
+  /** Stops this sink before its table has grown enough to end the worker with all its jobs. */
+  private void checkSnapshotCount() {
+    long maxCount = heapBytes / HEAP_BYTES_PER_SNAPSHOT;
+    checkArgument(
+        operations.current().snapshots().size() < maxCount
+            || operations.refresh().snapshots().size() < maxCount,
+        "it has %s snapshots, and this worker's heap allows %s; expire snapshots, or raise -Xmx",
+        operations.current().snapshots().size(),
+        maxCount);
   }
 
   private void appendFiles(TableProgress expected, TableProgress next, List<StagedFiles> staged)
@@ -104,7 +140,8 @@ final class SnapshotCommitter {
       if (!lane.hasSpecIn(operations.current())) {
         lane.checkSpecExists(operations.refresh());
       }
-      lane.readFiles(table.io(), operations.current()).forEach(append::appendFile);
+      lane.readFiles(table.io(), operations.current(), progressListener)
+          .forEach(append::appendFile);
     }
     for (int attempt = 1; ; attempt++) {
       Snapshot snapshot = writeManifests(append);
@@ -114,13 +151,16 @@ final class SnapshotCommitter {
         lane.checkSpecExists(base);
       }
       String marker = new ProgressMarker(next, snapshot.sequenceNumber(), 0).formatText();
+      Snapshot dated = CommitClock.adjustDate(snapshot, base);
+      TableMetadata.Builder commit =
+          CommitClock.startCommit(base)
+              .setBranchSnapshot(dated, SnapshotRef.MAIN_BRANCH)
+              .setProperties(Map.of(keys.progress(), marker));
+      if (retention != null) {
+        cleaner.recordCommit(base, commit, dated.timestampMillis(), retention);
+      }
       try {
-        operations.commit(
-            base,
-            TableMetadata.buildFrom(base)
-                .setBranchSnapshot(snapshot, SnapshotRef.MAIN_BRANCH)
-                .setProperties(Map.of(keys.progress(), marker))
-                .build());
+        operations.commit(base, commit.build());
         return;
       } catch (CommitFailedException conflict) {
         if (attempt == MAX_ATTEMPT_COUNT) {
@@ -135,12 +175,41 @@ final class SnapshotCommitter {
     staged.forEach(lane -> table.io().deleteFile(lane.manifest().path()));
   }
 
+  /** See {@link MetadataCleaner}. Requires a successful commit. */
+  void deleteOldMetadata() {
+    try {
+      if (retention != null) {
+        cleaner.deleteExpiredFiles(operations.current());
+      }
+    } catch (RuntimeException failure) {
+      LOG.atLevel(hasDeletionFailed ? Level.DEBUG : Level.WARN)
+          .log(
+              "old metadata files of table {} remain: {}",
+              table.name(),
+              failure.getClass().getName());
+      hasDeletionFailed = true;
+    }
+  }
+
   /** Caches the metadata and the manifest list, which the next commit needs unless they change. */
   void prefetchMetadata() {
     Snapshot current = operations.refresh().currentSnapshot();
     if (current != null) {
       current.dataManifests(table.io());
     }
+  }
+
+  private void setProperty(String key, String value) {
+    Tasks.foreach(operations)
+        .retry(MAX_ATTEMPT_COUNT)
+        .exponentialBackoff(10, 200, Long.MAX_VALUE, 2)
+        .onlyRetryOn(CommitFailedException.class)
+        .run(
+            _ -> {
+              TableMetadata base = operations.refresh();
+              operations.commit(
+                  base, CommitClock.startCommit(base).setProperties(Map.of(key, value)).build());
+            });
   }
 
   /** Refreshes the table, and writes manifests on top of that state. */

@@ -24,8 +24,10 @@ final class SnapshotHistory {
 
   private final Set<String> listedLocations = new HashSet<>();
   private TableMetadata version;
+  private int remainingFileCount;
 
-  SnapshotHistory(TableMetadata current, FileIO files) {
+  SnapshotHistory(TableMetadata current, FileIO files, int maxFileCount) {
+    remainingFileCount = maxFileCount;
     this.files = files;
     version = current;
   }
@@ -57,7 +59,8 @@ final class SnapshotHistory {
         olderLocations.addLast(entry.file());
       }
     }
-    while (!olderLocations.isEmpty()) {
+    while (!olderLocations.isEmpty() && remainingFileCount > 0) {
+      remainingFileCount--;
       try {
         version = TableMetadataParser.read(files, olderLocations.removeFirst());
         return true;

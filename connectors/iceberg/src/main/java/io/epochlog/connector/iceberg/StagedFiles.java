@@ -98,7 +98,8 @@ record StagedFiles(ManifestFile manifest, String partitioning) {
   }
 
   /** Requires {@link #checkSpecExists} to have accepted {@code metadata}. */
-  List<DataFile> readFiles(FileIO io, TableMetadata metadata) throws SinkException, IOException {
+  List<DataFile> readFiles(FileIO io, TableMetadata metadata, Runnable progressListener)
+      throws SinkException, IOException {
     checkFileExists(io, manifest.path());
     List<DataFile> files = new ArrayList<>();
     try (ManifestReader<DataFile> reader = ManifestFiles.read(manifest, io, metadata.specsById())) {
@@ -108,6 +109,7 @@ record StagedFiles(ManifestFile manifest, String partitioning) {
     }
     for (DataFile file : files) {
       checkFileExists(io, file.location());
+      progressListener.run();
     }
     return files;
   }

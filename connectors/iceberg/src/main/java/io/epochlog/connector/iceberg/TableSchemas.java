@@ -95,33 +95,33 @@ final class TableSchemas {
   static Map<String, Integer> prepareTable(Table table, Schema schema, PropertyKeys keys)
       throws SinkException {
     TableOperations operations = ((HasTableOperations) table).operations();
-    List<Column> columns =
-        Stream.concat(schema.columns().stream(), METADATA_COLUMNS.stream()).toList();
     for (int attempt = 1; ; attempt++) {
       TableMetadata base = operations.current();
-      Map<String, Integer> fieldIds = FieldIds.matchColumns(base, keys, columns);
-      validateTable(table, columns, fieldIds);
-      List<Column> missing =
-          schema.columns().stream().filter(column -> !fieldIds.containsKey(column.name())).toList();
-      boolean deletesMetadata = deletesMetadataAtDefaultLimit(base);
-      if (missing.isEmpty()
-          && !deletesMetadata
-          && fieldIds.equals(FieldIds.readStored(base, keys))) {
+      Map<String, Integer> fieldIds = matchColumns(table, base, schema, keys);
+      if (isPrepared(base, schema, keys, fieldIds)) {
         return fieldIds;
       }
+      List<Column> missing =
+          schema.columns().stream().filter(column -> !fieldIds.containsKey(column.name())).toList();
+      checkNamesAvailable(table, missing, fieldIds);
       try {
-        Transaction transaction = table.newTransaction();
-        if (!missing.isEmpty()) {
-          checkNamesAvailable(table, missing, fieldIds);
-          fieldIds.putAll(addColumns(transaction, missing));
-        }
-        UpdateProperties properties = transaction.updateProperties();
-        if (deletesMetadata) {
-          properties.remove(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED);
-        }
-        properties.set(keys.fieldIds(), FieldIds.formatJson(fieldIds)).commit();
-        // A transaction's own retry would apply this mapping to another schema.
-        operations.commit(base, ((HasTableOperations) transaction.table()).operations().current());
+        CommitClock.commitChange(
+            operations,
+            base,
+            transaction -> {
+              if (!missing.isEmpty()) {
+                fieldIds.putAll(addColumns(transaction, missing));
+              }
+              UpdateProperties properties = transaction.updateProperties();
+              if (MetadataCleaner.deletesAtDefaultLimit(base)) {
+                properties
+                    .remove(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED)
+                    .set(
+                        MetadataCleaner.RETENTION_KEY,
+                        base.property(MetadataCleaner.RETENTION_KEY, "0"));
+              }
+              properties.set(keys.fieldIds(), FieldIds.formatJson(fieldIds)).commit();
+            });
       } catch (CommitFailedException conflict) {
         if (attempt >= MAX_ATTEMPT_COUNT) {
           throw conflict;
@@ -131,14 +131,28 @@ final class TableSchemas {
     }
   }
 
-  /**
-   * A restored catalog refers to an earlier metadata file, and the default limit of 100 files
-   * covers only minutes. Earlier releases created tables so. An explicit limit is the user's
-   * choice.
-   */
-  private static boolean deletesMetadataAtDefaultLimit(TableMetadata metadata) {
-    return metadata.propertyAsBoolean(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, false)
-        && !metadata.properties().containsKey(TableProperties.METADATA_PREVIOUS_VERSIONS_MAX);
+  /** Returns the result of {@link #prepareTable}, unless that would change {@code table}. */
+  static Optional<Map<String, Integer>> findFieldIds(Table table, Schema schema, PropertyKeys keys)
+      throws SinkException {
+    TableMetadata base = ((HasTableOperations) table).operations().current();
+    return Optional.of(matchColumns(table, base, schema, keys))
+        .filter(fieldIds -> isPrepared(base, schema, keys, fieldIds));
+  }
+
+  private static Map<String, Integer> matchColumns(
+      Table table, TableMetadata base, Schema schema, PropertyKeys keys) throws SinkException {
+    List<Column> columns =
+        Stream.concat(schema.columns().stream(), METADATA_COLUMNS.stream()).toList();
+    Map<String, Integer> fieldIds = FieldIds.matchColumns(base, keys, columns);
+    validateTable(table, columns, fieldIds);
+    return fieldIds;
+  }
+
+  private static boolean isPrepared(
+      TableMetadata base, Schema schema, PropertyKeys keys, Map<String, Integer> fieldIds) {
+    return schema.columns().stream().map(Column::name).allMatch(fieldIds::containsKey)
+        && !MetadataCleaner.deletesAtDefaultLimit(base)
+        && fieldIds.equals(FieldIds.readStored(base, keys));
   }
 
   private static void checkNamesAvailable(
@@ -270,6 +284,7 @@ final class TableSchemas {
         .buildTable(name, schema)
         .withPartitionSpec(PartitionTerms.buildSpec(partitionTerms, schema))
         .withProperty(TableProperties.FORMAT_VERSION, "2")
+        .withProperty(MetadataCleaner.RETENTION_KEY, "0")
         .create();
   }
 

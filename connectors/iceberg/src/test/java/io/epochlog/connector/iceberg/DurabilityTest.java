@@ -118,6 +118,10 @@ class DurabilityTest {
         await().atMost(Duration.ofMinutes(1)).until(() -> open.readProgress().rowCount() == 2);
 
         standby.stop();
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .ignoreExceptions()
+            .until(() -> open.readProgress().rowCount() == 1 && open.isFailoverSuspected());
         ExpectedFailure.assertFailsWith(
             "Expecting code to raise a throwable",
             () ->

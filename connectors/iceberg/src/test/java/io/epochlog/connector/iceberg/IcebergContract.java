@@ -1,7 +1,6 @@
 package io.epochlog.connector.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
@@ -16,15 +15,12 @@ import io.epochlog.testing.SinkContract;
 import io.epochlog.testing.SinkDriver;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.IcebergGenerics;
@@ -174,32 +170,6 @@ abstract class IcebergContract extends SinkContract {
   }
 
   @Test
-  void namesTheClockIfTheLastCommitLiesInTheFuture() throws Exception {
-    openDriver(1).addRow(0, 1, "a").commitRows();
-    Path file =
-        Path.of(((HasTableOperations) loadTable()).operations().current().metadataFileLocation());
-    String metadata = Files.readString(file);
-    Files.writeString(
-        file, metadata.replaceFirst("(\"last-updated-ms\" *: *)\\d+", "$1" + 4_102_444_800_000L));
-    Set<String> metadataFiles = listCommitFiles(file.getParent());
-
-    SinkDriver driver = openDriver(1);
-    List<byte[]> staged = List.of(stageRows(driver.addRow(0, 2, "b")));
-    TableProgress expected = getTableConnection(driver).readProgress();
-    TableProgress next = new TableProgress(new Epoch(2), 2);
-    assertThatThrownBy(() -> getTableConnection(driver).commitStagedRows(expected, next, staged))
-        .hasMessageContaining("dated 2100-01-01T00:00:00Z, and this worker's clock");
-    assertThat(listCommitFiles(file.getParent())).hasSameElementsAs(metadataFiles);
-    Schema extended = createSchema("id int64", "name string", "score float64");
-    assertThatThrownBy(() -> openDriver(createSink(extended), extended, 1))
-        .hasMessageContaining("the clocks of this worker, the catalog and the last writer differ");
-
-    Files.writeString(file, metadata);
-    getTableConnection(openDriver(1)).commitStagedRows(expected, next, staged);
-    assertThat(readIds()).containsExactly(1L, 2L);
-  }
-
-  @Test
   void reportsMissingProgressInACopyOfItsRowsAndProperties() throws Exception {
     openDriver(1).addRow(0, 1, "a").commitRows();
     Table original = loadTable();
@@ -225,11 +195,6 @@ abstract class IcebergContract extends SinkContract {
 
     assertThat(readRows(extended))
         .containsExactlyInAnyOrder(Arrays.asList(1L, "a", null), List.of(2L, "b", 0.5));
-  }
-
-  /** Leaves out the manifests that lanes stage, which a commit only reads. */
-  private static Set<String> listCommitFiles(Path metadataDirectory) {
-    return Set.of(metadataDirectory.toFile().list((_, name) -> !name.startsWith("staged-")));
   }
 
   static CoordinatedConnection getTableConnection(SinkDriver driver) {

@@ -19,6 +19,7 @@ import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.apache.iceberg.rest.CatalogHandlers;
 import org.apache.iceberg.rest.RESTCatalogProperties;
@@ -88,6 +89,7 @@ final class RestCatalogServer implements AutoCloseable {
           switch (failure) {
             case NoSuchTableException _, NoSuchNamespaceException _ -> 404;
             case CommitFailedException _, AlreadyExistsException _ -> 409;
+            case IllegalArgumentException _, ValidationException _ -> 400;
             default -> 500;
           };
       response =
@@ -116,7 +118,12 @@ final class RestCatalogServer implements AutoCloseable {
           CatalogHandlers.createTable(
               catalog, table.namespace(), mapper.readValue(body, CreateTableRequest.class));
       case "GET events" ->
-          CatalogHandlers.loadTable(catalog, table, RESTCatalogProperties.SnapshotMode.ALL);
+          CatalogHandlers.loadTable(
+              catalog,
+              table,
+              String.valueOf(exchange.getRequestURI().getQuery()).contains("snapshots=refs")
+                  ? RESTCatalogProperties.SnapshotMode.REFS
+                  : RESTCatalogProperties.SnapshotMode.ALL);
       case "POST events" -> {
         UpdateTableRequest request = mapper.readValue(body, UpdateTableRequest.class);
         yield interceptor

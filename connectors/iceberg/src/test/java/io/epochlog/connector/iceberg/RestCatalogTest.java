@@ -1,17 +1,25 @@
 package io.epochlog.connector.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TableProgress;
 import io.epochlog.core.id.Epoch;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.SinkDriver;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.exceptions.ValidationException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +96,63 @@ class RestCatalogTest extends IcebergContract {
   }
 
   @Test
+  void namesTheClockIfTheLastCommitLiesInTheFuture() throws Exception {
+    openDriver(1).addRow(0, 1, "a").commitRows();
+    Path file =
+        Path.of(((HasTableOperations) loadTable()).operations().current().metadataFileLocation());
+    String metadata = Files.readString(file);
+    Files.writeString(
+        file, metadata.replaceFirst("(\"last-updated-ms\" *: *)\\d+", "$1" + 4_102_444_800_000L));
+    Set<String> metadataFiles = listCommitFiles(file.getParent());
+
+    SinkDriver driver = openDriver(1);
+    List<byte[]> staged = List.of(stageRows(driver.addRow(0, 2, "b")));
+    TableProgress expected = getTableConnection(driver).readProgress();
+    TableProgress next = new TableProgress(new Epoch(2), 2);
+    assertThatThrownBy(() -> getTableConnection(driver).commitStagedRows(expected, next, staged))
+        .hasMessageContaining("dated 2100-01-01T00:00:00Z, and this worker's clock");
+    assertThat(listCommitFiles(file.getParent())).hasSameElementsAs(metadataFiles);
+    Schema extended = createSchema("id int64", "name string", "score float64");
+    assertThatThrownBy(() -> openDriver(createSink(extended), extended, 1))
+        .hasMessageContaining("the clocks of this worker, the catalog and the last writer differ");
+
+    ExpectedFailure.assertFailsWith(
+        "this worker's clock shows", () -> openDriver(1).addRow(0, 2, "b").commitRows());
+
+    Files.writeString(file, metadata);
+    getTableConnection(openDriver(1)).commitStagedRows(expected, next, staged);
+    assertThat(readIds()).containsExactly(1L, 2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void stagesRejectedFilesAgainOnceThePartitioningHasChanged(boolean isIllegalArgument)
+      throws Exception {
+    SinkDriver driver = openDriver(1);
+    List<byte[]> staged = List.of(stageRows(driver.addRow(0, 1, "a")));
+    TableProgress next = new TableProgress(new Epoch(1), 1);
+    for (SinkException.Kind expected :
+        List.of(SinkException.Kind.REJECTED, SinkException.Kind.FENCED)) {
+      server.interceptNextCommit(
+          _ -> {
+            throw isIllegalArgument
+                ? new IllegalArgumentException("refused")
+                : new ValidationException("refused");
+          });
+      assertFailure(
+          expected,
+          () -> getTableConnection(driver).commitStagedRows(TableProgress.NONE, next, staged));
+      loadTable()
+          .updateSpec()
+          .addField(expected == SinkException.Kind.REJECTED ? "id" : "name")
+          .commit();
+    }
+
+    openDriver(1).addRow(0, 1, "a").commitRows();
+    assertThat(readIds()).containsExactly(1L);
+  }
+
+  @Test
   void abortsCommitThatTheCatalogNeverAnswers() throws Exception {
     SinkDriver driver = openDriver(1).addRow(0, 1, "a");
     server.interceptNextCommit(
@@ -120,5 +185,10 @@ class RestCatalogTest extends IcebergContract {
             () -> openDriver(createSink.apply("TEST_UNSET"), SCHEMA, 1))
         .contains("secrets_env.token", "is not set")
         .doesNotContain("TEST_UNSET");
+  }
+
+  /** Leaves out the manifests that lanes stage, which a commit only reads. */
+  private static Set<String> listCommitFiles(Path metadataDirectory) {
+    return Set.of(metadataDirectory.toFile().list((_, name) -> !name.startsWith("staged-")));
   }
 }

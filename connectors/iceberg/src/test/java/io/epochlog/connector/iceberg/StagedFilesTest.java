@@ -15,6 +15,7 @@ import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.SinkDriver;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.AutoClose;
@@ -109,6 +110,55 @@ class StagedFilesTest {
 
     committer.addRow(0, 1001, "a").commitRows();
     assertThat(fixture.readColumn("id")).containsExactly(1001L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "gzip"})
+  void keepsTheSnapshotsWhenAStagingLaneAddsAColumn(String metadataCodec) throws Exception {
+    fixture.openStagingLane(SCHEMA);
+    fixture
+        .loadTable()
+        .updateProperties()
+        .set(TableProperties.METADATA_COMPRESSION, metadataCodec)
+        .commit();
+    SinkDriver committer = fixture.openDriver(SCHEMA);
+    committer.addRow(0, 1, "a").commitRows();
+
+    SinkDriver lane = fixture.openStagingLane(TableFixture.createSchema("name", "city"));
+    getTableConnection(committer)
+        .commitStagedRows(
+            new TableProgress(new Epoch(1), 1),
+            new TableProgress(new Epoch(2), 2),
+            List.of(stageRows(lane.addRow(4, 2, "b", "Oslo"))));
+
+    assertThat(fixture.readColumn("city")).containsExactlyInAnyOrder(null, "Oslo");
+  }
+
+  @Test
+  void reportsProgressForEachFileThatItStagesOrCommits() throws Exception {
+    fixture.setOption("partition_by", "id");
+    SinkDriver driver = fixture.openDriver(SCHEMA);
+    AtomicInteger stepCount = new AtomicInteger();
+    getTableConnection(driver).setProgressListener(stepCount::incrementAndGet);
+    for (int id = 0; id < 5; id++) {
+      driver.addRow(0, id, "a");
+    }
+
+    byte[] description = stageRows(driver);
+    assertThat(stepCount).hasValue(5);
+    commitDescription(driver, description, 5);
+    assertThat(stepCount).hasValue(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"brotli", "LZO", "uncompressed", "snappy"})
+  void writesFilesWithAnyCodecThatTheTableNames(String codec) throws Exception {
+    SinkDriver driver = fixture.openDriver(SCHEMA);
+    fixture.loadTable().updateProperties().set(TableProperties.PARQUET_COMPRESSION, codec).commit();
+
+    driver.addRow(0, 1, "a").commitRows();
+
+    assertThat(fixture.readColumn("id")).containsExactly(1L);
   }
 
   private static void commitDescription(SinkDriver driver, byte[] description, long rowCount)

@@ -6,6 +6,7 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
@@ -97,10 +98,22 @@ final class TableFixture implements AutoCloseable {
 
   /** Opens a connection that shares no state with earlier ones, as after a restart. */
   SinkDriver openDriver(Schema schema) throws SinkException {
-    SinkClaim claim = new SinkClaim(sinkId, new Generation(1), 0, new VnodeRange(0, 4));
+    SinkDriver driver = createDriver(schema, new VnodeRange(0, 4));
+    driver.claimVnodes();
+    return driver;
+  }
+
+  /** Opens a lane of vnode 4, which stages rows and never reads the progress. */
+  SinkDriver openStagingLane(Schema schema) throws SinkException {
+    SinkDriver driver = createDriver(schema, new VnodeRange(4, 5));
+    driver.getConnection().claimVnodes(List.of(VnodeProgress.createMissing(4)));
+    return driver;
+  }
+
+  private SinkDriver createDriver(Schema schema, VnodeRange vnodes) {
+    SinkClaim claim = new SinkClaim(sinkId, new Generation(1), 0, vnodes);
     SinkDriver driver = new SinkDriver(createSink(schema), schema, claim);
     drivers.add(driver);
-    driver.claimVnodes();
     return driver;
   }
 

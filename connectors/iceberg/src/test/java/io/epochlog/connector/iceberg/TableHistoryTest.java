@@ -17,6 +17,7 @@ import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.SinkDriver;
 import java.io.IOException;
@@ -24,12 +25,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
@@ -168,8 +171,39 @@ class TableHistoryTest {
     Files.writeString(
         file,
         Files.readString(file).replaceFirst("(\"last-updated-ms\" *: *)\\d+", "$1" + futureMillis));
-    SinkDriver restarted = fixture.openDriver(SCHEMA).addRow(0, 4, "a");
-    ExpectedFailure.assertFailsWith("this worker's clock shows", restarted::commitRows);
+    fixture.openDriver(SCHEMA).addRow(0, 4, "a").commitRows();
+    Schema extended = TableFixture.createSchema("name", "city");
+    SinkClaim claim =
+        new SinkClaim(new SinkId(new UUID(1, 1)), new Generation(1), 0, new VnodeRange(0, 4));
+    try (SinkDriver newSink = new SinkDriver(fixture.createSink(extended), extended, claim)) {
+      newSink.claimVnodes();
+      newSink.addRow(0, 5, "a", "Oslo").commitRows();
+    }
+
+    assertThat(fixture.readColumn("id")).containsExactlyInAnyOrder(1L, 2L, 3L, 4L, 5L);
+    assertThat(fixture.readColumn("city")).containsOnlyOnce("Oslo");
+    assertThat(loadMetadata().lastUpdatedMillis()).isEqualTo(futureMillis);
+    assertThat(loadMetadata().previousFiles())
+        .anyMatch(entry -> file.toString().equals(entry.file()));
+    assertThat(loadMetadata().snapshotLog())
+        .hasSize(5)
+        .isSortedAccordingTo(Comparator.comparingLong(HistoryEntry::timestampMillis));
+  }
+
+  @Test
+  void addsNoSnapshotBeyondWhatTheHeapHoldsUntilSomeExpire() throws Exception {
+    SnapshotCommitter committer =
+        new SnapshotCommitter(
+            fixture.loadTable(), new PropertyKeys(fixture.getSinkId()), 24 << 10, () -> {});
+    TableProgress expected = committer.readProgress();
+    TableProgress next = new TableProgress(new Epoch(9), 4);
+    assertThatThrownBy(() -> committer.commitFiles(expected, next, List.of()))
+        .hasMessageContaining("has 3 snapshots, and this worker's heap allows 3; expire snapshots");
+
+    runSteps("expire");
+    committer.commitFiles(expected, next, List.of());
+
+    assertThat(committer.readProgress()).isEqualTo(next);
   }
 
   @Test

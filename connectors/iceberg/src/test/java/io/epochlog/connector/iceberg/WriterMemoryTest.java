@@ -93,11 +93,19 @@ class WriterMemoryTest {
       addSnapshots(fixture, 30_000);
       long limitBytes = fixture.createSink(TableFixture.SCHEMA).getMemoryDemand().minBytes();
       long baselineBytes = measureHeap();
+      for (int lane = 0; lane < 4; lane++) {
+        fixture.openStagingLane(TableFixture.SCHEMA).addRow(4, lane, "a").writeRows();
+      }
+      assertThat(measureHeap() - baselineBytes)
+          .as("heap of 4 staging lanes")
+          .isLessThan(4 * limitBytes);
+
+      baselineBytes = measureHeap();
       fixture.openDriver(TableFixture.SCHEMA).getConnection().setMemoryLimit(limitBytes);
       long retainedBytes = measureHeap() - baselineBytes;
       ExpectedFailure.assertFailsWith(
-          "heap of the connection",
-          () -> assertThat(retainedBytes).as("heap of the connection").isLessThan(limitBytes));
+          "heap of the committing lane",
+          () -> assertThat(retainedBytes).as("heap of the committing lane").isLessThan(limitBytes));
     }
   }
 

@@ -18,7 +18,11 @@ public final class PrimaryConnector {
   private static final long CHECK_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
   private record Check(
-      String hostUrl, ServerIdentity identity, long connectNanos, long checkNanos) {}
+      String hostUrl,
+      ServerIdentity identity,
+      long connectNanos,
+      long checkNanos,
+      boolean isFailoverSuspected) {}
 
   private final Properties properties;
   private final ShardHosts hosts;
@@ -47,9 +51,7 @@ public final class PrimaryConnector {
       server.connection().close();
       throw failure;
     }
-    lastChecks.put(
-        server.connection(),
-        new Check(hostUrl, server.identity(), server.connectNanos(), server.connectNanos()));
+    recordCheck(server, server.connectNanos());
     return server.connection();
   }
 
@@ -62,12 +64,29 @@ public final class PrimaryConnector {
     if (last == null || nowNanos - last.checkNanos < CHECK_INTERVAL_NANOS) {
       return;
     }
-    if (hosts.hasOtherPrimary(
-        new PrimaryServer(connection, last.hostUrl, last.identity, last.connectNanos),
-        properties)) {
+    PrimaryServer server =
+        new PrimaryServer(connection, last.hostUrl, last.identity, last.connectNanos);
+    if (hosts.hasOtherPrimary(server, properties)) {
       throw new SQLTransientConnectionException(
           "another server of the URL has become a primary", "08006");
     }
-    lastChecks.put(connection, new Check(last.hostUrl, last.identity, last.connectNanos, nowNanos));
+    recordCheck(server, nowNanos);
+  }
+
+  /** Returns whether the last check could not rule out that a successor is about to return. */
+  public boolean isFailoverSuspected(Connection connection) {
+    Check last = lastChecks.get(connection);
+    return last != null && last.isFailoverSuspected;
+  }
+
+  private void recordCheck(PrimaryServer server, long checkNanos) {
+    lastChecks.put(
+        server.connection(),
+        new Check(
+            server.url(),
+            server.identity(),
+            server.connectNanos(),
+            checkNanos,
+            hosts.isReturnIncomplete(server)));
   }
 }

@@ -1,0 +1,198 @@
+package io.epochlog.connector.iceberg;
+
+import static io.epochlog.connector.iceberg.IcebergContract.getTableConnection;
+import static io.epochlog.connector.iceberg.TableFixture.SCHEMA;
+import static org.apache.iceberg.TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED;
+import static org.apache.iceberg.TableProperties.METADATA_PREVIOUS_VERSIONS_MAX;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.SinkId;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.testing.SinkDriver;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.expressions.Expressions;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A table of the sink, whose metadata log has 4 entries instead of 100. */
+class MetadataCleanerTest {
+  private static final int LOG_SIZE = 4;
+  private static final int COMMIT_COUNT = 4 * LOG_SIZE;
+
+  @TempDir Path directory;
+  @AutoClose private TableFixture fixture;
+  private SinkDriver driver;
+
+  @BeforeEach
+  void createTable() throws SinkException {
+    fixture = new TableFixture(directory);
+    driver = fixture.openDriver(SCHEMA);
+    setProperty(METADATA_PREVIOUS_VERSIONS_MAX, Integer.toString(LOG_SIZE));
+  }
+
+  @Test
+  void boundsTheFilesAndPropertiesAcrossConnectionsAndOtherWriters() throws Exception {
+    for (int round = 0; round < COMMIT_COUNT / 2; round++) {
+      commitRows(fixture.openDriver(SCHEMA), Duration.ZERO, 2);
+      fixture.loadTable().newFastAppend().commit();
+    }
+
+    assertThat(listMetadataFiles()).hasSizeLessThanOrEqualTo(3 * LOG_SIZE);
+    assertThat(loadMetadata().previousFiles())
+        .allMatch(entry -> Files.exists(Path.of(entry.file())));
+    assertThat(loadMetadata().properties().keySet())
+        .filteredOn(key -> key.startsWith(MetadataCleaner.BATCH_PREFIX))
+        .hasSizeLessThanOrEqualTo(LOG_SIZE);
+    assertThat(fixture.loadTable().snapshots()).hasSize(COMMIT_COUNT + COMMIT_COUNT / 2);
+    assertThat(fixture.readColumn("id")).hasSize(COMMIT_COUNT);
+  }
+
+  @Test
+  void takesOverTheDeletionInATableOfAnEarlierRelease() throws Exception {
+    fixture
+        .loadTable()
+        .updateProperties()
+        .remove(MetadataCleaner.RETENTION_KEY)
+        .remove(METADATA_PREVIOUS_VERSIONS_MAX)
+        .set(METADATA_DELETE_AFTER_COMMIT_ENABLED, "true")
+        .commit();
+
+    commitRows(driver, Duration.ofMinutes(1), 1);
+
+    assertThat(fixture.loadTable().properties())
+        .containsEntry(MetadataCleaner.RETENTION_KEY, "60000")
+        .doesNotContainKey(METADATA_DELETE_AFTER_COMMIT_ENABLED);
+  }
+
+  @Test
+  void keepsTheFilesWithinTheLongestRetentionUntilThatIsLowered() throws Exception {
+    try (SinkDriver other = openOtherSink()) {
+      commitRows(other, Duration.ofHours(1), 1);
+    }
+    List<String> earlierFiles =
+        loadMetadata().previousFiles().stream()
+            .map(entry -> Path.of(entry.file()).getFileName().toString())
+            .toList();
+
+    commitRows(driver, Duration.ZERO, COMMIT_COUNT);
+    assertThat(listMetadataFiles()).containsAll(earlierFiles);
+
+    setProperty(MetadataCleaner.RETENTION_KEY, "0");
+    commitRows(driver, Duration.ZERO, COMMIT_COUNT);
+    assertThat(listMetadataFiles()).doesNotContainAnyElementsOf(earlierFiles);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    METADATA_DELETE_AFTER_COMMIT_ENABLED + ", false",
+    TableProperties.GC_ENABLED + ", false",
+    MetadataCleaner.RETENTION_KEY + ","
+  })
+  void keepsAllFilesIfTheTableSaysSo(String key, String value) throws Exception {
+    if (value == null) {
+      fixture.loadTable().updateProperties().remove(key).commit();
+    } else {
+      setProperty(key, value);
+    }
+    List<String> earlierFiles = listMetadataFiles();
+
+    commitRows(driver, Duration.ZERO, COMMIT_COUNT);
+
+    assertThat(listMetadataFiles()).containsAll(earlierFiles);
+  }
+
+  @Test
+  void keepsTheFilesOfATableWhoseDirectoryAndPropertiesItShares() throws Exception {
+    commitRows(driver, Duration.ZERO, 2);
+    Table original = fixture.loadTable();
+    List<String> originalFiles = listMetadataFiles();
+    fixture.getCatalog().renameTable(IcebergContract.TABLE, TableIdentifier.of("lake", "original"));
+    fixture
+        .getCatalog()
+        .buildTable(IcebergContract.TABLE, original.schema())
+        .withProperties(original.properties())
+        .create();
+
+    commitRows(fixture.openDriver(SCHEMA), Duration.ZERO, COMMIT_COUNT);
+
+    assertThat(listMetadataFiles()).containsAll(originalFiles);
+  }
+
+  @Test
+  void keepsTheProgressOfAPausedSinkWhoseSnapshotAndFilesAreGone() throws Exception {
+    try (SinkDriver paused = openOtherSink()) {
+      commitRows(paused, Duration.ZERO, 1);
+    }
+    fixture.loadTable().newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+    for (int round = 0; round < 2; round++) {
+      commitRows(driver, Duration.ZERO, 1);
+      fixture.loadTable().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+      commitRows(driver, Duration.ZERO, COMMIT_COUNT / 2);
+    }
+
+    try (SinkDriver resumed = openOtherSink()) {
+      assertThat(resumed.getCommittedRowCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void namesTheWayOnFromACatalogBackupBeyondTheRetention() throws Exception {
+    Path catalogFile = directory.resolve("catalog.db");
+    byte[] backup = Files.readAllBytes(catalogFile);
+    commitRows(driver, Duration.ZERO, COMMIT_COUNT);
+    driver.close();
+
+    Files.write(catalogFile, backup);
+
+    assertThatThrownBy(() -> fixture.openDriver(SCHEMA))
+        .hasMessageContaining("metadata_location in it to the newest metadata file");
+  }
+
+  private SinkDriver openOtherSink() throws SinkException {
+    SinkClaim claim =
+        new SinkClaim(new SinkId(new UUID(1, 1)), new Generation(1), 0, new VnodeRange(0, 4));
+    SinkDriver other = new SinkDriver(fixture.createSink(SCHEMA), SCHEMA, claim);
+    other.claimVnodes();
+    return other;
+  }
+
+  private static void commitRows(SinkDriver target, Duration retention, int commitCount)
+      throws SinkException {
+    getTableConnection(target).setRetention(retention);
+    for (int index = 0; index < commitCount; index++) {
+      target.addRow(0, index, "a").commitRows();
+    }
+    // This call follows the deletion on the connection's catalog thread.
+    getTableConnection(target).readProgress();
+  }
+
+  private void setProperty(String key, String value) {
+    fixture.loadTable().updateProperties().set(key, value).commit();
+  }
+
+  private TableMetadata loadMetadata() {
+    return ((HasTableOperations) fixture.loadTable()).operations().current();
+  }
+
+  private List<String> listMetadataFiles() {
+    Path metadataDirectory = Path.of(fixture.loadTable().location(), "metadata");
+    return List.of(metadataDirectory.toFile().list((_, name) -> name.endsWith(".metadata.json")));
+  }
+}

@@ -1,0 +1,15 @@
+# A table's snapshots exhausted the worker's heap
+
+**Found by** a model's review of the memory budget. With a parallelism of 16 on one worker with 1 GiB, `f5ba216e` delivered at 60,000 snapshots and exited at 100,000, which 12 days of commits reach.
+
+**Cause.** Every lane parsed and kept the whole metadata file, for every range.
+
+**Fix.** Only the lane of vnode 0 needs snapshots. The others read a JDBC catalog's metadata through `SnapshotFilterFileIo`, which skips them while streaming and cannot write a metadata file, and ask a REST catalog for referenced snapshots only. One that must change the table loads it whole, one lane of a sink at a time.
+
+That worker then delivered at 150,000 snapshots and exited at 200,000. So the committer stops at one snapshot for each 8 KiB of heap, names the cause, and resumes after an expiry.
+
+**Open.** Iceberg's commit builds the whole list in memory, and the sink may not expire what readers need. That heap is outside the lane's limit. Several large tables on one worker, or one that other writers grow far beyond the stop, can still exhaust it.
+
+**Cost.** A sink stops at 131,072 snapshots with the default heap. Not timed.
+
+**Tests.** `WriterMemoryTest.staysWithinItsLimitOnATableWithManySnapshots`, which holds the expected failure; `TableHistoryTest.addsNoSnapshotBeyondWhatTheHeapHoldsUntilSomeExpire`; `StagedFilesTest.keepsTheSnapshotsWhenAStagingLaneAddsAColumn`.
