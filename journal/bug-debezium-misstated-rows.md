@@ -6,8 +6,12 @@
 
 **Cause.** The events are incomplete or wrong before the source reads them.
 
-**Fix.** The array now stops its partition if the event has a schema; see `bug-debezium-toast-placeholder.md`. The others have no fix; `docs/connectors/formats.md` has the table setup that avoids each. The array, default and identity events equal those of correct changes. A deferrable key can be detected only with the last row of each key, which the source does not keep. A generated column is absent from streamed events, as is any column in events from before it was added. A stop at every absent field would refuse each added column; a stop only after an earlier event had the field needs that set of fields in each partition's offset, which was not built.
+**Fix.** The array stops its partition; see `bug-debezium-toast-placeholder.md`.
 
-**Cost.** None.
+For the generated column, each offset keeps the columns that had a value in a snapshot event, and `FieldHistoryCheck` stops at the next streamed row if it lacks their fields. The set is cleared by the first streamed row that passes. Keeping every field ever seen would stop the job at each dropped column. Without a snapshot the field is absent as one is that has not been added yet, so that case stays.
 
-**Test.** `ConnectRecordTest.rejectsAnEventThatMisstatesItsRow`, an expected failure.
+The others cannot be told from correct changes by their events, and `docs/connectors/formats.md` has the setup that avoids each. A replaced null equals an update to the default. A delete under another replica identity equals the delete of the key 0. A deferrable key's shift is "delete 1, insert 2, delete 2, insert 3", which equals moving one row twice.
+
+**Cost.** A column that is dropped between a snapshot and the next change needs `debezium.absent_columns`. A prefix in the offset during a snapshot.
+
+**Test.** `ConnectRecordTest.rejectsAStreamedEventThatLacksAFieldOfTheSnapshot`, `MissingRecordsTest.snapshotColumnsSurviveARestartWithPendingDeadLetters`. The rest is the expected failure `rejectsAnEventThatMisstatesItsRow`.

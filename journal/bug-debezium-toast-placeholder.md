@@ -16,4 +16,6 @@ For several array types Debezium sends null in place of a placeholder. That even
 
 **Regression.** An independent model tester showed that with `dead_letter_topic` the new rejection turned 190 valid updates into dead letters, and that a `bit(8)` stopped. A rejection that asks for an option now always stops the partition, and short bit strings are exempt. Test: `MissingRecordsTest.recordThatLacksOnlyAnOptionIsNoDeadLetter`.
 
-**Still open.** The same tester showed false nulls for `inet[]`, `int4range[]`, `oid[]`, a domain over `int[]`, decimals as strings, and base64 `bytea` in a `string` column. Their schemas equal those of `text[]`, `int[]`, `bigint[]` or `text`, whose nulls are real, so a stop would refuse each nullable column of those types.
+**More types.** The same tester showed false nulls for `inet[]`, `int4range[]`, `oid[]`, a domain over `int[]`, decimals as strings, and base64 `bytea` in a `string` column. Their schemas equal those of `text[]`, `int[]`, `bigint[]` or `text`, so a stop at every null would refuse each nullable column of those types. Each offset now keeps the columns that have had an array, bytes or base64 of 1,000 bytes, and only a null there stops. The same rule covers JSON without schemas and the insert of a changed primary key. A real null in such a column needs `debezium.real_nulls`. The first version stopped `DebeziumIT` at a key change under `REPLICA IDENTITY FULL`, after a long hexadecimal text; such text, and a partition whose last update had its old row, are now exempt. Plain JSON with a nested mapping is searched for the placeholders, and decoded again only if it has one. Tests: `rejectsANullInAColumnThatHasHadALargeValue`, `rejectsAPlaceholderUnderAnyMapping`.
+
+**Still open.** A flattened event, and a value that the job has never read or that is small in a wide row. The job's records then equal those of a real null.

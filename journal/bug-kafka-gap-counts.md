@@ -6,7 +6,7 @@
 
 **Cause.** `GapPolicy` compared a running count of missing offsets with the partition's total at the submission.
 
-**Fix.** The submission stores the ranges that lack records (`InitialGaps`), and a gap must lie within one. Job options must stay small, so above 2,048 ranges for a topic the nearest are merged, never across the job's end. A merged range keeps a count. A new gap in it is detected by the end of that range, and so before the job can finish, but not always at its own offset. An exact record would need one bit for each offset. The check of a late sink likewise counts only the ranges below the job's offset.
+**Fix.** The submission stores the ranges that lack records (`InitialGaps`), and a gap must lie within one. Job options must stay small, so above 2,048 ranges for a topic the nearest are merged, never across the job's end. A merged range keeps a count. A new gap in it is detected by the end of that range, and so before the job can finish, but not always at its own offset. No bounded record can be exact: n offsets have 2^n sets of gaps, so some two share their record, and a reader must pass a gap under one that is new under the other. Counting the range again before reading it would not be exact either, because the cleaner may run between the two reads. The check of a late sink likewise counts only the ranges below the job's offset.
 
 **Cost.** A stored option, `baseline.gap_ranges`. A job of format version 2 has only the count, which acts as one merged range; if its end lies within that range, it stops at any gap.
 

@@ -11,14 +11,14 @@
 
 ## Open
 
-Each but the last has an expected failure.
+Each has an expected failure.
 
 **A broker loses an abort marker.** The producer's next commit marker then ends both transactions, and the broker lists neither as aborted. A committed transaction yields the same fetch response: a transactional batch below the last stable offset, with no entry among the aborted transactions. So no rule on that response rejects one and accepts the other. Under the transaction protocol that raises the producer's epoch for each transaction, a later batch would show the missing marker, but only after the rows are saved, and not for older producers; that was not built. Test: `BatchDecoderTest.expectedFailureBrokerHasLostAnAbortMarker`, on a constructed response.
 
 **Timestamps misorder a key that moved between two old partitions.** Kafka keeps no order between partitions, and does not record the offsets of a growth. Under an unknown partitioner, "version 1 in partition 0 from a fast clock, then version 2 in partition 1" and "version 2 in partition 1, then version 1 in partition 0, from right clocks" leave the same records. Refusing both would refuse every growth that moves a key between old partitions. For the three standard partitioners the hash could decide; that was not built. Test: `KeyOrderTest.expectedFailureProducersTimestampsMisorderAKey`.
 
-**A sharded sink reads a topic that grew under a custom partitioner, before any key had moved.** At the submission its records equal those of a topic that never grew and has an unused partition. The move can only be seen later, as in the next case. Test: `KeyOrderTest.expectedFailureKeyMovesForAShardedSinkUnderACustomPartitioner`.
+**A sharded sink reads a topic that grew under a custom partitioner, before any key had moved.** At the submission its records equal those of a topic that never grew and has an unused partition. The move can only be seen later, when the key's first row is in another shard. Test: `KeyOrderTest.expectedFailureKeyMovesForAShardedSinkUnderACustomPartitioner`.
 
-**A producer moves a key after the submission or the `job update`.** This is not impossible to detect, and no fix was built. In general it needs the partition of every key, shared by all workers and saved with each checkpoint. Comparing each record with a standard partitioner would cover the common cause, a producer with the old count, but only as a stop without a way on: by then another worker may have saved the key's later record from its new partition. Test: `KeyOrderTest.expectedFailureProducerUsesTheOldCountAfterTheUpdate`.
+**A producer moves a key after the submission or the `job update`.** See `bug-kafka-late-producer.md`.
 
-**No broker that answers knows of a growth.** If the brokers that know are unreachable, the source gets the same answers as in a cluster that has lost those brokers and has not grown. Waiting for them would stop ingest whenever any broker is down. With more than six brokers, asking all in place of five would narrow the case, at one request to each for every response; that was not built. A test with a broker that was cut off from its controller showed the case, but was not deterministic and was removed. On a slow machine that broker learned of the growth after its metadata fetch timed out, and once the test's producer hung for 300 s, for a reason that was not found.
+**No broker that answers knows of a growth.** If the brokers that know are unreachable, the source gets the same answers as in a cluster that has lost those brokers and has not grown. Waiting for them would stop ingest whenever any broker is down. With more than six brokers, asking all in place of five would narrow the case, at one request to each for every response; that was not built. A test with a broker that was cut off from its controller showed the case, but was not deterministic and was removed. On a slow machine that broker learned of the growth after its metadata fetch timed out, and once the test's producer hung for 300 s, for a reason that was not found. `MetadataCheckTest.expectedFailureOnlyASilentBrokerKnowsOfAGrowth` now shows it with a fake leader and a broker that never answers. The reader receives the same bytes whether that broker knows of a growth or is dead, so a rule that holds the records in one case holds them in the other, for as long as the leader lists that broker.

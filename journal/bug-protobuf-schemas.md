@@ -8,8 +8,8 @@
 
 **Fix.** The descriptors come from `proto-google-common-protos`. A default whose characters are valid UTF-8 bytes is decoded as such.
 
-One lead stays open, shown only with a record that a model encoded: a nested message index that counts a map's entry type selects the next message. The other numbering is equally valid, so rejecting both would refuse records that are read correctly today.
+A nested message index that counts a map's entry type selected the next message. Confluent's Java serializer counts the messages of the schema's text, and its Python serializer those of the descriptor, which has the entry types. Using either numbering misreads the other, and a registry's text need not keep the order of maps and messages. So a record that also parses as another possible message now stops, until `protobuf_messages` names it. This was shown only with records that a model encoded.
 
 **Cost.** A library of 2.9 MB.
 
-**Test.** `ProtobufFormatTest`; `readsAMessageIndexThatCountsAMapEntryType` is an expected failure.
+**Test.** `ProtobufFormatTest`.

@@ -103,6 +103,30 @@ public final class SchemaRegistryServer implements AutoCloseable {
     return id;
   }
 
+  /**
+   * Registers an Avro schema and its one reference in the context of {@code qualifiedSubject}, such
+   * as {@code :.team:events-value}. Only a request that names the subject finds that {@code id}.
+   */
+  public void registerInContext(
+      String qualifiedSubject, int id, String text, String referenceName, String referenceText) {
+    int subjectStart = qualifiedSubject.lastIndexOf(':') + 1;
+    ObjectNode document =
+        JsonMapper.shared().createObjectNode().put("schema", text).put("subject", qualifiedSubject);
+    document
+        .withArrayProperty("references")
+        .addObject()
+        .put("name", referenceName)
+        .put("subject", referenceName)
+        .put("version", 1);
+    documentsByPath.put(
+        "/schemas/ids/" + id + "?subject=" + qualifiedSubject.substring(subjectStart),
+        JsonMapper.shared().writeValueAsBytes(document));
+    String context = qualifiedSubject.substring(0, subjectStart).replace(":", "%3A");
+    documentsByPath.put(
+        "/subjects/" + context + referenceName + "/versions/1",
+        JsonMapper.shared().writeValueAsBytes(Map.of("schema", referenceText)));
+  }
+
   /** Makes the server refuse requests whose Authorization header is not {@code value}. */
   public void requireAuthorization(String value) {
     requiredAuthorization = value;
@@ -135,7 +159,9 @@ public final class SchemaRegistryServer implements AutoCloseable {
 
   private void sendDocument(HttpExchange exchange) throws IOException {
     String path = exchange.getRequestURI().getRawPath();
-    byte[] document = documentsByPath.get(path);
+    byte[] document =
+        documentsByPath.getOrDefault(
+            exchange.getRequestURI().toString(), documentsByPath.get(path));
     if (!Objects.equals(
         requiredAuthorization, exchange.getRequestHeaders().getFirst("Authorization"))) {
       sendError(exchange, 401, 401);

@@ -10,6 +10,7 @@ import io.epochlog.cli.common.Plugins;
 import io.epochlog.cli.common.TextTable;
 import io.epochlog.cli.common.YamlValue;
 import io.epochlog.cli.jobfile.JobFileParser;
+import io.epochlog.cli.jobfile.StoredJob;
 import io.epochlog.cli.status.StatusJson;
 import io.epochlog.cli.status.StatusText;
 import io.epochlog.client.admin.AdminClient;
@@ -289,8 +290,13 @@ public final class JobCommand extends AdminCommand {
             .build();
     changeCluster(
         admin -> {
+          StoredJob job =
+              CatalogTransaction.runTransaction(admin, transaction -> transaction.getJob(jobName));
           ColumnCheck.checkColumn(
-              Plugins.loadConnectors(), admin.getDetailedJobStatus(jobName), column);
+              Plugins.loadConnectors(),
+              admin.getDetailedJobStatus(jobName),
+              job.getSinks(),
+              column);
           admin.updateJob(createUpdate(jobName).setAddedColumn(column).build());
         },
         "Job %s has the column %s.".formatted(jobName, columnName));

@@ -19,13 +19,16 @@ import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.proto.TargetRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Refuses, with a {@link CommandException}, a change that would write rows into a table twice. */
 final class ReplayGuard {
@@ -151,13 +154,20 @@ final class ReplayGuard {
    * A key's shard follows from its split's vnodes, which follow from the submission's split count.
    */
   private void checkSplitLayout(SharedTarget shared, JobSpec job, long rangeCount, SinkSpec sink) {
-    if (!job.hasSource() || !needsFixedShards(sink)) {
+    if (!needsFixedShards(sink)) {
+      return;
+    }
+    JobRecord other = detailFinder.apply(shared.job().getLogId()).orElse(shared.job());
+    long otherRangeCount = countSplitRanges(other);
+    if (Math.max(rangeCount, otherRangeCount) > 1) {
+      checkSourceType(shared, job, other.getSpec());
+    }
+    checkShardOrder(shared, job, sink);
+    if (!job.hasSource()) {
       return;
     }
     checkInputOrder(shared, job);
     int vnodeCount = job.getVnodeCount();
-    JobRecord other = detailFinder.apply(shared.job().getLogId()).orElse(shared.job());
-    long otherRangeCount = countSplitRanges(other);
     int otherShardCount = shared.target().getSpec().getShardCount();
     if (otherRangeCount > 0
         && (otherRangeCount != rangeCount
@@ -180,6 +190,38 @@ final class ReplayGuard {
                   other.getSpec().getVnodeCount(),
                   otherShardCount,
                   OPTION));
+    }
+  }
+
+  /** Equal split counts do not give a key the same split in sources of different types. */
+  private static void checkSourceType(SharedTarget shared, JobSpec job, JobSpec other) {
+    String otherType = other.getSource().getConnector().getType();
+    if (!job.getSource().getConnector().getType().equalsIgnoreCase(otherType)) {
+      throw new CommandException(
+          ("job %s may send keys to other shards of %s than job %s, because a key's shard follows"
+                  + " from its split, and their sources have different types. Use new tables or a"
+                  + " sink of one shard. Pass %s only if the jobs have no key in common, or each key"
+                  + " is in the split of the same index in both")
+              .formatted(job.getName(), shared.id(), other.getName(), OPTION));
+    }
+  }
+
+  private void checkShardOrder(SharedTarget shared, JobSpec job, SinkSpec sink) {
+    List<Set<String>> shards = SinkTargets.identifyShardTargets(connectors, job, sink);
+    List<Set<String>> otherShards =
+        SinkTargets.identifyShardTargets(
+            connectors, shared.job().getSpec(), shared.target().getSpec());
+    if (shards.size() == otherShards.size()
+        && IntStream.range(0, shards.size())
+            .anyMatch(
+                index ->
+                    Collections.disjoint(shards.get(index), otherShards.get(index))
+                        && otherShards.stream()
+                            .anyMatch(other -> !Collections.disjoint(shards.get(index), other)))) {
+      throw new CommandException(
+          ("job %s would send keys to other shards of %s than job %s. List the shards in that"
+                  + " job's order. Pass %s only if the jobs have no key in common")
+              .formatted(job.getName(), shared.id(), shared.job().getSpec().getName(), OPTION));
     }
   }
 

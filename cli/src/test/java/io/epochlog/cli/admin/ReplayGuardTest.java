@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochlog.cli.jobfile.FakeConnectors;
 import io.epochlog.cli.jobfile.StoredJob;
 import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.connector.Sink;
+import io.epochlog.client.connector.SinkFactory;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.ColumnMessage;
 import io.epochlog.rpc.proto.JobRecord;
@@ -16,6 +20,7 @@ import io.epochlog.rpc.proto.SubmitJobRequest;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +38,34 @@ class ReplayGuardTest {
           .addInputRequirements("KEY_ORDER")
           .build();
 
+  private static final ConnectorRegistry CONNECTORS =
+      new ConnectorRegistry(
+          List.of(FakeConnectors.REGISTRY.getSourceFactory("list")),
+          List.of(new ShardedSinkFactory()));
+
+  /** Each URL is one shard's table. */
+  private static final class ShardedSinkFactory implements SinkFactory {
+    @Override
+    public String getType() {
+      return "table";
+    }
+
+    @Override
+    public Sink createSink(ConnectorOptions options, Schema schema) {
+      return FakeConnectors.REGISTRY.getSinkFactory("table").createSink(options, schema);
+    }
+
+    @Override
+    public Set<String> identifyTargets(ConnectorOptions options, Schema schema) {
+      return Set.copyOf(options.getList("url"));
+    }
+
+    @Override
+    public List<Set<String>> identifyShardTargets(ConnectorOptions options, Schema schema) {
+      return options.getList("url").stream().map(Set::of).toList();
+    }
+  }
+
   @Test
   void refusesASecondJobThatSendsKeysToOtherShards() {
     JobRecord.Builder first = JobRecord.newBuilder().setSpec(createJob("first")).setDropped(true);
@@ -44,14 +77,29 @@ class ReplayGuardTest {
           .setVnodes(VnodeRanges.toMessage(new VnodeRange(0, VNODE_COUNT).getPart(index % 2, 2)));
     }
     ReplayGuard guard =
-        new ReplayGuard(
-            FakeConnectors.REGISTRY, List.of(first.build()), _ -> Optional.of(first.build()));
+        new ReplayGuard(CONNECTORS, List.of(first.build()), _ -> Optional.of(first.build()));
     SubmitJobRequest.Builder second =
         SubmitJobRequest.newBuilder()
             .setJob(createJob("second"))
             .addSinks(NewSink.newBuilder().setSpec(SHARDED_SINK))
             .addAllSplitIds(List.of("0", "1"));
     guard.checkSubmission(second.build());
+
+    SubmitJobRequest.Builder swapped = second.clone();
+    swapped
+        .getSinksBuilder(0)
+        .getSpecBuilder()
+        .setConnector(
+            new ConnectorOptions(SHARDED_SINK.getConnector())
+                .withOption("url", "second", "first")
+                .toSpec());
+    assertThatThrownBy(() -> guard.checkSubmission(swapped.build()))
+        .hasMessageContainingAll("other shards", "that job's order");
+
+    SubmitJobRequest.Builder otherType = second.clone();
+    otherType.getJobBuilder().getSourceBuilder().getConnectorBuilder().setType("other");
+    assertThatThrownBy(() -> guard.checkSubmission(otherType.build()))
+        .hasMessageContainingAll("other shards", "different types");
 
     assertThatThrownBy(() -> guard.checkSubmission(second.addSplitIds("2").build()))
         .hasMessageContainingAll("other shards", "3 splits", "2 splits at its submission");

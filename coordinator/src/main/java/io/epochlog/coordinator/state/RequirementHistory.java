@@ -7,6 +7,7 @@ import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.UnprovenRequirement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,15 +27,15 @@ final class RequirementHistory {
   }
 
   void checkAddedSink(TruncationPoints start, SinkSpec sink) {
-    for (String name : sink.getInputRequirementsList()) {
+    for (String name : listRequirements(sink)) {
       checkStart(start, sink, name, "pass --from latest, or load the input with a new job");
     }
   }
 
   /** A rewind or a failover delivers the retained rows again, under the new options. */
   void checkUpdatedSink(SinkState current, SinkSpec next) {
-    for (String name : next.getInputRequirementsList()) {
-      if (!current.getSpec().getInputRequirementsList().contains(name)) {
+    for (String name : listRequirements(next)) {
+      if (!listRequirements(current.getSpec()).contains(name)) {
         checkStart(
             current.getReleasedPoints(log.getAllVnodes()),
             next,
@@ -54,6 +55,17 @@ final class RequirementHistory {
                   UnprovenRequirement.newBuilder().setName(name).setLastEpoch(epoch)));
       log.setSpec(spec.build());
     }
+  }
+
+  /** See {@code InputRequirement.HIGHEST_VERSION_PER_KEY}, which no sink stores. */
+  private static List<String> listRequirements(SinkSpec sink) {
+    List<String> names = new ArrayList<>(sink.getInputRequirementsList());
+    if (sink.getConnector().getOptionsList().stream()
+        .anyMatch(
+            option -> option.getKey().equals("version_column") && option.getValuesCount() > 0)) {
+      names.add("HIGHEST_VERSION_PER_KEY");
+    }
+    return names;
   }
 
   private void checkStart(TruncationPoints start, SinkSpec sink, String name, String advice) {

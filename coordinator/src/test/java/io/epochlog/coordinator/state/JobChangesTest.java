@@ -11,6 +11,7 @@ import io.epochlog.rpc.proto.GetJobCatalogResponse;
 import io.epochlog.rpc.proto.JobUpdate;
 import io.epochlog.rpc.proto.SinkStart;
 import io.epochlog.rpc.proto.TargetRecord;
+import io.epochlog.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.UUID;
@@ -94,6 +95,35 @@ class JobChangesTest extends StateMachineFixture {
         .getSpecBuilder()
         .setName("second");
     assertRefused(second, "the rows through epoch 1 were saved without it");
+  }
+
+  @Test
+  void startsNoVersionedSinkInEpochsThatMayLackTheHighestVersion() {
+    commitEpoch();
+    Command.Builder addition = createAddition(SinkStart.START_AT_RETAINED);
+    addition
+        .getChangeJobBuilder()
+        .addUnprovenRequirements("HIGHEST_VERSION_PER_KEY")
+        .getAddSinkBuilder()
+        .getSinkBuilder()
+        .getSpecBuilder()
+        .getConnectorBuilder()
+        .addOptionsBuilder()
+        .setKey("version_column")
+        .addValues("version");
+
+    assertRefused(addition, "HIGHEST_VERSION_PER_KEY");
+  }
+
+  @Test
+  void startsNoSinkInAnEpochThatFollowsTheCheckOfItsRequirement() {
+    commitEpoch();
+    Command.Builder checked = createKeyedAddition(SinkStart.START_AT_RETAINED);
+    commitEpoch();
+
+    applyCommand(checked);
+
+    ExpectedFailure.assertFailsWith("but was: 2", () -> assertThat(getLog().getSinks()).hasSize(1));
   }
 
   @Test

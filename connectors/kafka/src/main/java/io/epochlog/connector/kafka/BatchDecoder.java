@@ -43,6 +43,7 @@ final class BatchDecoder implements AutoCloseable {
   private long nextOffset;
   private int batchEpoch;
   private long batchEnd;
+  private long newGapOffset = PartitionHistory.NO_GAP;
   private double storedBytesPerOffset;
   private @Nullable RecordStream records;
   private boolean hasHeader;
@@ -98,7 +99,13 @@ final class BatchDecoder implements AutoCloseable {
     finished |= stopCause != null;
     RecordChunk chunk =
         new RecordChunk(
-            start, entries, Arrays.copyOf(data, dataBytes), getPosition(), storedBytesPerOffset);
+            start,
+            entries,
+            Arrays.copyOf(data, dataBytes),
+            getPosition(),
+            storedBytesPerOffset,
+            newGapOffset);
+    newGapOffset = PartitionHistory.NO_GAP;
     entries = new ArrayList<>();
     dataBytes = 0;
     if (data.length > chunkBytes) {
@@ -154,7 +161,9 @@ final class BatchDecoder implements AutoCloseable {
 
   private void passGap(long gapEnd) throws GapPolicy.GapException {
     if (gapEnd > nextOffset) {
-      gaps.checkGap(partition, getPosition(), gapEnd);
+      if (gaps.checkGap(partition, getPosition(), gapEnd)) {
+        newGapOffset = Math.min(newGapOffset, nextOffset);
+      }
       position =
           position.withOffset(gapEnd, batchEpoch, position.missingCount() + gapEnd - nextOffset);
       nextOffset = gapEnd;

@@ -24,11 +24,14 @@ record GapPolicy(
         && options.tombstones() != KafkaOptions.Tombstones.SKIP;
   }
 
-  /** Throws unless the reader at {@code position} may continue at {@code gapEnd}. */
-  void checkGap(int partition, PartitionPosition position, long gapEnd) throws GapException {
+  /**
+   * Throws unless the reader at {@code position} may continue at {@code gapEnd}. Returns whether
+   * the records were removed after the submission and the last accepted loss.
+   */
+  boolean checkGap(int partition, PartitionPosition position, long gapEnd) throws GapException {
     TopicBaseline baseline = options.baseline();
     if (gapEnd <= baseline.getAcceptedOffset(partition)) {
-      return;
+      return false;
     }
     boolean precedesJob =
         baseline.coversGap(partition, position, gapEnd, options.getEndOffset(partition));
@@ -48,6 +51,7 @@ record GapPolicy(
     if (!precedesJob && needsTombstones(options, requirements)) {
       checkHorizon(position, gapEnd);
     }
+    return !mayPrecedeJob;
   }
 
   /** Returns why the last record of each key does not suffice, or null if it does. */

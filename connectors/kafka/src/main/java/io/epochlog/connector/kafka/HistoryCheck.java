@@ -1,7 +1,6 @@
 package io.epochlog.connector.kafka;
 
 import io.epochlog.client.connector.InputRequirement;
-import io.epochlog.connector.text.InputException;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.IsolationLevel;
 
@@ -17,6 +17,9 @@ import org.apache.kafka.common.IsolationLevel;
  * schema's key, and so works with any partitioner. An instance serves one search.
  */
 final class HistoryCheck {
+  private static final int MAX_REJECTED_KEY_COUNT = 1_000_000;
+
+  private final Set<Long> rejectedKeyHashes = ConcurrentHashMap.newKeySet();
   private final KafkaOptions options;
   private final Schema schema;
   private final List<Long> starts = new ArrayList<>();
@@ -78,6 +81,9 @@ final class HistoryCheck {
                   () -> createVisitor(keys, firstIndex))
               .stream()
               .allMatch(position -> position.missingCount() == 0);
+      if (!rejectedKeyHashes.isEmpty() && !keys.hasConflict()) {
+        addRejectedKeys(keys, firstIndex);
+      }
     } else {
       TopicScan.sampleRecords(options, starts, ends, createVisitor(keys, firstIndex));
     }
@@ -88,6 +94,32 @@ final class HistoryCheck {
     PartitionerModel merged = new PartitionerModel(ends.size());
     models.forEach(merged::addModel);
     return merged.findFormerCount();
+  }
+
+  /** A rejected record has no schema's key, so its record key stands for that of a correction. */
+  private void addRejectedKeys(KeyLocations keys, int firstIndex) throws IOException {
+    TopicScan.RecordVisitor visitor =
+        (partition, chunk, index) -> {
+          RecordChunk.Entry entry = chunk.getEntry(index);
+          if (entry.keyLength() > 0) {
+            long hash = RecordKeySample.hashRecordKey(chunk, index);
+            if (rejectedKeyHashes.contains(hash)) {
+              keys.addRecord(
+                  hash,
+                  firstIndex + partition,
+                  entry.offset(),
+                  ordersAllKeys || entry.valueLength() < 0);
+            }
+          }
+          return !keys.hasConflict();
+        };
+    var _ =
+        TopicScan.scanInParallel(
+            options,
+            IsolationLevel.READ_UNCOMMITTED,
+            TopicScan.createPositions(starts),
+            ends,
+            () -> visitor);
   }
 
   private TopicScan.RecordVisitor createVisitor(KeyLocations keys, int firstIndex) {
@@ -102,17 +134,12 @@ final class HistoryCheck {
               chunk.getData(),
               entry.keyStart(),
               entry.keyStart() + Math.max(0, entry.keyLength())));
-      try {
-        long[] hashes = hasher.hashKeys(partition, chunk, index);
-        for (int row = 0; row < hashes.length; row++) {
-          keys.addRecord(
-              hashes[row],
-              firstIndex + partition,
-              entry.offset(),
-              ordersAllKeys || hasher.isDelete(row));
-        }
-      } catch (InputException _) {
-        // The job stops at this record or skips it. An update that may make it valid checks again.
+      // An update that may make a rejected record valid checks again, but a correction does not.
+      if (!hasher.addKeys(keys, firstIndex, ordersAllKeys, partition, chunk, index)
+          && entry.keyLength() > 0
+          && !options.deadLetters().isEnabled()
+          && rejectedKeyHashes.size() < MAX_REJECTED_KEY_COUNT) {
+        rejectedKeyHashes.add(RecordKeySample.hashRecordKey(chunk, index));
       }
       return !keys.hasConflict();
     };

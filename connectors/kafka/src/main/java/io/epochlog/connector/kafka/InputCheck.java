@@ -66,7 +66,20 @@ record InputCheck(List<KafkaOptions> topics, Schema schema, Set<InputRequirement
 
   void checkAddedColumns() throws IOException {
     if (needsKeyOrder()) {
+      topics.forEach(this::checkPlannedColumns);
       translateFailure(() -> omitRetiredTopics().checkHistories(InputCheck::mayHaveUnreadHistory));
+    }
+  }
+
+  /** A plan omits the dead letters, which a column may make valid. */
+  private void checkPlannedColumns(KafkaOptions topic) {
+    if (topic.deadLetters().isEnabled()
+        && topic.stage().hasOtherColumns(schema)
+        && !topic.getPlannedOffsets().isEmpty()) {
+      throw new InvalidOptionException(
+          KafkaOptions.PARTITIONS,
+          "the unread records of topic %s were put in order without this column; add it to the job file and run job update, which orders them again"
+              .formatted(topic.topic()));
     }
   }
 
@@ -85,7 +98,7 @@ record InputCheck(List<KafkaOptions> topics, Schema schema, Set<InputRequirement
     return remaining.isEmpty() ? this : new InputCheck(remaining, schema, requirements);
   }
 
-  private static boolean mayChangeDecoding(String key) {
+  static boolean mayChangeDecoding(String key) {
     return !KEYS_WITHOUT_DECODING.contains(Splitter.on('.').splitToList(key).getFirst());
   }
 

@@ -6,6 +6,7 @@ import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.Split;
 import io.epochlog.connector.kafka.format.RecordFormat;
+import io.epochlog.core.schema.Schema;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -79,13 +80,29 @@ record KafkaOptions(
    *
    * @param endOffsets by partition, exclusive; empty if there is no limit
    * @param previousPartitionCount the count before the growth, or 0 if it is unknown
+   * @param columnCount that of the schema under which the stages were planned, or 0
+   * @param watchOffsets by partition, the end of the last stage, where the {@link KeyMoveWatch}
+   *     starts; empty if there is none
+   * @param watchEndMillis when that watch ends, or 0
    */
-  record Stage(List<Long> endOffsets, int previousPartitionCount) {
+  record Stage(
+      List<Long> endOffsets,
+      int previousPartitionCount,
+      int columnCount,
+      List<Long> watchOffsets,
+      long watchEndMillis) {
+    static final String COLUMN_COUNT = "stage.column_count";
+    static final String WATCH_OFFSETS = "stage.watch_offsets";
+    static final String WATCH_END_MILLIS = "stage.watch_end_ms";
     static final String END_OFFSETS = "stage.end_offsets";
     static final String PREVIOUS_PARTITION_COUNT = "stage.previous_partition_count";
 
     boolean isOpen() {
       return !endOffsets.isEmpty();
+    }
+
+    boolean hasOtherColumns(Schema schema) {
+      return columnCount > 0 && columnCount != schema.getColumnCount();
     }
 
     long getEndOffset(int partition) {
@@ -112,6 +129,8 @@ record KafkaOptions(
       throw new InvalidOptionException("timeout", "expected at least 1ms and less than 1h");
     }
     RecordFormat format = RecordFormat.parse(options);
+    TopicBaseline baseline = TopicBaseline.parse(options);
+    Path corrections = parseCorrectionsDirectory(options);
     return new KafkaOptions(
         ClientSettings.parse(options),
         options.getString("topic"),
@@ -123,7 +142,10 @@ record KafkaOptions(
         parseOffsets(options, END_OFFSETS),
         options.getEnum(
             "tombstones", format.hasChangeEvents() ? Tombstones.DELETE : Tombstones.ERROR),
-        parseCorrectionsDirectory(options),
+        // A truncated or new log has other records at the offsets of earlier corrections.
+        baseline.getLossCount() == 0
+            ? corrections
+            : corrections.resolve("loss-" + baseline.getLossCount()),
         format,
         (int) options.getLong("consumers", 2, 1, 64),
         Math.max(1, options.getByteSize("buffer_size", 16 << 20)),
@@ -133,13 +155,16 @@ record KafkaOptions(
         options.getBoolean("partitioned_by_key", false),
         new Stage(
             parseResolvedNumbers(options, Stage.END_OFFSETS),
-            (int) options.getLong(Stage.PREVIOUS_PARTITION_COUNT, 0, 0, Integer.MAX_VALUE)),
+            (int) options.getLong(Stage.PREVIOUS_PARTITION_COUNT, 0, 0, Integer.MAX_VALUE),
+            (int) options.getLong(Stage.COLUMN_COUNT, 0, 0, Integer.MAX_VALUE),
+            parseResolvedNumbers(options, Stage.WATCH_OFFSETS),
+            options.getLong(Stage.WATCH_END_MILLIS, 0)),
         parseResolvedNumbers(options, SourceFactory.ORDER_BARRIER_KEY),
         options.getBoolean("check_history", true),
         options
             .getDuration("delete_retention", Duration.ofMillis(CleanupConfig.UNKNOWN_RETENTION))
             .toMillis(),
-        TopicBaseline.parse(options),
+        baseline,
         SkippedRecords.parse(options),
         DeadLetterOptions.parse(options),
         options.getString("consumer_group", ""),
@@ -161,6 +186,16 @@ record KafkaOptions(
   /** Without {@code partitioned_by_key}, a job with deletes orders its other rows by versions. */
   boolean ordersAllKeys() {
     return isPartitionedByKey || !hasDeletes();
+  }
+
+  /**
+   * Returns by partition the end of the last planned stage, or nothing once the job has passed it.
+   */
+  List<Long> getPlannedOffsets() {
+    if (declaredPartitionCount == 0) {
+      return List.of();
+    }
+    return stage.isOpen() ? stage.endOffsets() : barrierOffsets;
   }
 
   boolean isBounded() {

@@ -94,11 +94,7 @@ public final class KafkaSourceFactory implements SourceFactory {
     Map<String, SourceUpdate> updates = new LinkedHashMap<>();
     ConnectorOptions merged =
         topics.resolveOptions(
-            keepSharedOptions(
-                current.options(),
-                acceptsLoss(current.options(), requested)
-                    ? resolveCorrectionsDirectory(requested)
-                    : requested),
+            keepSharedOptions(current.options(), requested),
             (topic, options) -> {
               SourceUpdate update =
                   storedTopics.names().contains(topic)
@@ -205,15 +201,6 @@ public final class KafkaSourceFactory implements SourceFactory {
         /* orderBarrier= */ false);
   }
 
-  private static boolean acceptsLoss(ConnectorOptions stored, ConnectorOptions requested) {
-    TopicSet topics = TopicSet.parse(stored);
-    return topics.names().stream()
-        .anyMatch(
-            topic ->
-                TopicBaseline.parseLossCount(topics.selectOptions(requested, topic))
-                    > TopicBaseline.parseLossCount(topics.selectOptions(stored, topic)));
-  }
-
   /** The generated corrections directory stays where it is, even if the job file has moved. */
   private static ConnectorOptions keepSharedOptions(
       ConnectorOptions stored, ConnectorOptions requested) {
@@ -258,9 +245,8 @@ public final class KafkaSourceFactory implements SourceFactory {
   }
 
   /**
-   * By default each submission and each accepted loss has its own directory. In a shared one, a
-   * file that was written for another job, or for an earlier topic of this name, would skip or
-   * replace this job's record.
+   * By default each submission has its own directory. In a shared one, a file that was written for
+   * another job would skip or replace this job's record.
    */
   private static ConnectorOptions resolveCorrectionsDirectory(ConnectorOptions options) {
     return options.findString(KafkaOptions.CORRECTIONS_DIRECTORY).isPresent()

@@ -54,6 +54,7 @@ final class KeyLocations implements Closeable {
   private long[] slots = new long[2 * INITIAL_SLOT_COUNT];
 
   private int keyCount;
+  private boolean isSample;
   private @Nullable Path spillDirectory;
   private volatile @Nullable Conflict conflict;
 
@@ -67,6 +68,13 @@ final class KeyLocations implements Closeable {
     this.maxKeyCount = maxKeyCount;
   }
 
+  /** Returns a table that ignores further keys when it is full, and so needs no closing. */
+  static KeyLocations createSample(int maxKeyCount) {
+    KeyLocations sample = new KeyLocations(maxKeyCount);
+    sample.isSample = true;
+    return sample;
+  }
+
   void addRecord(long keyHash, int partition, long offset) {
     addRecord(keyHash, partition, offset, /* needsOrder= */ true);
   }
@@ -74,7 +82,7 @@ final class KeyLocations implements Closeable {
   /** A key in two partitions is a conflict only if one of its records {@code needsOrder}. */
   synchronized void addRecord(long keyHash, int partition, long offset, boolean needsOrder) {
     insertKey(keyHash, ((partition + 1L) << OFFSET_BITS) | offset | (needsOrder ? NEEDS_ORDER : 0));
-    if (keyCount == maxKeyCount) {
+    if (keyCount == maxKeyCount && !isSample) {
       try {
         spillTable();
       } catch (IOException e) {
@@ -128,14 +136,14 @@ final class KeyLocations implements Closeable {
       index = (index + 2) & (slots.length - 1);
     }
     long known = slots[index + 1];
-    if (known == 0) {
+    if (known != 0) {
+      mergeLocation(index + 1, location);
+    } else if (!isSample || keyCount < maxKeyCount) {
       slots[index] = keyHash;
       slots[index + 1] = location;
       if (++keyCount > slots.length / 8 * 3) {
         growTable();
       }
-    } else {
-      mergeLocation(index + 1, location);
     }
   }
 

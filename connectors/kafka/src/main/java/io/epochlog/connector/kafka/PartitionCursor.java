@@ -3,6 +3,7 @@ package io.epochlog.connector.kafka;
 import io.epochlog.client.connector.SplitError;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -135,6 +136,15 @@ final class PartitionCursor {
    */
   void finishFetch(@Nullable TombstoneHorizon horizon, long stableOffset) {
     PartitionPosition position = getPosition();
+    if (horizon != null) {
+      // A lower retention may expire unread tombstones, even if it is raised before their gap.
+      TombstoneHorizon saved =
+          Objects.requireNonNullElse(position.horizon(), options.baseline().horizon());
+      if (horizon.retentionMillis() < saved.retentionMillis()) {
+        position = position.withHorizon(saved.limitRetention(horizon));
+      }
+      nextHorizon = nextHorizon == null ? null : nextHorizon.limitRetention(horizon);
+    }
     if (horizon != null
         && stableOffset >= 0
         && (nextHorizon == null || position.offset() >= stableOffset)) {

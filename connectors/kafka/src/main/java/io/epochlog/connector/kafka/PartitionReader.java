@@ -35,6 +35,12 @@ final class PartitionReader {
   private final String splitId;
   private final RecordHandler handler;
   private final PendingLetters letters;
+  private final PartitionHistory history;
+  private final KeyMoveWatch watch;
+
+  /** Null if no sink needs it. */
+  private final @Nullable RecordKeySample keySample;
+
   private final long endOffset;
 
   /** The end offset, or the end of the stage if that comes first. */
@@ -47,6 +53,7 @@ final class PartitionReader {
 
   private @Nullable SplitError decoderError;
   private @Nullable ChunkQueue queue;
+  private boolean isWaitingForWatch;
   private int recordIndex;
   private @Nullable SplitError rejection;
   private long rejectionNanos;
@@ -59,7 +66,9 @@ final class PartitionReader {
       String splitId,
       Fetcher fetcher,
       RecordHandler handler,
-      PendingLetters letters) {
+      PendingLetters letters,
+      KeyMoveWatch watch,
+      @Nullable RecordKeySample keySample) {
     options = guard.options();
     this.split = split;
     this.splitId = splitId;
@@ -67,6 +76,10 @@ final class PartitionReader {
     this.fetcher = fetcher;
     this.handler = handler;
     this.letters = letters;
+    this.watch = watch;
+    this.keySample = keySample;
+    history = new PartitionHistory(split.offset());
+    handler.setFieldHistory(partition, history.getFields());
     endOffset = guard.getEndOffset(partition);
     encodedOffset = split.offset();
     position = options.getPosition(split);
@@ -78,14 +91,18 @@ final class PartitionReader {
   }
 
   ByteString getOffset() {
+    if (keySample != null && keySample.hasCoarseKey() && !history.hasCoarseKey()) {
+      history.markCoarseKey();
+      encodedOffset = null;
+    }
     if (encodedOffset == null) {
-      encodedOffset = letters.encodeOffset(position);
+      encodedOffset = history.addPrefix(letters.encodeOffset(position));
     }
     return encodedOffset;
   }
 
   boolean isFinished() {
-    return position.offset() >= endOffset && letters.isEmpty();
+    return position.offset() >= endOffset && letters.isEmpty() && !lacksKeys();
   }
 
   @Nullable SplitError getError() {
@@ -94,10 +111,21 @@ final class PartitionReader {
     if (delay != null) {
       return delay;
     }
+    if (lacksKeys()) {
+      return new SplitError(
+          "%s: compaction has removed unread records, and one record key has several values of the schema's key, so upsert may lack their rows; key the records by the schema's key or set cleanup.policy to delete; %s"
+              .formatted(
+                  options.describePosition(partition, getGapOffset()),
+                  options.describeAcceptance("reload this partition's rows from their origin")),
+          /* inputRejected= */ true);
+    }
     if (position.offset() >= limitOffset) {
       return position.offset() >= endOffset ? null : STAGE_END;
     }
     SplitError fetchError = queue == null ? null : queue.getError();
+    if (fetchError == null && isWaitingForWatch) {
+      return watch.getError();
+    }
     return rejection == null || (fetchError != null && fetchError.inputRejected())
         ? fetchError
         : rejection;
@@ -118,6 +146,11 @@ final class PartitionReader {
     if (letters.removePublishedOffsets()) {
       encodedOffset = null;
     }
+    finishWatch(inputListener);
+    if (lacksKeys()) {
+      closeQueue();
+      return 0;
+    }
     if (queue == null
         && position.offset() < limitOffset
         && !letters.isFull()
@@ -131,6 +164,7 @@ final class PartitionReader {
     while (queue != null && recordCount < MAX_RECORDS_PER_POLL && inputBytes < maxInputBytes) {
       RecordChunk chunk = queue.peekChunk();
       if (chunk == null
+          || !admitChunk(chunk, inputListener)
           || !convertRecords(chunk, output, rowCountLimit, valueBytesLimit, inputListener)) {
         return inputBytes;
       }
@@ -154,7 +188,48 @@ final class PartitionReader {
     if (queue != null) {
       fetcher.closeQueue(queue);
       queue = null;
+      isWaitingForWatch = false;
     }
+  }
+
+  /** The end is saved, so that no later reader repeats the scan. */
+  private void finishWatch(Runnable inputListener) {
+    if (isWatched() && watch.isFinished()) {
+      history.setWatchEndMillis(options.stage().watchEndMillis());
+      encodedOffset = null;
+    } else if (isWatched() && watch.isExpired() && position.offset() < limitOffset) {
+      watch.requestScan(inputListener);
+    }
+  }
+
+  /** Returns whether the chunk's records may become rows now. */
+  private boolean admitChunk(RecordChunk chunk, Runnable inputListener) {
+    isWaitingForWatch =
+        isWatched() && !watch.isReleased(partition, Math.min(chunk.getEnd().offset(), limitOffset));
+    if (isWaitingForWatch) {
+      watch.requestScan(inputListener);
+      return false;
+    }
+    if (keySample != null && chunk.getNewGapOffset() < Math.min(limitOffset, getGapOffset())) {
+      history.addGap(chunk.getNewGapOffset(), options.baseline().getLossCount());
+      encodedOffset = null;
+    }
+    return !lacksKeys();
+  }
+
+  private boolean isWatched() {
+    return history.getWatchEndMillis() < options.stage().watchEndMillis();
+  }
+
+  /** A coarse record key may show only after the gap, in which case the partition stops then. */
+  private boolean lacksKeys() {
+    return keySample != null
+        && (history.hasCoarseKey() || keySample.hasCoarseKey())
+        && getGapOffset() != PartitionHistory.NO_GAP;
+  }
+
+  private long getGapOffset() {
+    return history.getGapOffset(options.baseline().getLossCount());
   }
 
   /** Returns whether the rest of the chunk lies at or beyond the limit, or there is none. */
@@ -191,7 +266,11 @@ final class PartitionReader {
   /** Returns whether the reader passes the next record. */
   private boolean convertRecord(RecordChunk chunk, RowBatch output) {
     try {
+      int rowCount = output.getRowCount();
       handler.appendRow(partition, chunk, recordIndex, output, split.vnodes());
+      if (keySample != null && output.getRowCount() > rowCount) {
+        keySample.addRecord(chunk, recordIndex, output);
+      }
       return true;
     } catch (InputException e) {
       rejectedOffset = chunk.getEntry(recordIndex).offset();

@@ -48,7 +48,8 @@ final class PendingLetters {
   }
 
   /** Returns the part of a split's offset that is a {@link PartitionPosition}. */
-  static ByteString getPositionBytes(ByteString encoded) {
+  static ByteString getPositionBytes(ByteString offset) {
+    ByteString encoded = PartitionHistory.removePrefix(offset);
     return encoded.byteAt(0) == FORMAT_VERSION
         ? encoded.substring(HEADER_BYTES, HEADER_BYTES + encoded.byteAt(1))
         : encoded;
@@ -57,7 +58,7 @@ final class PendingLetters {
   /** Returns half-open ranges. Offsets in a topic that was deleted do not count. */
   static RangeSet<Long> decodeOffsets(KafkaOptions options, Split split) {
     RangeSet<Long> decoded = TreeRangeSet.create();
-    ByteString encoded = split.offset();
+    ByteString encoded = PartitionHistory.removePrefix(split.offset());
     if (encoded.isEmpty()
         || encoded.byteAt(0) != FORMAT_VERSION
         || PartitionPosition.decode(getPositionBytes(encoded)).lossCount()

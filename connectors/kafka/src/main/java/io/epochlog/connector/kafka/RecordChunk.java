@@ -43,13 +43,16 @@ final class RecordChunk {
   private final byte[] data;
   private final PartitionPosition end;
   private final double storedBytesPerOffset;
+  private final long newGapOffset;
 
   RecordChunk(
       PartitionPosition start,
       List<Entry> entries,
       byte[] data,
       PartitionPosition end,
-      double storedBytesPerOffset) {
+      double storedBytesPerOffset,
+      long newGapOffset) {
+    this.newGapOffset = newGapOffset;
     this.storedBytesPerOffset = storedBytesPerOffset;
     this.start = start;
     this.entries = entries;
@@ -59,7 +62,7 @@ final class RecordChunk {
 
   /** Returns a chunk that only moves its reader to {@code position}. */
   static RecordChunk createEmpty(PartitionPosition position) {
-    return new RecordChunk(position, List.of(), new byte[0], position, 0);
+    return new RecordChunk(position, List.of(), new byte[0], position, 0, PartitionHistory.NO_GAP);
   }
 
   int getRecordCount() {
@@ -89,6 +92,14 @@ final class RecordChunk {
   /** Returns the size on the broker of the last batch, divided by its offsets. */
   double getStoredBytesPerOffset() {
     return storedBytesPerOffset;
+  }
+
+  /**
+   * Returns the first offset that compaction removed after the submission, or {@link
+   * PartitionHistory#NO_GAP}.
+   */
+  long getNewGapOffset() {
+    return newGapOffset;
   }
 
   byte[] getData() {

@@ -1,13 +1,17 @@
 package io.epochlog.connector.kafka;
 
 import io.epochlog.connector.kafka.format.DecoderUnavailableException;
+import io.epochlog.connector.kafka.format.FieldHistory;
 import io.epochlog.connector.kafka.format.RecordDecoder;
 import io.epochlog.connector.kafka.format.SourceRecord;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Schema;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.common.header.Header;
 
 /**
@@ -16,9 +20,15 @@ import org.apache.kafka.common.header.Header;
 final class RecordConverter {
   private final KafkaOptions options;
   private final RecordDecoder decoder;
+  private final Map<Integer, FieldHistory> historiesByPartition = new HashMap<>();
 
   private record ChunkRecord(
-      String topic, int partition, RecordChunk chunk, int index, RecordChunk.Entry entry)
+      String topic,
+      int partition,
+      RecordChunk chunk,
+      int index,
+      RecordChunk.Entry entry,
+      Map<Integer, FieldHistory> histories)
       implements SourceRecord {
     @Override
     public byte[] getData() {
@@ -69,6 +79,11 @@ final class RecordConverter {
     public List<Header> getHeaders() {
       return chunk.getHeaders(index);
     }
+
+    @Override
+    public FieldHistory getFieldHistory() {
+      return Objects.requireNonNullElseGet(histories.get(partition), FieldHistory::new);
+    }
   }
 
   RecordConverter(Schema schema, KafkaOptions options) {
@@ -107,7 +122,13 @@ final class RecordConverter {
     decoder.appendReplacement(getRecord(partition, chunk, index), json, output, vnodes);
   }
 
+  /** Has the records of {@code partition} checked against {@code history}, and added to it. */
+  void setFieldHistory(int partition, FieldHistory history) {
+    historiesByPartition.put(partition, history);
+  }
+
   private SourceRecord getRecord(int partition, RecordChunk chunk, int index) {
-    return new ChunkRecord(options.topic(), partition, chunk, index, chunk.getEntry(index));
+    return new ChunkRecord(
+        options.topic(), partition, chunk, index, chunk.getEntry(index), historiesByPartition);
   }
 }

@@ -1,6 +1,7 @@
 package io.epochlog.connector.kafka;
 
 import io.epochlog.connector.kafka.format.DecoderUnavailableException;
+import io.epochlog.connector.kafka.format.FieldHistory;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.connector.text.JsonObjectParser;
 import io.epochlog.core.id.VnodeRange;
@@ -57,5 +58,10 @@ final class RecordHandler {
         throw e;
       }
     }
+  }
+
+  /** See {@link RecordConverter#setFieldHistory}. */
+  void setFieldHistory(int partition, FieldHistory history) {
+    converter.setFieldHistory(partition, history);
   }
 }

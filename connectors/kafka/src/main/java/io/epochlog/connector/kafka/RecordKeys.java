@@ -1,6 +1,7 @@
 package io.epochlog.connector.kafka;
 
 import io.epochlog.connector.kafka.format.DecoderUnavailableException;
+import io.epochlog.connector.text.InputException;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.row.Operation;
@@ -38,6 +39,34 @@ final class RecordKeys {
       } catch (DecoderUnavailableException e) {
         e.waitForRetry();
       }
+    }
+  }
+
+  /**
+   * Adds the keys of a record to {@code keys}, in which partitions count from {@code firstIndex}.
+   * Returns false if the record is rejected.
+   *
+   * @param ordersAllKeys if false, only a key that has a delete must stay in one partition
+   */
+  boolean addKeys(
+      KeyLocations keys,
+      int firstIndex,
+      boolean ordersAllKeys,
+      int partition,
+      RecordChunk chunk,
+      int index) {
+    try {
+      long[] hashes = hashKeys(partition, chunk, index);
+      for (int rowIndex = 0; rowIndex < hashes.length; rowIndex++) {
+        keys.addRecord(
+            hashes[rowIndex],
+            firstIndex + partition,
+            chunk.getEntry(index).offset(),
+            ordersAllKeys || isDelete(rowIndex));
+      }
+      return true;
+    } catch (InputException _) {
+      return false;
     }
   }
 

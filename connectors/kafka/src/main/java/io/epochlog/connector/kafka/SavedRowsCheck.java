@@ -37,6 +37,9 @@ record SavedRowsCheck(KafkaOptions options, Schema schema, List<Split> splits) {
                 .baseline()
                 .getMissingCountBefore(Integer.parseInt(split.id()), position.offset())) {
           unproven.add(InputRequirement.EVERY_RECORD);
+          if (!options.format().hasChangeEvents()) {
+            unproven.add(InputRequirement.HIGHEST_VERSION_PER_KEY);
+          }
         }
       }
     }

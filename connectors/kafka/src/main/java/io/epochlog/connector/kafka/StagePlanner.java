@@ -1,6 +1,7 @@
 package io.epochlog.connector.kafka;
 
 import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.connector.kafka.format.RecordFormat;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
@@ -201,12 +202,20 @@ final class StagePlanner {
     try {
       return keys.hashKeys(partition, chunk, index);
     } catch (InputException e) {
-      if (options.deadLetters().isEnabled()) {
+      if (options.deadLetters().isEnabled() && !RecordFormat.needsOption(e)) {
         return new long[0];
       }
-      String location = options.describePosition(partition, chunk.getEntry(index).offset());
+      long offset = chunk.getEntry(index).offset();
       throw new InvalidOptionException(
-          KafkaOptions.PARTITIONS, location + ": " + e.getMessage() + ", also on this machine");
+          KafkaOptions.PARTITIONS,
+          "%s: %s, also on this machine; run epochlog job skip JOB %s:%d:%d or, here and on every worker, %s"
+              .formatted(
+                  options.describePosition(partition, offset),
+                  e.getMessage(),
+                  options.topic(),
+                  partition,
+                  offset,
+                  RecordCorrection.locateFiles(options, partition, offset).describeChoices()));
     }
   }
 

@@ -11,4 +11,9 @@ package io.epochlog.connector.kafka;
 record TombstoneHorizon(long startMillis, long retentionMillis) {
   /** No later retention revives it. */
   static final TombstoneHorizon EXPIRED = new TombstoneHorizon(0, 0);
+
+  /** Returns this horizon with the lower of both retentions. */
+  TombstoneHorizon limitRetention(TombstoneHorizon other) {
+    return new TombstoneHorizon(startMillis, Math.min(retentionMillis, other.retentionMillis));
+  }
 }

@@ -3,6 +3,7 @@ package io.epochlog.connector.kafka;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -150,6 +151,15 @@ final class TopicAdmin implements AutoCloseable {
     return waitForResult(
             requestOffsets(List.of(partition), OffsetSpec.earliest()).partitionResult(partition))
         .offset();
+  }
+
+  /** Raises each of {@code offsets} to its partition's first existing offset. */
+  List<Long> skipDeletedOffsets(List<Long> offsets) {
+    return Streams.zip(
+            offsets.stream(),
+            fetchOffsets(offsets.size(), OffsetSpec.earliest()).stream(),
+            Math::max)
+        .toList();
   }
 
   /** Returns each partition's end, after the records of open transactions. */

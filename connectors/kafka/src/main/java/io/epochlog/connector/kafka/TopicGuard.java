@@ -90,6 +90,15 @@ record TopicGuard(
     checkPartitionCount(partitionCount);
   }
 
+  /**
+   * Returns whether a gap is harmless only if each record key has one value of the schema's key.
+   * The keys of change events have their own checks.
+   */
+  boolean needsFineRecordKeys() {
+    return requirements.contains(InputRequirement.LATEST_RECORD_PER_KEY)
+        && !options.format().hasChangeEvents();
+  }
+
   boolean needsCleanupConfig() {
     return requirements.contains(InputRequirement.COMPLETE_HISTORY)
         || GapPolicy.needsTombstones(options, requirements);

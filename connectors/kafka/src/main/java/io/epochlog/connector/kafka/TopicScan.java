@@ -66,9 +66,19 @@ final class TopicScan {
   static void scanRecords(
       KafkaOptions options, List<PartitionPosition> starts, List<Long> ends, RecordVisitor visitor)
       throws IOException {
+    scanRecords(options, IsolationLevel.READ_COMMITTED, starts, ends, visitor);
+  }
+
+  static void scanRecords(
+      KafkaOptions options,
+      IsolationLevel isolationLevel,
+      List<PartitionPosition> starts,
+      List<Long> ends,
+      RecordVisitor visitor)
+      throws IOException {
     throwFailure(
         new TopicScan(
-                new TopicGuard(options, Set.of()),
+                new TopicGuard(options, Set.of(), isolationLevel),
                 new ArrayList<>(starts),
                 ends,
                 visitor,

@@ -6,6 +6,7 @@ import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.Split;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -36,6 +37,9 @@ record TopicSet(List<String> names) {
                   KafkaOptions.PARTITIONS,
                   KafkaOptions.Stage.END_OFFSETS,
                   KafkaOptions.Stage.PREVIOUS_PARTITION_COUNT,
+                  KafkaOptions.Stage.COLUMN_COUNT,
+                  KafkaOptions.Stage.WATCH_OFFSETS,
+                  KafkaOptions.Stage.WATCH_END_MILLIS,
                   TopicBaseline.ACCEPT_LOSS,
                   SkippedRecords.KEY,
                   BARRIER))
@@ -44,6 +48,11 @@ record TopicSet(List<String> names) {
   /** Computes the new options of one topic. */
   interface TopicResolver {
     ConnectorOptions resolveTopic(String topic, ConnectorOptions options) throws IOException;
+  }
+
+  /** Returns whether {@code key} is one of which each topic has its own value. */
+  static boolean isTopicKey(String key) {
+    return TOPIC_KEYS.stream().anyMatch(name -> key.equals(name) || key.startsWith(name + "."));
   }
 
   static TopicSet parse(ConnectorOptions options) {
@@ -64,10 +73,11 @@ record TopicSet(List<String> names) {
 
   /** Throws unless a job with these topics can continue with {@code next}. */
   void checkUpdate(TopicSet next) {
-    if (!next.names.containsAll(names) || !isFirst(next.names.getFirst())) {
+    // The order of the topics tells a second job which vnodes their splits have.
+    if (Collections.indexOfSubList(next.names, names) != 0) {
       throw new InvalidOptionException(
           next.names.size() > 1 ? TOPICS : TOPIC,
-          "cannot change, because the job's offsets are in %s; list any further topics after those, and use end_offsets to stop reading one"
+          "cannot change, because the job's offsets are in %s; keep that order, list any further topics after those, and use end_offsets to stop reading one"
               .formatted(String.join(", ", names)));
     }
   }

@@ -27,6 +27,7 @@ final class TopicSource {
   private final PublishedOffsets publishedOffsets;
   private final DeadLetterPublisher deadLetters;
   private final LagMeter lagMeter;
+  private final KeyMoveWatch watch;
 
   TopicSource(ConnectorOptions selected, Schema schema, Set<InputRequirement> requirements) {
     this.schema = schema;
@@ -36,6 +37,8 @@ final class TopicSource {
     fetchers = Stream.generate(() -> new Fetcher(guard)).limit(options.consumerCount()).toList();
     publishedOffsets = new PublishedOffsets(options);
     deadLetters = new DeadLetterPublisher(limitFetches(selected, 1 << 20), schema);
+    watch =
+        new KeyMoveWatch(new TopicGuard(limitFetches(selected, 512 << 10), requirements), schema);
     lagMeter = new LagMeter(limitFetches(selected, 16 << 10));
   }
 
@@ -68,6 +71,10 @@ final class TopicSource {
 
   List<PartitionReader> createReaders(List<Split> splits, UnaryOperator<String> jobSplitIds) {
     RecordHandler handler = new RecordHandler(schema, options);
+    RecordKeySample keySample =
+        guard.needsFineRecordKeys() && !schema.key().isEmpty() && !splits.isEmpty()
+            ? new RecordKeySample(schema)
+            : null;
     return splits.stream()
         .map(
             split ->
@@ -77,7 +84,9 @@ final class TopicSource {
                     jobSplitIds.apply(split.id()),
                     fetchers.get(Integer.parseInt(split.id()) % fetchers.size()),
                     handler,
-                    new PendingLetters(options, split, publishedOffsets)))
+                    new PendingLetters(options, split, publishedOffsets),
+                    watch,
+                    keySample))
         .toList();
   }
 

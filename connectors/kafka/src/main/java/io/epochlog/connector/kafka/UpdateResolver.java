@@ -20,6 +20,9 @@ final class UpdateResolver {
           KafkaOptions.TOPIC_ID,
           KafkaOptions.START_OFFSETS,
           KafkaOptions.START_EPOCHS,
+          KafkaOptions.Stage.COLUMN_COUNT,
+          KafkaOptions.Stage.WATCH_OFFSETS,
+          KafkaOptions.Stage.WATCH_END_MILLIS,
           SkippedRecords.KEY,
           SourceFactory.ORDER_BARRIER_KEY,
           TopicBaseline.ACCEPT_LOSS);
@@ -50,15 +53,20 @@ final class UpdateResolver {
     }
     resolveEnd();
     updated = GapRangeSplitter.splitRanges(updated, current.splits());
+    if (parsed.declaredPartitionCount() > 0 && stored.stage().hasOtherColumns(current.schema())) {
+      saveColumnCount();
+    }
     KafkaOptions options = KafkaOptions.parse(updated);
     boolean addsHistory = !options.topicId().equals(stored.topicId()) || options.endsAfter(stored);
     int declaredCount = options.declaredPartitionCount();
+    boolean hasOvertakenRecords = checkOvertakenRecords(options);
     SourceUpdate update;
     if (declaredCount > 0
         && (declaredCount != stored.declaredPartitionCount()
             || stored.stage().isOpen()
             || discardsPlan()
-            || (addsHistory && hasHistory(options)))) {
+            || (addsHistory && hasHistory(options))
+            || isStoppedByWatch(options))) {
       update = advanceStage(options);
     } else {
       if (addsHistory || stored.stage().isOpen()) {
@@ -72,15 +80,92 @@ final class UpdateResolver {
         update.pendingWork(),
         update.orderBarrier(),
         /* dependsOnOffsets= */ discardsPlan()
+            || hasOvertakenRecords
             || (options.isBounded() && (!stored.isBounded() || stored.endsAfter(options))));
   }
 
-  /** Returns whether unread records were planned for deleted keys only, and now all keys count. */
+  /** Returns whether the job has read a new partition, as it does if no sink needs key order. */
+  private boolean hasPassedGrowth() {
+    return current.splits().stream()
+        .anyMatch(
+            split ->
+                Integer.parseInt(split.id()) >= stored.getPartitionCount()
+                    && parsed.declaredPartitionCount() != stored.declaredPartitionCount()
+                    && stored.getPosition(split).offset() > 0);
+  }
+
+  private boolean isStoppedByWatch(KafkaOptions options) throws IOException {
+    boolean isWatched =
+        current.splits().stream()
+            .anyMatch(
+                split ->
+                    new PartitionHistory(split.offset()).getWatchEndMillis()
+                            < options.stage().watchEndMillis()
+                        && options.getPosition(split).offset()
+                            < options.getEndOffset(Integer.parseInt(split.id())));
+    return isWatched
+        && !current.schema().key().isEmpty()
+        && KeyMoveWatch.hasMovedKey(options, current.schema());
+  }
+
+  /**
+   * Checks the unread records that other partitions may have overtaken: tombstones that did not
+   * delete, records beyond an end that the user chose, records that the plan omitted, and a history
+   * that was read as if no key had moved. Returns whether there are any.
+   */
+  private boolean checkOvertakenRecords(KafkaOptions options) throws IOException {
+    boolean isDeclared = options.declaredPartitionCount() > 0;
+    boolean raisesEnd = options.endsAfter(stored) && stored.end() != KafkaOptions.End.LATEST;
+    boolean checksAllRows = isDeclared && (raisesEnd || discardsPlan() || hasPassedGrowth());
+    boolean checksDeletes = isDeclared && options.hasDeletes() && !stored.hasDeletes();
+    boolean checksHistory =
+        options.checksHistory()
+            && (isDeclared
+                ? stored.declaredPartitionCount() == 0
+                : raisesEnd && (options.isPartitionedByKey() || options.hasDeletes()));
+    int partitionCount = current.splits().size();
+    if (!(checksAllRows || checksDeletes || checksHistory)
+        || partitionCount < 2
+        || current.schema().key().isEmpty()
+        || options.baseline().getLossCount() != stored.baseline().getLossCount()) {
+      return false;
+    }
+    List<Long> ends = fetchEnds(options, partitionCount);
+    List<Long> rowEnds =
+        IntStream.range(0, partitionCount)
+            .mapToObj(
+                partition ->
+                    checksAllRows
+                        ? ends.get(partition)
+                        : Math.min(
+                            ends.get(partition),
+                            checksHistory ? options.baseline().getEndOffset(partition) : 0))
+            .toList();
+    return new SupersededRecordCheck(
+            options, current.schema(), options.getPositions(current.splits(), partitionCount))
+        .checkRecords(rowEnds, checksDeletes ? ends : rowEnds);
+  }
+
+  /**
+   * Returns whether the unread records need a new plan. One for deleted keys only does not order
+   * all keys.
+   */
   private boolean discardsPlan() {
-    return stored.declaredPartitionCount() > 0
-        && (stored.stage().isOpen() || !stored.barrierOffsets().isEmpty())
-        && !stored.ordersAllKeys()
-        && parsed.ordersAllKeys();
+    return changesPlannedRows()
+        || (!stored.getPlannedOffsets().isEmpty()
+            && !stored.ordersAllKeys()
+            && parsed.ordersAllKeys());
+  }
+
+  /** Returns whether planned records that are unread may yield other rows than in the plan. */
+  private boolean changesPlannedRows() {
+    List<Long> ends = stored.getPlannedOffsets();
+    List<PartitionPosition> positions = stored.getPositions(current.splits(), ends.size());
+    return IntStream.range(0, ends.size())
+            .anyMatch(partition -> positions.get(partition).offset() < ends.get(partition))
+        && (stored.stage().hasOtherColumns(current.schema())
+            || requested.findChangedKeys(current.options()).stream()
+                .anyMatch(key -> InputCheck.mayChangeDecoding(key) && !TopicSet.isTopicKey(key)));
   }
 
   /** Returns whether records of several partitions precede the submission or the acceptance. */
@@ -159,7 +244,10 @@ final class UpdateResolver {
     int partitionCount = topic.partitions().size();
     // A truncated or new log has other records at the offsets that job skip named.
     ConnectorOptions accepted =
-        TopicBaseline.acceptLoss(updated, admin, partitionCount).withOption(SkippedRecords.KEY);
+        TopicBaseline.acceptLoss(updated, admin, partitionCount)
+            .withOption(SkippedRecords.KEY)
+            .withOption(KafkaOptions.Stage.WATCH_OFFSETS)
+            .withOption(KafkaOptions.Stage.WATCH_END_MILLIS);
     if (topic.topicId().toString().equals(stored.topicId())) {
       return accepted;
     }
@@ -225,6 +313,7 @@ final class UpdateResolver {
     if (options.declaredPartitionCount() != stored.declaredPartitionCount()) {
       KafkaSourceFactory.checkDeclaredPartitions(options, fetchPartitionCount());
     }
+    saveColumnCount();
     KafkaOptions.Stage stage = stored.stage();
     List<PartitionPosition> positions = options.getPositions(current.splits(), partitionCount);
     boolean isReading =
@@ -240,6 +329,8 @@ final class UpdateResolver {
     ConnectorOptions staged =
         updated
             .withOption(SourceFactory.ORDER_BARRIER_KEY)
+            .withOption(KafkaOptions.Stage.WATCH_OFFSETS)
+            .withOption(KafkaOptions.Stage.WATCH_END_MILLIS)
             .withOption(
                 KafkaOptions.Stage.PREVIOUS_PARTITION_COUNT,
                 Integer.toString(
@@ -256,7 +347,12 @@ final class UpdateResolver {
       if (stageEnds.isEmpty()) {
         // A key of the last stage may get its next record in another partition.
         return new SourceUpdate(
-            updated.withOption(SourceFactory.ORDER_BARRIER_KEY, KafkaOptions.formatNumbers(ends)),
+            updated
+                .withOption(SourceFactory.ORDER_BARRIER_KEY, KafkaOptions.formatNumbers(ends))
+                .withOption(KafkaOptions.Stage.WATCH_OFFSETS, KafkaOptions.formatNumbers(ends))
+                .withOption(
+                    KafkaOptions.Stage.WATCH_END_MILLIS,
+                    Long.toString(System.currentTimeMillis() + KeyMoveWatch.DURATION.toMillis())),
             splitIds,
             "",
             /* orderBarrier= */ true);
@@ -267,6 +363,12 @@ final class UpdateResolver {
         splitIds,
         "the job must save each key's records from its old partition first, so it must be running and below its backlog cap",
         /* orderBarrier= */ true);
+  }
+
+  private void saveColumnCount() {
+    updated =
+        updated.withOption(
+            KafkaOptions.Stage.COLUMN_COUNT, Integer.toString(current.schema().getColumnCount()));
   }
 
   /** Plans all stages before the first is released, so that a refusal changes nothing. */

@@ -195,6 +195,11 @@ class KeyOrderTest {
     assertThat(factory.findReorderedInput(first, first.withOption("topics", "eu"))).isEmpty();
     assertThat(factory.findReorderedInput(first, first.withOption("topics", "us", "eu")))
         .isPresent();
+    assertThatThrownBy(
+            () ->
+                new TopicSet(List.of("asia", "us", "eu"))
+                    .checkUpdate(new TopicSet(List.of("asia", "eu", "us"))))
+        .hasMessageContaining("keep that order");
   }
 
   @Test
@@ -411,18 +416,6 @@ class KeyOrderTest {
 
     assertThatThrownBy(() -> submitJob(KEY_ORDER, FIXED_SPLIT_PER_KEY))
         .hasMessageContaining("for 3 partitions, and the topic has 5");
-  }
-
-  @Test
-  void expectedFailureProducerUsesTheOldCountAfterTheUpdate() throws Exception {
-    SourceJob job = submitJob(KEY_ORDER);
-    topic.addPartitions(3);
-    updateJob(job, setup.setOption("partitions", "3"));
-    job.resumeJob().pollToEnd();
-    sendRow(0, 1, 1);
-    sendRow(2, 1, 2);
-
-    assertKeyMovesWithoutABarrier(job);
   }
 
   @Test

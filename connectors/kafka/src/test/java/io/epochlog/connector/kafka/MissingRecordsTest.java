@@ -19,6 +19,7 @@ import io.epochlog.testing.KafkaTopic;
 import io.epochlog.testing.SchemaRegistryServer;
 import io.epochlog.testing.SourceDriver;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Records that a job must not pass or delay without an error, with a real broker and cleaner. */
 class MissingRecordsTest {
@@ -190,14 +192,123 @@ class MissingRecordsTest {
   }
 
   @Test
-  void gapStopsUpsertIfTheRecordKeyIsCoarserThanTheSchemaKey() throws Exception {
+  void gapStopsUpsertOnceARecordKeyHasHadTwoSchemaKeys() throws Exception {
+    topic.enableCompaction(LONG_RETENTION);
+    try (SourceJob early = submitJob(LATEST_RECORD_PER_KEY);
+        SourceJob late = submitJob(LATEST_RECORD_PER_KEY)) {
+      sendRecord("account", formatRow(1, 1));
+      sendRecord("account", formatRow(2, 1));
+      early.resumeJob().pollRows(2);
+      early.close();
+      overwriteKey("account", 2, formatRow(3, 1), formatRow(4, 1));
+      assertThat(pollOutcome(early)).contains("offset 2: compaction has removed", "accept_loss: 1");
+
+      late.resumeJob().pollRows(2);
+      sendRecord("account", formatRow(5, 1));
+      sendRecord("account", formatRow(6, 1));
+      assertThat(late.resumeJob().pollUntilError().message()).contains("offset 0: compaction");
+      late.updateJob(setup.setOption("accept_loss", "1"));
+      sendRecord("account", formatRow(7, 1));
+      assertThat(late.resumeJob().pollRows(1).getReader().getErrors()).isEmpty();
+    }
+  }
+
+  @Test
+  void upsertPassesAGapIfEachRecordKeyHasOneSchemaKey() throws Exception {
+    topic.enableCompaction(LONG_RETENTION);
+    try (SourceJob job = submitJob(LATEST_RECORD_PER_KEY)) {
+      overwriteKey("card-a", 0, formatRow(1, 1), formatRow(1, 2));
+      sendRecord("card-a", formatRow(1, 3));
+
+      assertThat(job.resumeJob().pollRows(3).getReader().getErrors()).isEmpty();
+      assertThat(
+              job.createSource()
+                  .findUnprovenRequirements(
+                      Set.of(HIGHEST_VERSION_PER_KEY),
+                      job.getState(/* active= */ true, /* drained= */ true).splits()))
+          .containsExactly(HIGHEST_VERSION_PER_KEY);
+    }
+  }
+
+  @Test
+  void gapStopsUpsertIfOnlyRemovedRecordsShowACoarseRecordKey() throws Exception {
     topic.enableCompaction(LONG_RETENTION);
     try (SourceJob job = submitJob(LATEST_RECORD_PER_KEY)) {
       overwriteKey("account", 0, formatRow(1, 1), formatRow(2, 1));
-
       String outcome = pollOutcome(job);
+
       ExpectedFailure.assertFailsWith(
           "first id 2", () -> assertThat(outcome).contains("compaction has removed"));
+    }
+  }
+
+  @Test
+  void gapStopsUpsertIfItReadWhileTheRetentionWasLowered() throws Exception {
+    topic.enableCompaction(LONG_RETENTION);
+    setup.setOption("tombstones", "delete").setOption("properties.max.partition.fetch.bytes", "1");
+    try (SourceJob job = submitJob(LATEST_RECORD_PER_KEY)) {
+      topic.enableCompaction(Duration.ofMillis(1));
+      sendRecord("7", formatRow(7, 1));
+      sendRecord("8", formatRow(8, 1));
+      sendRecord("7", null);
+      job.resumeJob().pollRows(2);
+      job.close();
+      topic.startSegment("2", formatRow(2, 1));
+      topic.waitForRemoval(0);
+      topic.startSegment("3", formatRow(3, 1));
+      topic.waitForRemoval(2);
+      topic.enableCompaction(LONG_RETENTION);
+
+      assertThat(pollOutcome(job)).contains("may have expired");
+    }
+  }
+
+  @Test
+  void snapshotColumnsSurviveARestartWithPendingDeadLetters() throws Exception {
+    topic.sendValues(
+        0,
+        List.of(
+            "bad",
+            "{\"op\": \"r\", \"after\": " + formatRow(1, 1) + "}",
+            "{\"op\": \"u\", \"after\": {\"id\": 1}}"));
+    try (KafkaTopic letters = new KafkaTopic(cluster, 1)) {
+      setup.setOption("envelope", "debezium").setOption("dead_letter_topic", letters.getName());
+      try (SourceJob job = submitJob(LATEST_RECORD_PER_KEY)) {
+        job.resumeJob().pollRows(1);
+        assertThat(pollOutcome(job)).contains("offset 2", "debezium.absent_columns");
+        job.runMonitor();
+        assertThat(letters.readRecords()).map(ConsumerRecord::value).containsExactly("bad");
+
+        job.updateJob(setup.setOption("debezium.absent_columns", "v"));
+        assertThat(pollOutcome(job)).isEqualTo("first id 1");
+      }
+    }
+  }
+
+  @Test
+  void acceptedLossAppliesNoEarlierCorrectionOfAChosenDirectory(@TempDir Path directory)
+      throws Exception {
+    Files.createFile(directory.resolve(topic.getName() + "-0-0.skip"));
+    setup.setOption("corrections_directory", directory.toString());
+    try (SourceJob job = submitJob(EVERY_RECORD)) {
+      topic.recreateTopic(1);
+      job.updateJob(setup.setOption("accept_loss", "1"));
+      topic.sendValues(0, List.of("bad", formatRow(1, 1)));
+
+      assertThat(pollOutcome(job)).contains("offset 0", directory.resolve("loss-1").toString());
+    }
+  }
+
+  @Test
+  void updateReadsThePropertiesFileBesideAMovedJobFile(@TempDir Path directory) throws Exception {
+    Files.writeString(directory.resolve("client.properties"), "client.id=moved");
+    try (SourceJob job = submitJob(EVERY_RECORD)) {
+      SourceSetup moved = new SourceSetup(directory, topic.getServers(), topic.getName());
+      ConnectorOptions updated =
+          job.updateJob(moved.setOption("properties_file", "client.properties")).options();
+
+      assertThat(KafkaOptions.parse(updated).client().loadProperties())
+          .containsEntry("client.id", "moved");
     }
   }
 

@@ -250,10 +250,10 @@ final class TimeParser {
     }
     // Locales that write dots put the day first.
     boolean hasDots = separator.equals(".");
-    if (hasDots && conventions.equals(Conventions.NONE)) {
+    int firstNumber = Integer.parseInt(first);
+    if (hasDots && firstNumber > 12 && conventions.equals(Conventions.NONE)) {
       return true;
     }
-    int firstNumber = Integer.parseInt(first);
     int secondNumber = Integer.parseInt(second);
     if (firstNumber == secondNumber
         || Math.min(firstNumber, secondNumber) > 12

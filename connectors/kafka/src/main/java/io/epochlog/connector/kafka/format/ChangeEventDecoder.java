@@ -34,6 +34,7 @@ final class ChangeEventDecoder {
   private final MetadataColumns metadata;
   private final PlaceholderCheck placeholders;
   private final NullToastCheck nullToasts;
+  private final FieldHistoryCheck fieldHistories;
   private final boolean hasSchemaKey;
   private final int[] keyColumns;
   private final List<String> keyFieldNames;
@@ -56,6 +57,7 @@ final class ChangeEventDecoder {
       int[] keyColumns) {
     this.placeholders = placeholders;
     nullToasts = new NullToastCheck(schema, format);
+    fieldHistories = new FieldHistoryCheck(schema, format);
     this.metadata = metadata;
     this.keyColumns = keyColumns;
     options = format.getDebezium();
@@ -88,7 +90,9 @@ final class ChangeEventDecoder {
   void appendRows(SourceRecord record, RowBatch output, VnodeRange vnodes) {
     int firstRow = output.getRowCount();
     try {
-      switch (readSummary(record)) {
+      String operation = readSummary(record);
+      boolean hasOldRow = keyColumns.length > 0 && hasScratchKey();
+      switch (operation) {
         case "r", "c" -> {
           appendRow(record, Operation.INSERT, output, vnodes);
           checkInsertedKey(record, output);
@@ -105,6 +109,9 @@ final class ChangeEventDecoder {
         default ->
             throw InputException.createMismatch(
                 "a Debezium change event, whose field op is r, c, u, d or t");
+      }
+      if (!operation.equals("d")) {
+        fieldHistories.checkRow(record, operation, hasOldRow, output);
       }
     } catch (InputException | InvalidValueException e) {
       output.removeRows(firstRow, output.getRowCount());

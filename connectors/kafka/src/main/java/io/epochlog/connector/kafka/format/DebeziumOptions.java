@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasHexBytes whether binary values are hexadecimal instead of base64, or null if unknown
  * @param trustsBefore whether {@code before} holds real values outside the table's key
  * @param trustsNulls whether a null in one of the {@link NullToastFields} is a real null
+ * @param absentColumns may be absent from streamed events although the snapshot had them
  */
 record DebeziumOptions(
     Map<String, Integer> scalesByColumn,
@@ -25,10 +26,12 @@ record DebeziumOptions(
     @Nullable Boolean hasHexBytes,
     boolean trustsBefore,
     boolean trustsNulls,
+    List<String> absentColumns,
     UnavailableValues unavailableValues) {
   static final String HEX_BYTES = "debezium.hex_bytes";
   static final String FULL_BEFORE = "debezium.full_before";
   static final String REAL_NULLS = "debezium.real_nulls";
+  static final String ABSENT_COLUMNS = "debezium.absent_columns";
   private static final String DECIMAL_SCALE = "debezium.decimal_scale";
 
   static DebeziumOptions parse(ConnectorOptions options) {
@@ -40,6 +43,7 @@ record DebeziumOptions(
         options.findString(HEX_BYTES).map(_ -> options.getBoolean(HEX_BYTES, false)).orElse(null),
         options.getBoolean(FULL_BEFORE, false),
         options.getBoolean(REAL_NULLS, false),
+        options.getList(ABSENT_COLUMNS),
         new UnavailableValues(
             options.getString(
                 "debezium.unavailable_value_placeholder", "__debezium_unavailable_value")));
@@ -58,6 +62,6 @@ record DebeziumOptions(
 
   /** Returns whether {@code error} asks for a statement about the connector. */
   static boolean isRequestedBy(String error) {
-    return Stream.of(HEX_BYTES, REAL_NULLS, FULL_BEFORE).anyMatch(error::contains);
+    return Stream.of(HEX_BYTES, REAL_NULLS, FULL_BEFORE, ABSENT_COLUMNS).anyMatch(error::contains);
   }
 }

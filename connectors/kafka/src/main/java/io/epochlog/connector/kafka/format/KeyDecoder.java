@@ -30,7 +30,7 @@ final class KeyDecoder {
     writer = new ColumnWriter(schema, format);
     jsonStructures = format.createJsonDecoder(schema, structure);
     jsonScalars = format.createJsonDecoder(schema, scalar);
-    registered = new RegistryDecoder(schema, format, structure, scalar);
+    registered = new RegistryDecoder(schema, format, format.getKeyRegistry(), structure, scalar);
   }
 
   /** Returns a decoder for the paths that begin at {@code $key}. */

@@ -36,6 +36,10 @@ record NullToastFields(List<Field> fields) {
           "io.debezium.data.Uuid",
           "io.debezium.time.Date");
 
+  /** Those that also stand for arrays without a placeholder, such as inet[], oid[] and domains. */
+  private static final Set<String> AMBIGUOUS_ELEMENTS =
+      Set.of("string", "int32", "int64", "int", "long");
+
   record Field(String name, Risk risk) {}
 
   /** When a null in a field may stand for an unchanged value. */
@@ -45,6 +49,8 @@ record NullToastFields(List<Field> fields) {
      * A string, which is the type of a bytea unless {@code binary.handling.mode} is {@code bytes}.
      */
     BYTES_COLUMN,
+    /** An array that has the schema of one with a placeholder; see {@link FieldHistoryCheck}. */
+    LARGE_VALUE,
     ANY_COLUMN
   }
 
@@ -103,6 +109,9 @@ record NullToastFields(List<Field> fields) {
     if ((type.equals(BITS_NAME) && (bitCount == null || bitCount > MAX_INLINE_BIT_COUNT))
         || (type.equals("array") && !PLACEHOLDER_ELEMENTS.contains(elementType))) {
       return Risk.ANY_COLUMN;
+    }
+    if (type.equals("array") && AMBIGUOUS_ELEMENTS.contains(elementType)) {
+      return Risk.LARGE_VALUE;
     }
     return type.equals("string") ? Risk.BYTES_COLUMN : Risk.NONE;
   }

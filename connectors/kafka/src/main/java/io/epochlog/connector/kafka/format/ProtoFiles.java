@@ -12,6 +12,7 @@ import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DurationProto;
@@ -102,6 +103,7 @@ final class ProtoFiles {
   private static final String DECIMAL_TEXT =
       "syntax = \"proto3\"; package confluent.type; message Decimal { bytes value = 1; uint32 precision = 2; int32 scale = 3; }";
 
+  private static final String ENTRY_SUFFIX = "_MapEntry";
   private static final Pattern SCALAR_PATTERN =
       Pattern.compile("double|float|bool|string|bytes|([us]?int|s?fixed)(32|64)");
 
@@ -116,6 +118,11 @@ final class ProtoFiles {
     ProtoFiles files = new ProtoFiles();
     references.forEach(files::addFile);
     return files.buildFile("", text);
+  }
+
+  /** Returns whether {@code type} is the entry type of a map, and the text does not declare it. */
+  static boolean isImplicitEntry(Descriptor type) {
+    return type.getOptions().getMapEntry() && type.getName().endsWith(ENTRY_SUFFIX);
   }
 
   private void addFile(String name, String text) {
@@ -215,7 +222,7 @@ final class ProtoFiles {
     boolean isMap = type.startsWith("map<");
     if (isMap) {
       DescriptorProto.Builder entry =
-          message.addNestedTypeBuilder().setName(parsed.getName() + "_MapEntry");
+          message.addNestedTypeBuilder().setName(parsed.getName() + ENTRY_SUFFIX);
       entry.getOptionsBuilder().setMapEntry(true);
       int commaIndex = type.indexOf(',');
       addTypedField(entry, "key", 1, type.substring("map<".length(), commaIndex).strip());

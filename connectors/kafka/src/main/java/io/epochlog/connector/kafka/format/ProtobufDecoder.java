@@ -52,6 +52,7 @@ final class ProtobufDecoder implements PayloadDecoder {
   private final FieldTarget root;
   private final ColumnWriter writer;
   private final FieldMapping mapping;
+  private final List<String> messageChoices;
   private final Map<Match, List<@Nullable FieldTarget>> fieldTargets = new HashMap<>();
 
   private record Match(Descriptor type, FieldTarget.Container container) {
@@ -61,17 +62,17 @@ final class ProtobufDecoder implements PayloadDecoder {
     }
   }
 
-  ProtobufDecoder(
-      FileDescriptor file, FieldTarget root, ColumnWriter writer, FieldMapping mapping) {
+  ProtobufDecoder(FileDescriptor file, FieldTarget root, ColumnWriter writer, RecordFormat format) {
     this.file = file;
     this.root = root;
     this.writer = writer;
-    this.mapping = mapping;
+    mapping = format.getMapping();
+    messageChoices = format.getProtobufMessages();
   }
 
   @Override
   public void decodePayload(RowBuilder row, byte[] data, int start, int end) {
-    Message message = ProtobufMessages.parseMessage(file, data, start, end);
+    Message message = ProtobufMessages.parseMessage(file, messageChoices, data, start, end);
     if (!mapping.ignoresUnknownFields()) {
       ProtobufMessages.rejectUndeclaredFields(message);
     }

@@ -113,14 +113,21 @@ public final class RecordDecoder {
       metadata.setColumns(row, record);
       row.endRow(Operation.INSERT, vnodes);
       format.getDebezium().unavailableValues().checkRow(output, rowIndex);
-      if (placeholders.hasFieldsToCheck()
-          && (format.hasEnvelope() || values.isFromConnect(record.getData(), start, end))) {
+      if (placeholders.hasFieldsToCheck() && mayBeFromConnect(record.getData(), start, end)) {
         placeholders.checkRecord(record);
       }
     } catch (InputException | InvalidValueException e) {
       output.removeRows(rowIndex, output.getRowCount());
       throw new InputException(String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Plain JSON does not name its writer, and a search is cheaper than a second decoding. */
+  private boolean mayBeFromConnect(byte[] data, int start, int end) {
+    return format.hasEnvelope()
+        || (format.getValueFormat() == RecordFormat.ValueFormat.JSON
+            ? format.getDebezium().unavailableValues().mayHavePlaceholder(data, start, end)
+            : values.isFromConnect(data, start, end));
   }
 
   private static void checkSize(int valueBytes) {

@@ -1,10 +1,9 @@
 package io.epochlog.connector.kafka.format;
 
-import static java.util.Objects.requireNonNull;
-
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.connector.text.Convention;
 import io.epochlog.connector.text.FieldMapping;
 import io.epochlog.connector.text.FieldPath;
 import io.epochlog.connector.text.FieldTarget;
@@ -13,6 +12,7 @@ import io.epochlog.core.schema.Schema;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,9 @@ public final class RecordFormat {
   private final KeyFormat keyFormat;
   private final Envelope envelope;
   private final DebeziumOptions debezium;
-  private final @Nullable SchemaRegistry registry;
+  private final List<String> protobufMessages;
+  private final @Nullable SchemaRegistry valueRegistry;
+  private final @Nullable SchemaRegistry keyRegistry;
 
   enum ValueFormat {
     JSON,
@@ -66,8 +68,18 @@ public final class RecordFormat {
     envelope = options.getEnum("envelope", Envelope.NONE);
     debezium = DebeziumOptions.parse(options);
     readsKeyPayloads = options.getBoolean(KEY_PAYLOADS, false);
-    registry = RegistryOptions.parse(options).map(SchemaRegistry::new).orElse(null);
-    if (registry == null
+    protobufMessages = options.getList(ProtobufMessages.OPTION);
+    Optional<RegistryOptions> registry = RegistryOptions.parse(options);
+    Optional<String> topic = options.findString("topic");
+    valueRegistry =
+        registry
+            .map(parsed -> new SchemaRegistry(parsed, topic.map(name -> name + "-value")))
+            .orElse(null);
+    keyRegistry =
+        registry
+            .map(parsed -> new SchemaRegistry(parsed, topic.map(name -> name + "-key")))
+            .orElse(null);
+    if (registry.isEmpty()
         && (valueFormat != ValueFormat.JSON
             || keyFormat == KeyFormat.AVRO
             || keyFormat == KeyFormat.PROTOBUF)) {
@@ -106,7 +118,10 @@ public final class RecordFormat {
    * Returns whether {@code rejection} is of a record that may be valid, and lacks only an option.
    */
   public static boolean needsOption(InputException rejection) {
-    return DebeziumOptions.isRequestedBy(String.valueOf(rejection.getMessage()));
+    String error = String.valueOf(rejection.getMessage());
+    return DebeziumOptions.isRequestedBy(error)
+        || error.contains(ProtobufMessages.OPTION)
+        || error.contains(Convention.DAY_FIRST.getOptionAdvice());
   }
 
   /**
@@ -163,14 +178,18 @@ public final class RecordFormat {
     return debezium;
   }
 
-  SchemaRegistry getRegistry() {
-    return requireNonNull(registry);
+  List<String> getProtobufMessages() {
+    return protobufMessages;
+  }
+
+  @Nullable SchemaRegistry getKeyRegistry() {
+    return keyRegistry;
   }
 
   PayloadDecoder createValueDecoder(Schema schema, FieldTarget target) {
     return valueFormat == ValueFormat.JSON
         ? createJsonDecoder(schema, target)
-        : new RegistryDecoder(schema, this, target, target);
+        : new RegistryDecoder(schema, this, valueRegistry, target, target);
   }
 
   PayloadDecoder createJsonDecoder(Schema schema, FieldTarget target) {

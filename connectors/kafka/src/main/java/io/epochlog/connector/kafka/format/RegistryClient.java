@@ -14,11 +14,14 @@ import java.net.http.HttpResponse;
 import java.security.GeneralSecurityException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -26,6 +29,11 @@ import tools.jackson.databind.json.JsonMapper;
 /** Fetches one schema and its references through the REST API of Confluent's Schema Registry. */
 final class RegistryClient {
   private static final int SCHEMA_NOT_FOUND = 40403;
+  private static final Pattern CONTEXT_PATTERN = Pattern.compile(":\\.[^:]+:");
+
+  /** A registry may not have the topic's subject, not authorize it, or not know the parameter. */
+  private static final Set<Integer> SUBJECT_ERROR_STATUSES = Set.of(400, 403, 404, 422);
+
   private static final int MAX_TOTAL_BYTES = 8 << 20;
   private static final int MAX_REFERENCE_COUNT = 500;
 
@@ -52,7 +60,7 @@ final class RegistryClient {
    *
    * @throws InputException if the schema cannot be parsed
    */
-  static WriterSchema fetchSchema(RegistryOptions options, int id)
+  static WriterSchema fetchSchema(RegistryOptions options, int id, Optional<String> subject)
       throws IOException, GeneralSecurityException, InterruptedException {
     HttpClient http =
         HttpClient.newBuilder()
@@ -64,7 +72,7 @@ final class RegistryClient {
       IOException failure = new UnknownIdException();
       for (URI url : options.urls()) {
         try {
-          return new RegistryClient(options, http, url).fetchById(id);
+          return new RegistryClient(options, http, url).fetchById(id, subject);
         } catch (UnknownIdException _) {
           // Another instance may be ahead of this one.
         } catch (IOException e) {
@@ -77,8 +85,16 @@ final class RegistryClient {
     }
   }
 
-  private WriterSchema fetchById(int id) throws IOException, InterruptedException {
-    JsonNode document = fetchWithReferences("/schemas/ids/" + id);
+  /** Each context of a registry has its own ids, and the subject selects the context. */
+  private WriterSchema fetchById(int id, Optional<String> subject)
+      throws IOException, InterruptedException {
+    String path = "/schemas/ids/" + id;
+    HttpResponse<byte[]> response =
+        sendRequest(path + subject.map(name -> "?subject=" + encodeName(name)).orElse(""));
+    if (subject.isPresent() && SUBJECT_ERROR_STATUSES.contains(response.statusCode())) {
+      response = sendRequest(path);
+    }
+    JsonNode document = readWithReferences(response);
     try {
       return WriterSchema.parse(
           document.path("schemaType").stringValue("AVRO"),
@@ -91,8 +107,11 @@ final class RegistryClient {
     }
   }
 
-  private JsonNode fetchWithReferences(String path) throws IOException, InterruptedException {
-    JsonNode document = fetchDocument(path);
+  private JsonNode readWithReferences(HttpResponse<byte[]> response)
+      throws IOException, InterruptedException {
+    JsonNode document = readDocument(response);
+    Matcher context = CONTEXT_PATTERN.matcher(document.path("subject").asString(""));
+    String contextPrefix = context.lookingAt() ? context.group() : "";
     for (JsonNode reference : document.path("references")) {
       String name = reference.path("name").asString("");
       if (requestedNames.add(name)) {
@@ -100,24 +119,27 @@ final class RegistryClient {
           throw new IOException(
               "the schema exceeds the limit of " + MAX_REFERENCE_COUNT + " references");
         }
-        String subject =
-            URLEncoder.encode(reference.path("subject").asString(""), UTF_8).replace("+", "%20");
+        String subject = reference.path("subject").asString("");
         // Old records may need a version that has been soft-deleted since.
         JsonNode referenced =
-            fetchWithReferences(
-                "/subjects/"
-                    + subject
-                    + "/versions/"
-                    + reference.path("version").asInt(-1)
-                    + "?deleted=true");
+            readWithReferences(
+                sendRequest(
+                    "/subjects/"
+                        + encodeName(subject.startsWith(":.") ? subject : contextPrefix + subject)
+                        + "/versions/"
+                        + reference.path("version").asInt(-1)
+                        + "?deleted=true"));
         references.put(name, referenced.path("schema").asString());
       }
     }
     return document;
   }
 
-  private JsonNode fetchDocument(String path) throws IOException, InterruptedException {
-    HttpResponse<byte[]> response = sendRequest(path);
+  private static String encodeName(String name) {
+    return URLEncoder.encode(name, UTF_8).replace("+", "%20");
+  }
+
+  private JsonNode readDocument(HttpResponse<byte[]> response) throws IOException {
     remainingBytes -= response.body().length;
     JsonNode document;
     try {

@@ -1,5 +1,7 @@
 package io.epochlog.connector.kafka.format;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Ints;
 import io.epochlog.connector.text.FieldTarget;
 import io.epochlog.connector.text.InputException;
@@ -7,6 +9,7 @@ import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.Schema;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes a schema registry's wire format: a zero byte, a schema id of four bytes, and the data.
@@ -17,6 +20,7 @@ final class RegistryDecoder implements PayloadDecoder {
 
   private final Schema schema;
   private final RecordFormat format;
+  private final @Nullable SchemaRegistry registry;
   private final FieldTarget structureTarget;
   private final FieldTarget scalarTarget;
   private final ColumnWriter writer;
@@ -24,9 +28,14 @@ final class RegistryDecoder implements PayloadDecoder {
 
   /** Creates a decoder that gives data to {@code scalarTarget} if its schema has no fields. */
   RegistryDecoder(
-      Schema schema, RecordFormat format, FieldTarget structureTarget, FieldTarget scalarTarget) {
+      Schema schema,
+      RecordFormat format,
+      @Nullable SchemaRegistry registry,
+      FieldTarget structureTarget,
+      FieldTarget scalarTarget) {
     this.schema = schema;
     this.format = format;
+    this.registry = registry;
     this.structureTarget = structureTarget;
     this.scalarTarget = scalarTarget;
     writer = new ColumnWriter(schema, format);
@@ -60,7 +69,7 @@ final class RegistryDecoder implements PayloadDecoder {
     int id = readSchemaId(data, start, end);
     PayloadDecoder decoder = decodersById.get(id);
     if (decoder == null) {
-      decoder = createDecoder(format.getRegistry().getSchema(id));
+      decoder = createDecoder(requireNonNull(registry).getSchema(id));
       if (decodersById.size() == MAX_DECODER_COUNT) {
         decodersById.clear();
       }
@@ -71,7 +80,7 @@ final class RegistryDecoder implements PayloadDecoder {
 
   /** Returns whether the schema of {@code data[start, end)} has fields. */
   boolean isStructure(byte[] data, int start, int end) {
-    return !(format.getRegistry().getSchema(readSchemaId(data, start, end))
+    return !(requireNonNull(registry).getSchema(readSchemaId(data, start, end))
             instanceof WriterSchema.Avro avro)
         || hasFields(avro.schema());
   }
@@ -82,7 +91,7 @@ final class RegistryDecoder implements PayloadDecoder {
           new AvroDecoder(
               avro.schema(), hasFields(avro.schema()) ? structureTarget : scalarTarget, writer);
       case WriterSchema.Protobuf protobuf ->
-          new ProtobufDecoder(protobuf.file(), structureTarget, writer, format.getMapping());
+          new ProtobufDecoder(protobuf.file(), structureTarget, writer, format);
       case WriterSchema.Json _ -> format.createJsonDecoder(schema, structureTarget);
     };
   }

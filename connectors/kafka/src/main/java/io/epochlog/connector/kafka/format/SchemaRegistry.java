@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class SchemaRegistry {
   private static final int MAX_SHOWN_ID = (1 << 24) - 1;
 
   private final RegistryOptions options;
+  private final Optional<String> subject;
   private final Map<Integer, Lookup> lookups =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
@@ -46,7 +48,9 @@ final class SchemaRegistry {
 
   private record Rejected(String reason, long expiryNanos) implements Lookup {}
 
-  SchemaRegistry(RegistryOptions options) {
+  /** Creates a cache of the ids in the registry context that has {@code subject}. */
+  SchemaRegistry(RegistryOptions options, Optional<String> subject) {
+    this.subject = subject;
     this.options = options;
   }
 
@@ -96,7 +100,7 @@ final class SchemaRegistry {
   private Lookup fetchSchema(int id, Pending attempt) {
     String name = id >= 0 && id <= MAX_SHOWN_ID ? "schema " + id : "the record's schema";
     try {
-      return new Found(RegistryClient.fetchSchema(options, id));
+      return new Found(RegistryClient.fetchSchema(options, id, subject));
     } catch (RegistryClient.UnknownIdException e) {
       int unknownCount = attempt.unknownCount() + 1;
       return unknownCount < UNKNOWN_ID_ATTEMPT_COUNT

@@ -27,4 +27,9 @@ public interface SourceRecord {
   long getTimestampMillis();
 
   List<Header> getHeaders();
+
+  /**
+   * Returns the history of the record's partition, which is empty for a record that is read alone.
+   */
+  FieldHistory getFieldHistory();
 }

@@ -1,9 +1,9 @@
 package io.epochlog.connector.kafka.format;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.epochlog.connector.text.InputException;
-import io.epochlog.connector.text.JsonText;
 import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.RowBatch;
 import java.util.Arrays;
@@ -22,18 +22,24 @@ final class UnavailableValues {
   /** The placeholder of bytea, each array type and hstore, as a string or json column gets it. */
   private final List<byte[]> jsonPlaceholders;
 
+  /** Each of {@link #jsonPlaceholders} contains one of these, with a character for each byte. */
+  private final List<String> searchTexts;
+
   UnavailableValues(String text) {
     placeholder = text.getBytes(UTF_8);
     String base64 = Base64.getEncoder().encodeToString(placeholder);
     String hstore = "{\"" + text + "\":\"" + text + "\"}";
+    String uuid = UUID.nameUUIDFromBytes(placeholder).toString();
+    String numbers = Arrays.toString(placeholder).replace(" ", "");
+    searchTexts = List.of(new String(placeholder, ISO_8859_1), base64, uuid, numbers);
     jsonPlaceholders =
         Stream.of(
                 base64,
                 "\"" + base64 + "\"",
                 "[\"" + text + "\"]",
                 "[\"" + base64 + "\"]",
-                "[\"" + UUID.nameUUIDFromBytes(placeholder) + "\"]",
-                Arrays.toString(placeholder).replace(" ", ""),
+                "[\"" + uuid + "\"]",
+                numbers,
                 hstore,
                 "\"" + hstore.replace("\"", "\\\"") + "\"",
                 "\"" + text + "\"")
@@ -58,18 +64,14 @@ final class UnavailableValues {
 
   /** Throws if a member of the valid JSON object in {@code json[start, end)} is a placeholder. */
   void checkMembers(byte[] json, int start, int end) {
-    int index = JsonDecoder.trimStart(json, start, end);
-    if (index == end || json[index] != '{') {
-      return;
-    }
-    index = JsonDecoder.trimStart(json, index + 1, end);
-    while (index < end && json[index] == '"') {
-      int colonIndex = JsonDecoder.trimStart(json, JsonText.findValueEnd(json, index, end), end);
-      int valueStart = JsonDecoder.trimStart(json, colonIndex + 1, end);
-      int valueEnd = JsonText.findValueEnd(json, valueStart, end);
-      checkValue(json, valueStart, valueEnd);
-      index = JsonDecoder.trimStart(json, JsonDecoder.trimStart(json, valueEnd, end) + 1, end);
-    }
+    JsonMembers.visitMembers(
+        json, start, end, (_, _, valueStart, valueEnd) -> checkValue(json, valueStart, valueEnd));
+  }
+
+  /** Returns false if the JSON text {@code json[start, end)} holds no placeholder at any depth. */
+  boolean mayHavePlaceholder(byte[] json, int start, int end) {
+    String text = new String(json, start, end - start, ISO_8859_1);
+    return searchTexts.stream().anyMatch(text::contains);
   }
 
   /** Throws if a value of {@code row} is a placeholder. */

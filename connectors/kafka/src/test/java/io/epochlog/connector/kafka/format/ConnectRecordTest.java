@@ -8,6 +8,7 @@ import io.epochlog.testing.SchemaRegistryServer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -157,6 +158,9 @@ class ConnectRecordTest {
       connect @ string v @ '?' @ true
       connect @ int32 v[0] @ [63] @ true
       none @ string v @ '?' @ true
+      none @ int32 v[0] @ [63] @ true
+      none @ string v.risk @ {'?':'?'} @ true
+      none @ json $value @ '?' @ true
       debezium @ int32 v[0] @ [63,1] @ false
       debezium @ json $value @ {'a':'?'} @ false
       debezium @ int64 id @ '?' @ false
@@ -249,6 +253,86 @@ class ConnectRecordTest {
   }
 
   @Test
+  void rejectsAStreamedEventThatLacksAFieldOfTheSnapshot() {
+    DecoderFixture fixture = createEventFixture("v int64");
+    String withoutField = "{'op':'u','after':{'id':1}}";
+    assertThat(fixture.decodeText(null, withoutField)).isEqualTo("UPDATE_AFTER 1|null");
+    fixture.decodeText(null, "{'op':'r','after':{'id':1,'v':2}}");
+    fixture.decodeText(null, "{'op':'d','before':{'id':1}}");
+
+    assertThat(fixture.decodeText(null, withoutField)).contains("[v]", "debezium.absent_columns");
+    assertThat(fixture.decodeText(null, "{'op':'c','after':{'id':1}}")).startsWith("rejected");
+    assertThat(fixture.setOption("debezium.absent_columns", "v").decodeText(null, withoutField))
+        .isEqualTo("UPDATE_AFTER 1|null");
+  }
+
+  @Test
+  void acceptsAColumnThatIsDroppedAfterAStreamedEventHadIt() {
+    DecoderFixture fixture = createEventFixture("v int64");
+    fixture.decodeText(null, "{'op':'r','after':{'id':1,'V':2}}");
+
+    assertThat(fixture.decodeText(null, "{'op':'u','after':{'id':1,'V':null}}"))
+        .isEqualTo("UPDATE_AFTER 1|null");
+    assertThat(fixture.decodeText(null, "{'op':'u','after':{'id':1}}"))
+        .isEqualTo("UPDATE_AFTER 1|null");
+  }
+
+  /** The first event has 1,000 copies of {@code element}, and the second has null. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      json @ 'type':'array','items':{'type':'string'} @ ['a'%s] @ ,'a' @ 'op':'u' @ true @ trace
+      json @ 'type':'array','items':{'type':'int64'} @ [1%s] @ ,1 @ 'op':'u' @ true @ trace
+      json @ @ [1%s] @ ,1 @ 'op':'u' @ true @ trace
+      string @ 'type':'string' @ '%s' @ YW+/ @ 'op':'u' @ true @ trace
+      json @ 'type':'array','items':{'type':'double'} @ [1%s] @ ,1 @ 'op':'c' @ true @ __debezium.oldkey
+      json @ 'type':'array','items':{'type':'double'} @ [1%s] @ ,1 @ 'op':'c' @ false @ trace
+      json @ @ [1%s] @ ,1 @ 'op':'u','before':{'id':1} @ false @ trace
+      json @ 'type':'array','items':{'name':'io.debezium.data.Json'} @ ['1'%s] @ ,'1' @ 'op':'u' @ false @ trace
+      string @ 'type':'string' @ '%s' @ some text @ 'op':'u' @ false @ trace
+      string @ 'type':'string' @ '%s' @ c4ca @ 'op':'u' @ false @ trace
+      bytes @ 'type':'bytes' @ '%s' @ YW+/ @ 'op':'u' @ false @ trace
+      """)
+  void rejectsANullInAColumnThatHasHadALargeValue(
+      String column,
+      @Nullable String type,
+      String value,
+      String element,
+      String fields,
+      boolean expectsRejection,
+      String headerName) {
+    String envelope =
+        type == null
+            ? "%s"
+            : "{'schema':{'fields':[{'field':'after','fields':[{'field':'id'},{'field':'v',"
+                + type
+                + "}]}]},'payload':%s}";
+    DecoderFixture fixture = createEventFixture("v " + column);
+    String insert = "{'op':'c','after':{'id':1,'v':" + value.formatted(element.repeat(1000)) + "}}";
+    assertThat(fixture.decodeText(null, envelope.formatted(insert))).startsWith("INSERT");
+    fixture.setHeaderName(headerName);
+    String event = envelope.formatted("{" + fields + ",'after':{'id':1,'v':null}}");
+
+    assertThat(fixture.decodeText(null, event))
+        .contains(expectsRejection ? "debezium.real_nulls" : " 1|null");
+    assertThat(fixture.setOption("debezium.real_nulls", "true").decodeText(null, event))
+        .endsWith(" 1|null");
+  }
+
+  @Test
+  void acceptsANullInTheInsertOfAKeyChangeIfUpdatesHaveOldRows() {
+    DecoderFixture fixture = createEventFixture("v json").setHeaderName("__debezium.oldkey");
+    fixture.decodeText(
+        null, "{'op':'u','before':{'id':1},'after':{'id':1,'v':[1" + ",1".repeat(1000) + "]}}");
+
+    assertThat(fixture.decodeText(null, "{'op':'c','after':{'id':2,'v':null}}"))
+        .isEqualTo("INSERT 2|null");
+  }
+
+  @Test
   void correctionKeepsOrSuppliesTheEventColumns() {
     DecoderFixture fixture =
         createEventFixture("lsn int64 $event.source.lsn").setReplacement("{'id':1}");
@@ -272,16 +356,16 @@ class ConnectRecordTest {
       quoteCharacter = '`',
       textBlock =
           """
-      unchanged TOAST array without a schema @ {'op':'u','after':{'id':1,'v':null}} @ UPDATE_AFTER 1|null
-      unchanged TOAST inet[], which has the type of text[] @ {'schema':{'fields':[{'field':'after','fields':[{'field':'v','type':'array','items':{'type':'string'}}]}]},'payload':{'op':'u','after':{'id':1,'v':null}}} @ UPDATE_AFTER 1|null
-      generated column @ {'op':'u','after':{'id':1}} @ UPDATE_AFTER 1|null
+      small unchanged TOAST array without a schema @ {'op':'u','after':{'id':1,'v':null}} @ UPDATE_AFTER 1|null
+      small unchanged TOAST inet[], which has the type of text[] @ {'schema':{'fields':[{'field':'after','fields':[{'field':'v','type':'array','items':{'type':'string'}}]}]},'payload':{'op':'u','after':{'id':1,'v':null}}} @ UPDATE_AFTER 1|null
+      generated column without a snapshot @ {'op':'u','after':{'id':1}} @ UPDATE_AFTER 1|null
       null replaced by the default @ {'op':'u','after':{'id':1,'v':[500]}} @ UPDATE_AFTER 1|[500]
       deferrable key @ {'op':'d','before':{'id':1,'v':[2]}} @ DELETE 1
       replica identity of another index @ {'op':'d','before':{'id':0,'v':[1]}} @ DELETE 0
       """)
   void rejectsAnEventThatMisstatesItsRow(String cause, String event, String wrongRow) {
     DecoderFixture fixture = createEventFixture("v json");
-    assertThat(fixture.decodeText(null, "{'op':'r','after':{'id':1,'v':[1]}}"))
+    assertThat(fixture.decodeText(null, "{'op':'c','after':{'id':1,'v':[1]}}"))
         .isEqualTo("INSERT 1|[1]");
 
     String result = fixture.decodeText(null, event);

@@ -32,10 +32,19 @@ final class DecoderFixture {
 
   private final Schema schema;
   private ConnectorOptions options = ConnectorOptions.create("kafka", Path.of("."));
+  private final FieldHistory history = new FieldHistory();
+  private String headerName = "trace";
   private @Nullable RecordDecoder decoder;
   private byte @Nullable [] replacement;
 
-  private record TestRecord(byte[] data, int keyLength, int valueLength) implements SourceRecord {
+  private record TestRecord(
+      byte[] data, int keyLength, int valueLength, FieldHistory history, String headerName)
+      implements SourceRecord {
+    @Override
+    public FieldHistory getFieldHistory() {
+      return history;
+    }
+
     @Override
     public byte[] getData() {
       return data;
@@ -86,7 +95,7 @@ final class DecoderFixture {
       return List.of(
           new RecordHeader("retry.count", new byte[] {'1'}),
           new RecordHeader("retry.count", new byte[] {'2'}),
-          new RecordHeader("trace", new byte[] {-1}));
+          new RecordHeader(headerName, new byte[] {-1}));
     }
   }
 
@@ -118,6 +127,12 @@ final class DecoderFixture {
     return this;
   }
 
+  /** Sets the name of the last header of each later record. */
+  DecoderFixture setHeaderName(String name) {
+    headerName = name;
+    return this;
+  }
+
   DecoderFixture setRegistry(String format, SchemaRegistryServer registry) {
     return setOption("format", format).setOption("schema_registry.url", registry.getUrl());
   }
@@ -141,7 +156,12 @@ final class DecoderFixture {
         Bytes.concat(
             padding, key == null ? new byte[0] : key, value == null ? new byte[0] : value, padding);
     SourceRecord record =
-        new TestRecord(data, key == null ? -1 : key.length, value == null ? -1 : value.length);
+        new TestRecord(
+            data,
+            key == null ? -1 : key.length,
+            value == null ? -1 : value.length,
+            history,
+            headerName);
     decoder = decoder == null ? new RecordDecoder(schema, createFormat()) : decoder;
     RowBatch rows = new RowBatch(schema);
     while (true) {

@@ -5,12 +5,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.connector.text.InputException;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class JsonRecordTest {
+  @Test
+  void ambiguousDateWithDotsNeedsADateOrder() {
+    DecoderFixture fixture = new DecoderFixture("day date");
+    assertThat(fixture.decodeText(null, "{'day':'31.03.2026'}")).isEqualTo("INSERT 2026-03-31");
+    String error = fixture.decodeText(null, "{'day':'03.04.2026'}");
+    assertThat(RecordFormat.needsOption(new InputException(error))).as(error).isTrue();
+    assertThat(fixture.setOption("date_order", "mdy").decodeText(null, "{'day':'03.04.2026'}"))
+        .isEqualTo("INSERT 2026-03-04");
+  }
+
   @Test
   void mapsTheKeyTheHeadersAndThePosition() {
     DecoderFixture fixture =

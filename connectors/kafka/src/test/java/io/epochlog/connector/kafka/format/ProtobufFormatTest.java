@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
-import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.SchemaRegistryServer;
 import java.io.IOException;
 import java.util.HashSet;
@@ -138,9 +137,22 @@ class ProtobufFormatTest {
           message Refund { int64 v = 1; int64 id = 2; }
         }
         """);
-    String row =
-        createFixture("v int64").decodeRecord(null, encodeRecord(id, "040002" + "08011007"));
-    ExpectedFailure.assertFailsWith("INSERT 7|1", () -> assertThat(row).doesNotContain("INSERT 7"));
+    DecoderFixture fixture = createFixture("v int64");
+    byte[] ambiguous = encodeRecord(id, "040002" + "08011007");
+    assertThat(fixture.decodeRecord(null, ambiguous))
+        .contains("protobuf_messages", "[0.1=Events.Refund, 0.1=Events.Payment]");
+    assertThat(fixture.decodeRecord(null, encodeRecord(id, "040000" + "08011007")))
+        .isEqualTo("INSERT 1|7");
+
+    fixture.setOption("protobuf_messages", "0.1=Events.Payment", "0.2=Events.Refund");
+    assertThat(fixture.decodeRecord(null, ambiguous)).isEqualTo("INSERT 1|7");
+    assertThat(fixture.decodeRecord(null, encodeRecord(id, "040004" + "08011007")))
+        .isEqualTo("INSERT 7|1");
+    assertThat(
+            fixture
+                .setOption("protobuf_messages", "0.1=Events.Refund")
+                .decodeRecord(null, ambiguous))
+        .isEqualTo("INSERT 7|1");
   }
 
   @Test

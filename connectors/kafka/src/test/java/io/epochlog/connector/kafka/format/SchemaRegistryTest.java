@@ -49,6 +49,28 @@ class SchemaRegistryTest {
   }
 
   @Test
+  void readsAnIdInTheContextOfTheTopicsSubject() {
+    registry.registerInContext(
+        ":.team:events-value",
+        1,
+        """
+        {"type": "record", "name": "Event", "fields": [{"name": "id", "type": "Id"}]}""",
+        "Id",
+        """
+        {"type": "enum", "name": "Id", "symbols": ["x", "y", "7"]}""");
+    byte[] record = SchemaRegistryServer.addHeader(1, new byte[] {4});
+
+    assertThat(fixture.setOption("topic", "other").decodeRecord(null, record))
+        .isEqualTo("INSERT 2");
+    assertThat(
+            new DecoderFixture("id string")
+                .setRegistry("avro", registry)
+                .setOption("topic", "events")
+                .decodeRecord(null, record))
+        .isEqualTo("INSERT 7");
+  }
+
+  @Test
   void rejectsAnIdOnlyIfEveryInstanceRepeatedlyLacksIt() throws IOException {
     try (SchemaRegistryServer lagging = new SchemaRegistryServer(null)) {
       assertThat(fixture.setRegistry("avro", lagging).decodeRecord(null, RECORD))

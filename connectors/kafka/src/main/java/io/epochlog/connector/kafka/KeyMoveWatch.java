@@ -1,0 +1,202 @@
+package io.epochlog.connector.kafka;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochlog.client.connector.SplitError;
+import io.epochlog.core.schema.Schema;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.IsolationLevel;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Releases the records that follow a growth's {@code job update} only while no key among them is in
+ * two partitions, as it is when a producer adopts the new count late. Each worker reads all
+ * partitions for this, because a stop in the old partition alone would let the new one save the
+ * key's later record first. Thread-safe.
+ */
+final class KeyMoveWatch {
+  /** The slowest of the common clients refreshes its metadata every 10 minutes by default. */
+  static final Duration DURATION = Duration.ofMinutes(11);
+
+  /** These bound each worker's additional reads, and its table at 16 MiB. */
+  private static final long MAX_RECORD_COUNT = 10_000_000;
+
+  private static final int MAX_KEY_COUNT = 750_000;
+  private static final Duration SCAN_DELAY = Duration.ofMillis(200);
+
+  private final TopicGuard guard;
+  private final KafkaOptions options;
+  private final Schema schema;
+  private final Set<Runnable> listeners = new LinkedHashSet<>();
+  private boolean isScanning;
+
+  /** These four are confined to the one scan that runs. */
+  private @Nullable KeyLocations keys;
+
+  private @Nullable RecordKeys hasher;
+  private List<Long> scannedOffsets;
+  private long recordCount;
+
+  private volatile List<Long> releasedOffsets;
+  private volatile boolean isFinished;
+  private volatile @Nullable SplitError error;
+
+  KeyMoveWatch(TopicGuard guard, Schema schema) {
+    this.guard = guard;
+    this.schema = schema;
+    options = guard.options();
+    scannedOffsets = options.stage().watchOffsets();
+    releasedOffsets = scannedOffsets;
+  }
+
+  /** Returns whether a key is in two partitions, among at least the records that a watch reads. */
+  static boolean hasMovedKey(KafkaOptions options, Schema schema) throws IOException {
+    List<Long> starts = options.stage().watchOffsets();
+    List<Long> watermarks =
+        TopicAdmin.runQuery(options, admin -> admin.fetchHighWatermarks(starts.size()));
+    List<Long> existingStarts =
+        TopicAdmin.runQuery(options, admin -> admin.skipDeletedOffsets(starts));
+    List<Long> ends =
+        IntStream.range(0, starts.size())
+            .mapToObj(
+                partition ->
+                    Math.min(
+                        Math.min(watermarks.get(partition), options.getEndOffset(partition)),
+                        existingStarts.get(partition) + 2 * MAX_RECORD_COUNT))
+            .toList();
+    try (KeyLocations keys = new KeyLocations(KeyLocations.MAX_MEMORY_KEY_COUNT)) {
+      var _ =
+          TopicScan.scanInParallel(
+              options,
+              IsolationLevel.READ_UNCOMMITTED,
+              TopicScan.createPositions(existingStarts),
+              ends,
+              () -> {
+                RecordKeys hasher = new RecordKeys(options, schema);
+                return (partition, chunk, index) -> {
+                  var _ = hasher.addKeys(keys, 0, options.ordersAllKeys(), partition, chunk, index);
+                  return !keys.hasConflict();
+                };
+              });
+      return keys.findConflict().isPresent();
+    }
+  }
+
+  /** Returns whether no record needs to wait any longer. */
+  boolean isFinished() {
+    return isFinished || (!guard.needsKeyOrder() && isExpired());
+  }
+
+  boolean isExpired() {
+    return System.currentTimeMillis() > options.stage().watchEndMillis();
+  }
+
+  /** Returns whether the records below {@code endOffset} may be saved. */
+  boolean isReleased(int partition, long endOffset) {
+    return isFinished
+        || !guard.needsKeyOrder()
+        || partition >= releasedOffsets.size()
+        || endOffset <= releasedOffsets.get(partition);
+  }
+
+  @Nullable SplitError getError() {
+    return error;
+  }
+
+  /** Starts a scan unless one runs, and runs {@code listener} after it. It does not block. */
+  synchronized void requestScan(Runnable listener) {
+    SplitError current = error;
+    if (isFinished || (current != null && current.inputRejected())) {
+      return;
+    }
+    listeners.add(listener);
+    if (!isScanning) {
+      isScanning = true;
+      Thread.ofPlatform().daemon().name("kafka-watch-" + options.topic()).start(this::runScan);
+    }
+  }
+
+  private void runScan() {
+    try {
+      scanNewRecords();
+      error = null;
+    } catch (Throwable failure) {
+      error =
+          new SplitError(
+              KafkaErrors.describeFailure(options, failure),
+              failure instanceof TopicChangeException);
+    }
+    runListeners();
+    Uninterruptibles.sleepUninterruptibly(SCAN_DELAY);
+    synchronized (this) {
+      isScanning = false;
+    }
+    runListeners();
+  }
+
+  private void runListeners() {
+    List<Runnable> waiting;
+    synchronized (this) {
+      waiting = List.copyOf(listeners);
+      listeners.clear();
+    }
+    waiting.forEach(Runnable::run);
+  }
+
+  /**
+   * The partitions' ends are not read at one instant. So it scans to a second set of ends, which
+   * includes every record that precedes one below the first.
+   */
+  private void scanNewRecords() throws IOException {
+    boolean isLastScan = isExpired();
+    List<Long> released = new ArrayList<>();
+    List<Long> ends = new ArrayList<>();
+    int partitionCount =
+        TopicAdmin.runQuery(
+            options,
+            admin -> {
+              released.addAll(admin.fetchHighWatermarks(scannedOffsets.size()));
+              for (long watermark : admin.fetchHighWatermarks(scannedOffsets.size())) {
+                ends.add(Math.min(watermark, options.getEndOffset(ends.size())));
+              }
+              scannedOffsets = admin.skipDeletedOffsets(scannedOffsets);
+              return admin.fetchPartitionCount();
+            });
+    guard.checkPartitionCount(partitionCount);
+    KeyLocations table = keys == null ? KeyLocations.createSample(MAX_KEY_COUNT) : keys;
+    RecordKeys recordKeys = hasher == null ? new RecordKeys(options, schema) : hasher;
+    keys = table;
+    hasher = recordKeys;
+    long[] totalCount = {recordCount};
+    TopicScan.scanRecords(
+        options,
+        IsolationLevel.READ_UNCOMMITTED,
+        TopicScan.createPositions(scannedOffsets),
+        ends,
+        (partition, chunk, index) -> {
+          var _ = recordKeys.addKeys(table, 0, options.ordersAllKeys(), partition, chunk, index);
+          return !table.hasConflict() && ++totalCount[0] < MAX_RECORD_COUNT;
+        });
+    recordCount = totalCount[0];
+    Optional<KeyLocations.Conflict> conflict = table.findConflict();
+    if (conflict.isPresent() || isLastScan || recordCount >= MAX_RECORD_COUNT) {
+      keys = null;
+      hasher = null;
+      isFinished = conflict.isEmpty();
+    }
+    if (conflict.isPresent()) {
+      KeyLocations.Location moved = conflict.orElseThrow().second();
+      throw new TopicChangeException(
+          options.describePosition(moved.partition(), moved.offset())
+              + " has a key that is also in another partition since the last job update, as when a producer still used the old partition count, and a sink needs key order; once all producers use the new count, run job update again");
+    }
+    scannedOffsets = ends;
+    releasedOffsets = released;
+  }
+}

@@ -1,0 +1,270 @@
+package io.epochlog.connector.kafka;
+
+import static io.epochlog.client.connector.InputRequirement.KEY_ORDER;
+import static io.epochlog.client.connector.InputRequirement.LATEST_RECORD_PER_KEY;
+import static io.epochlog.connector.kafka.SourceJob.formatRow;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.SourceState;
+import io.epochlog.client.connector.SourceUpdate;
+import io.epochlog.client.connector.Split;
+import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.ColumnType;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.ExpectedFailure;
+import io.epochlog.testing.KafkaCluster;
+import io.epochlog.testing.KafkaTopic;
+import io.epochlog.testing.SourceDriver;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Records that become rows, or are written, after the check of their order. */
+class LateKeyMoveTest {
+  private static final String SUPERSEDED = "the job has saved a later record of its key";
+  private static final String STAGE_ENDS = "stage.end_offsets";
+
+  @AutoClose private static KafkaCluster cluster;
+  @AutoClose private final KafkaTopic topic = new KafkaTopic(cluster, 2);
+
+  private final long startMillis = System.currentTimeMillis() - 600_000;
+  private final KafkaSourceFactory factory = new KafkaSourceFactory();
+  private final SourceSetup setup = new SourceSetup(topic);
+  private final List<SourceJob> jobs = new ArrayList<>();
+
+  LateKeyMoveTest() throws Exception {}
+
+  @BeforeAll
+  static void startBroker() throws IOException {
+    cluster =
+        KafkaCluster.startNew(
+            Path.of(System.getProperty("java.io.tmpdir")),
+            KafkaCluster.Options.createForTests(List.of(), Map.of()));
+  }
+
+  @AfterEach
+  void closeJobs() {
+    jobs.forEach(SourceJob::close);
+  }
+
+  @Test
+  void savesNeitherRecordOfAKeyThatMovesAfterTheUpdateUntilTheNextUpdate() throws Exception {
+    SourceJob job = submitAndGrow();
+    sendRow(0, 1, 1);
+    sendRow(2, 1, 2);
+
+    SourceDriver driver = job.resumeJob();
+    assertThat(driver.pollUntilError().message()).contains("old partition count", "job update");
+    assertThat(driver.getLongs(1)).isEmpty();
+
+    assertThat(job.updateJob(setup).options().getList(STAGE_ENDS)).containsExactly("1", "0", "0");
+    assertThat(job.resumeJob().pollRows(1).getLongs(1)).containsExactly(1L);
+    assertThat(job.updateJob(setup).orderBarrier()).isTrue();
+    assertThat(job.resumeJob().pollToEnd().getLongs(1)).containsExactly(2L);
+    assertThat(job.updateJob(setup).orderBarrier()).isFalse();
+  }
+
+  @Test
+  void readerOfOnlyTheNewPartitionStopsAtAMovedKey() throws Exception {
+    SourceJob job = submitAndGrow();
+    sendRow(0, 1, 1);
+    sendRow(2, 2, 2);
+    try (SourceDriver driver =
+        new SourceDriver(job.createSource(), SourceJob.SCHEMA, List.of("2"), Map.of())) {
+      driver.pollRows(1);
+      sendRow(2, 1, 3);
+
+      assertThat(driver.pollUntilError().message()).contains("partition 2, offset 1");
+      assertThat(driver.getLongs(1)).containsExactly(2L);
+    }
+  }
+
+  @Test
+  void expectedFailureProducerMovesAKeyAfterTheWatch() throws Exception {
+    ConnectorOptions watched = getState(submitAndGrow()).options();
+    SourceJob job = new SourceJob(watched.withOption("stage.watch_end_ms", "1"), KEY_ORDER);
+    jobs.add(job);
+    SourceDriver first = job.resumeJob();
+    first.pollUntil(
+        "the end of the watch",
+        1,
+        () ->
+            first.getReader().getOffsets().values().stream()
+                .allMatch(offset -> new PartitionHistory(offset).getWatchEndMillis() == 1));
+    sendRow(0, 1, 1);
+    sendRow(2, 1, 2);
+
+    SourceDriver driver = job.resumeJob();
+    driver.pollUntil(
+        "both rows or a stop",
+        2,
+        () -> driver.getRows().getRowCount() == 2 || !driver.getReader().getErrors().isEmpty());
+    ExpectedFailure.assertFailsWith(
+        "[1L, 1L]", () -> assertThat(driver.getLongs(0)).doesNotHaveDuplicates());
+  }
+
+  @Test
+  void refusesToLetAnOvertakenTombstoneDeleteUntilItIsSkipped() throws Exception {
+    SourceJob job = submitJob(LATEST_RECORD_PER_KEY);
+    sendRecord(0, 1, "1", null);
+    topic.addPartitions(3);
+    sendRow(1, 1, 2);
+    job.resumeJob().pollRows(1);
+    setup.setOption("tombstones", "delete").setOption("partitions", "3");
+
+    assertThatThrownBy(() -> job.updateJob(setup)).hasMessageContainingAll(SUPERSEDED, "job skip");
+
+    job.skipRecords(topic.getName() + ":0:0");
+    sendRow(0, 2, 3);
+    job.resumeJob().pollRows(1);
+    assertThat(job.updateJob(setup).pendingWork()).isEmpty();
+  }
+
+  @Test
+  void refusesALaterEndThatReleasesAnOvertakenRecord() throws Exception {
+    sendRow(0, 9, 1);
+    sendRow(0, 1, 2);
+    setup.setOption("partitioned_by_key", "true").setOption("end_offsets", "1", "5");
+    SourceJob job = submitJob(KEY_ORDER);
+    job.resumeJob().pollToEnd();
+    sendRow(1, 1, 3);
+    job.resumeJob().pollRows(1);
+
+    assertThatThrownBy(() -> job.updateJob(setup.setOption("end_offsets")))
+        .hasMessageContainingAll("partition 0, offset 1", SUPERSEDED, "accept_loss: 1");
+    assertThatThrownBy(() -> job.updateJob(setup.setOption("partitions", "2")))
+        .hasMessageContaining(SUPERSEDED);
+    job.updateJob(setup.setOption("accept_loss", "1"));
+    assertThat(job.resumeJob().pollRows(1).getLongs(1)).containsExactly(2L);
+  }
+
+  @Test
+  void refusesStagesWhileAJobWithoutKeyOrderLagsInAnOldPartition() throws Exception {
+    ConnectorOptions resolved = setup.resolveOptions();
+    sendRow(0, 1, 1);
+    topic.addPartitions(3);
+    sendRow(2, 1, 2);
+    List<Split> splits =
+        IntStream.range(0, 3)
+            .mapToObj(
+                partition ->
+                    new Split(
+                        Integer.toString(partition),
+                        SourceDriver.VNODES,
+                        new PartitionPosition(partition == 2 ? 1 : 0, 0).encode()))
+            .toList();
+    SourceState lagging = new SourceState(resolved, splits, true, SourceJob.SCHEMA, true);
+
+    assertThatThrownBy(
+            () -> factory.resolveUpdate(lagging, setup.setOption("partitions", "3").getOptions()))
+        .hasMessageContaining(SUPERSEDED);
+  }
+
+  @Test
+  void refusesStagesForARejectedRecordThatWasOvertaken() throws Exception {
+    sendRecord(0, 1, null, "{\"id\": 1, \"v\": 1, \"extra\": 1}");
+    sendRow(1, 1, 2);
+    SourceJob job = submitJob(KEY_ORDER);
+    job.resumeJob().pollRows(1);
+    setup.setOption("ignore_fields", "extra").setOption("partitions", "2");
+
+    assertThatThrownBy(() -> job.updateJob(setup)).hasMessageContaining(SUPERSEDED);
+  }
+
+  @Test
+  void checksTheRecordKeyOfARejectedRecordThatACorrectionMayReplace() throws Exception {
+    sendRecord(0, 1, "1", "bad");
+    sendRecord(1, 2, "2", formatRow(2, 2));
+    submitJob(KEY_ORDER);
+    sendRecord(1, 3, "1", formatRow(1, 3));
+
+    assertThatThrownBy(() -> submitJob(KEY_ORDER)).hasMessageContaining("set partitions: 2");
+    SourceJob staged = new SourceJob(setup.setOption("partitions", "2").resolveOptions());
+    assertThatThrownBy(() -> staged.updateJob(setup)).hasMessageContaining("-0-0.json");
+  }
+
+  @Test
+  void plansNoStageAroundARecordThatLacksOnlyAnOption() throws Exception {
+    try (KafkaTopic letters = new KafkaTopic(cluster, 1)) {
+      setup.setOption("envelope", "debezium").setOption("dead_letter_topic", letters.getName());
+      SourceJob job = submitJob(KEY_ORDER);
+      sendRecord(0, 1, "7", "{\"op\": \"c\", \"after\": {\"id\": 3}}");
+
+      assertThatThrownBy(() -> job.updateJob(setup.setOption("partitions", "2")))
+          .hasMessageContaining("debezium.full_before");
+    }
+  }
+
+  @Test
+  void plansAgainIfAnOptionOrAColumnMakesAnUnreadDeadLetterValid() throws Exception {
+    try (KafkaTopic letters = new KafkaTopic(cluster, 1)) {
+      setup.setOption("dead_letter_topic", letters.getName());
+      SourceJob job = submitJob(KEY_ORDER);
+      sendRecord(0, 1, null, "{\"id\": 1, \"v\": 1, \"extra\": 1}");
+      sendRow(1, 1, 2);
+      ConnectorOptions planned = job.updateJob(setup.setOption("partitions", "2")).options();
+      assertThat(job.updateJob(setup).orderBarrier()).isFalse();
+      List<Column> columns = new ArrayList<>(SourceJob.SCHEMA.columns());
+      columns.add(new Column("extra", ColumnType.INT64));
+      Schema widened = new Schema(columns, List.of("id"));
+
+      assertThatThrownBy(
+              factory.createSource(planned, widened, 16, Set.of(KEY_ORDER))::checkAddedColumns)
+          .hasMessageContaining("run job update");
+      SourceUpdate update =
+          factory.resolveUpdate(
+              new SourceState(planned, getState(job).splits(), true, widened, true),
+              setup.getOptions());
+      factory.createSource(update.options(), widened, 16, Set.of(KEY_ORDER)).checkAddedColumns();
+      assertThat(update.options().getList(STAGE_ENDS)).containsExactly("1", "0");
+      assertThat(
+              job.updateJob(setup.setOption("ignore_fields", "extra"))
+                  .options()
+                  .getList(STAGE_ENDS))
+          .containsExactly("1", "0");
+    }
+  }
+
+  private SourceJob submitAndGrow() throws Exception {
+    SourceJob job = submitJob(KEY_ORDER);
+    topic.addPartitions(3);
+    job.updateJob(setup.setOption("partitions", "3"));
+    job.resumeJob().pollToEnd();
+    job.close();
+    return job;
+  }
+
+  private SourceJob submitJob(InputRequirement... requirements) throws IOException {
+    jobs.add(new SourceJob(setup.resolveOptions(), requirements));
+    return jobs.getLast();
+  }
+
+  private static SourceState getState(SourceJob job) {
+    return job.getState(/* active= */ true, /* drained= */ true);
+  }
+
+  private void sendRow(int partition, long id, long version) throws Exception {
+    sendRecord(partition, version, null, formatRow(id, version));
+  }
+
+  /** Writes a record whose timestamp rises with {@code version}. */
+  private void sendRecord(int partition, long version, @Nullable String key, @Nullable String value)
+      throws Exception {
+    topic.sendRecords(
+        List.of(
+            new ProducerRecord<>(topic.getName(), partition, startMillis + version, key, value)));
+  }
+}

@@ -1,0 +1,17 @@
+# A producer adopted a new partition count after `job update`
+
+**Found by** models that reviewed the handling of partition growth.
+
+**Symptom.** A key's two records were saved from two partitions with no barrier between them, and no error.
+
+**Cause.** The last stage ended at the command's high watermarks. Nothing looked at later records.
+
+**Rejected design.** Comparing each record with a standard partitioner stops only the old partition. The new one goes on and saves the key's later record, so the stop itself creates the misorder, for every moved key. The hash is also unknown after a growth from one partition.
+
+**Fix.** After the last stage, `KeyMoveWatch` on each worker reads all partitions, and releases offsets only while no schema key is in two of them. Both records of a moved key stay unsaved, or only the older is saved, so another `job update` orders them. The end of the watch is saved in each offset, so that a recovery does not repeat it.
+
+**Cost.** For 11 minutes or 10 million records, each worker with a partition of the topic reads all of it on one thread, with a table of up to 16 MiB, and rows wait for the next scan, which starts 200 ms after the last. The throughput was not measured. Three stored options, and a prefix of format version 4 in the offsets.
+
+**Still open.** A key that moves after the watch, or beyond its 750,000 keys. Watching for ever would multiply the topic's traffic by the workers and need memory for every key; the two records alone equal those of two unrelated keys for each reader.
+
+**Test.** `LateKeyMoveTest`; `expectedFailureProducerMovesAKeyAfterTheWatch` is the open case.
