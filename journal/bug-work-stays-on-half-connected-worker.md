@@ -15,3 +15,5 @@
 **Test.** The kinds `WRITERS_CUT_FROM_BLOB_NODES` and `LANE_CUT_FROM_BLOB_NODES` of the simulator's `SparseJobFaults`.
 
 An independent model tester of this fix found that another sink's outage made every worker a suspect, so that none was left as a peer. Any healthy worker now serves in that case (`SuspectWorkersTest`).
+
+Another cut a lane's worker from only the three replicas of its blob, among nine blob nodes. The probe chose random nodes and passed, so the sink stayed down for the 100 s observed. The examination now probes the nodes that the lane's error names (`UnreadableBlobProbeTest`). The probes of its probation still choose at random, so that worker returns, and is excluded again if it gets such a lane.

@@ -81,6 +81,7 @@ final class ScriptedCoordinator {
   private long pollNumber = 1;
   private int entriesToRefuseCount;
   private boolean delivering;
+  private String laneError = "";
 
   /** Submits a job with 8 vnodes and 4 actors, and starts its writers. */
   ScriptedCoordinator(UnaryOperator<JobSpec.Builder> customizeJob) {
@@ -213,6 +214,10 @@ final class ScriptedCoordinator {
   /** Fails the next log entry without appending it, as Ratis does during a handover. */
   void refuseNextEntry() {
     entriesToRefuseCount++;
+  }
+
+  void failLanes(String error) {
+    laneError = error;
   }
 
   /** From now on, the lanes commit each saved epoch and confirm that the sink holds it. */
@@ -392,6 +397,9 @@ final class ScriptedCoordinator {
     ReportLaneRequest.Builder report =
         ReportLaneRequest.newBuilder().setLane(getLaneId(nodeId, lane));
     if (!delivering) {
+      if (!laneError.isEmpty()) {
+        report.setError(laneError).setConnectionFailed(true);
+      }
       return report;
     }
     LogState log = getState().findLog(LOG_ID);

@@ -137,6 +137,16 @@ public final class ConnectorHealth {
     recordState(use, error);
   }
 
+  /** Returns the present errors of the splits and lanes on {@code nodeId}. */
+  public List<String> listErrors(String nodeId) {
+    return owners.values().stream()
+        .flatMap(owner -> owner.uses.entrySet().stream())
+        .filter(entry -> entry.getKey().nodeId().equals(nodeId))
+        .map(entry -> entry.getValue().error())
+        .filter(error -> !error.isEmpty())
+        .toList();
+  }
+
   /** Returns the workers that should not run the source or sink {@code ownerId}. */
   public Set<String> getExcludedNodeIds(String ownerId) {
     Owner owner = owners.get(ownerId);

@@ -112,10 +112,11 @@ final class HealthController {
     ProbeTask.Builder task = ProbeTask.newBuilder().setProbeId(probe.id());
     switch (probe.subject()) {
       case ProbeScheduler.Subject.Connector(ConnectorUse use) -> addConnector(task, use);
-      case ProbeScheduler.Subject.Baseline _, ProbeScheduler.Subject.Reach _ ->
-          task.setLoad(createLoad());
+      case ProbeScheduler.Subject.Baseline _ -> task.setLoad(createLoad(""));
+      case ProbeScheduler.Subject.Reach(String suspectId) ->
+          task.setLoad(createLoad(findReadError(suspectId)));
       case ProbeScheduler.Subject.Load(boolean warmUp) -> {
-        task.setLoad(createLoad());
+        task.setLoad(createLoad(""));
         if (warmUp && task.getLoad().getBlobNodesCount() == BlobTable.REPLICA_COUNT) {
           addBusiestJobs(task);
         }
@@ -124,7 +125,15 @@ final class HealthController {
     return task.build();
   }
 
-  private ProbeLoad.Builder createLoad() {
+  private String findReadError(String workerId) {
+    return health.getConnectors().listErrors(workerId).stream()
+        .filter(error -> error.contains("cannot read blob"))
+        .findFirst()
+        .orElse("");
+  }
+
+  /** Selects the blob nodes that {@code readError} names, and random ones for the rest. */
+  private ProbeLoad.Builder createLoad(String readError) {
     int workerCount = Math.max(1, workers.getAvailableWorkers().size());
     double rowCount =
         jobs.stream().mapToDouble(JobController::getSavedRowsPerSecond).sum() / workerCount;
@@ -146,6 +155,8 @@ final class HealthController {
               }
             });
     Collections.shuffle(candidates, term.getRandom());
+    candidates.sort(
+        Comparator.comparing(node -> !readError.contains(" " + node.getNodeId() + ": ")));
     return ProbeLoad.newBuilder()
         .setRowCount(Math.clamp((long) rowCount, 1, MAX_ROW_COUNT))
         .setPayloadBytes(Math.clamp((long) byteCount, 1, MAX_PAYLOAD_BYTES))
