@@ -10,4 +10,4 @@ Found by an independent model tester of the Iceberg sink. `s3a://user:a/b@bucket
 
 **Tests.** `IcebergOptionsTest.refusesValueThatIsNotKnownToBePublic`, and the invalid options of `PostgresSinkTest`.
 
-An independent model tester of this fix then found that a password with a colon or a leading slash still passed if the endpoint had no scheme. That is refused too.
+An independent model tester of this fix then found that a password with a colon or a leading slash still passed if the endpoint had no scheme. That is refused too. A tester of the operator's tools found that PostgreSQL's `url` stored `?pwd=` and `?passwd=`, which the driver ignores, and an encoded `@` in the host. Those are refused, with `pass`, `secret` and `token` (`PostgresSinkTest.refusesSecretInOptionsWithoutRepeatingIt`).

@@ -46,7 +46,8 @@ record PostgresOptions(
   private static final Duration DEFAULT_LOCK_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_IDENTIFIER_BYTES = 63;
   private static final Pattern SECRET_PATTERN =
-      Pattern.compile("(?i)password\\s*=|^[^?]*@|[?&][^=&]*@|//[^/?]*:[^/]*[?][^=]*@");
+      Pattern.compile(
+          "(?i)(pass(wd|word)?|pwd|secret|token)\\s*=|^[^?]*@|//[^/?]*%40|[?&][^=&]*@|//[^/?]*:[^/]*[?][^=]*@");
   private static final String PASSWORD_ADVICE =
       "job options are replicated and shown; put the user in \"user\", and the name of an"
           + " environment variable that holds the password in \"password_env\"";

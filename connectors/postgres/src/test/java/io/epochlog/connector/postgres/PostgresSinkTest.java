@@ -422,6 +422,9 @@ final class PostgresSinkTest extends PostgresRejectionContract {
     "url,jdbc:postgresql://localhost/db?user=a&password=s3cret",
     "url,jdbc:postgresql://localhost:5432/s3cret?x@localhost/db",
     "url,postgres://a:s3cret@localhost/db",
+    "url,jdbc:postgresql://localhost/db?user=a&pwd=s3cret",
+    "url,jdbc:postgresql://localhost/db?passwd=s3cret",
+    "url,jdbc:postgresql://a:s3cret%40localhost:5432/db",
     "password,s3cret",
     "password_env,s3cret!"
   })
