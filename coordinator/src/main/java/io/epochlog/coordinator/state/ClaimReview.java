@@ -81,8 +81,11 @@ public final class ClaimReview {
       if (claim.getRowsWithoutProgress()) {
         // The vnodes stay claimed, so their progress stays missing until --trust-target.
         claims.setStore(vnodes, copyFoundTimeline());
-      } else if (!mayPrecedeTables && hasOnlyInheritedProgress()) {
-        // The standby may precede this sink's own progress table.
+      } else if (!mayPrecedeTables
+          && hasOnlyInheritedProgress()
+          && !isReplaced(StoreIdentityMessage::getTableId)) {
+        // The standby may precede this sink's own progress table. If it precedes a restore too,
+        // both ids differ.
         claims.recordFailover(
             vnodes, copyFoundTimeline().toBuilder().setProgressId(found.getProgressId()).build());
       } else {

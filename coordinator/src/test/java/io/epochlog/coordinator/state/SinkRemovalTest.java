@@ -125,6 +125,17 @@ class SinkRemovalTest extends StateMachineFixture {
   }
 
   @Test
+  void rewindsASuccessorOnAStandbyThatPrecedesARestoreToo() {
+    applyCommand(createReplacement(/* inheritsProgress= */ true));
+    claimVnodes(SECOND_SINK_ID, PRIMARY.toBuilder().setTableId("5").setProgressId("6").build(), 40);
+
+    StoreIdentityMessage standby = PRIMARY.toBuilder().setTimeline(2).build();
+    claimVnodes(SECOND_SINK_ID, standby, 10);
+
+    assertThat(claimVnodes(SECOND_SINK_ID, standby, 10).hasAccepted()).isTrue();
+  }
+
+  @Test
   void rewindsASuccessorWhoseFirstClaimFollowsAFailover() {
     applyCommand(createReplacement(/* inheritsProgress= */ true));
     StoreIdentityMessage standby = PRIMARY.toBuilder().setTimeline(2).build();

@@ -39,6 +39,7 @@ public final class SqliteSinkFactory implements SinkFactory {
   private static final Logger LOG = LoggerFactory.getLogger(SqliteSinkFactory.class);
   private static final String URL_PREFIX = "jdbc:sqlite:";
   private static final Duration DEFAULT_LOCK_TIMEOUT = Duration.ofSeconds(3);
+  private static final int CHECKPOINT_TIMEOUT_MILLIS = 10;
 
   /** SQLite's limit of 2,000, less the three columns of the log position. */
   private static final int MAX_COLUMN_COUNT = 1997;
@@ -217,6 +218,8 @@ public final class SqliteSinkFactory implements SinkFactory {
         return;
       }
       try (Connection connection = openExistingFile(file)) {
+        // The checkpoint blocks all writers while it waits for a reader, and the caller repeats it.
+        Statements.executeSql(connection, "PRAGMA busy_timeout = " + CHECKPOINT_TIMEOUT_MILLIS);
         if (Statements.queryRows(
                 connection, "PRAGMA wal_checkpoint(TRUNCATE)", row -> row.getBoolean("busy"))
             .getFirst()) {

@@ -1,0 +1,13 @@
+# A paused or finished SQLite sink blocked all writers during a long query
+
+**Found by** an independent model tester of the operator's tools, in [the fix of `sink pause`](bug-pause-returns-early.md), before its release.
+
+**Symptom.** While another program had a read transaction open, the file's write lock was held in 274 of 297 samples.
+
+**Cause.** `wal_checkpoint(TRUNCATE)` holds that lock while it waits 3 s for readers, and the lane repeated it with no gap.
+
+**Fix.** It waits 10 ms, so the lane's backoff spaces the attempts.
+
+**Cost.** A pause needs a moment without another transaction. A finished sink still shows that error during the query.
+
+**Test.** `SqliteCheckpointTest`.
