@@ -2,19 +2,26 @@ package io.epochlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.rpc.LaneMessages;
 import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
 import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.PollLogRequest;
+import io.epochlog.rpc.proto.ReportLaneRequest;
 import io.epochlog.rpc.proto.Request;
-import io.epochlog.testing.ExpectedFailure;
+import io.epochlog.rpc.proto.Response;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadBudgetTest {
   private static final long READ_BYTES = 100_000;
+
+  /** For four blob nodes, without ingest. */
+  private static final long DEFAULT_RATE = 256L << 20;
 
   private final Map<Integer, Long> grantedBytesByLane = new TreeMap<>();
   private int openLaneVnode = -1;
@@ -77,10 +84,47 @@ class ReadBudgetTest {
   @Test
   void limitsHistoricalReadsByDefault() {
     ScriptedCoordinator coordinator = new ScriptedCoordinator(job -> job);
-    long budgetBytes = coordinator.getStatus().getHistoricalReadBudget();
+    startLanes(coordinator);
+    coordinator.runFor(Duration.ofSeconds(10));
 
-    ExpectedFailure.assertFailsWith(
-        "no default limit", () -> assertThat(budgetBytes).as("no default limit").isPositive());
+    assertThat(coordinator.getStatus().getHistoricalReadBudget()).isEqualTo(DEFAULT_RATE);
+    assertThat(sumGrantedBytes()).isBetween(95 * DEFAULT_RATE / 10, 105 * DEFAULT_RATE / 10);
+    assertThat(grantedBytesByLane.values()).hasSize(4).allMatch(bytes -> bytes > 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30})
+  void addsTwiceTheIngestToTheDefaultLimit(int intervalSeconds) {
+    ScriptedCoordinator coordinator =
+        new ScriptedCoordinator(
+            job ->
+                job.setCheckpointIntervalMs(1000L * intervalSeconds).setBacklogCapBytes(1L << 40));
+    startLanes(coordinator);
+    for (int count = 0; count < 12; count++) {
+      coordinator.commitBlob(10_000_000 * intervalSeconds);
+      while (coordinator.pollWriter("worker-0").getNextBarrierInMs() > 1000) {
+        coordinator.pollWriter("worker-1");
+      }
+    }
+
+    assertThat(coordinator.getStatus().getHistoricalReadBudget() - DEFAULT_RATE)
+        .isBetween(18_000_000L, 22_000_000L);
+  }
+
+  @Test
+  void shrinksTheGrantsOfManyLanesToAQuarterSecondOfTheCeiling() {
+    ScriptedCoordinator coordinator =
+        new ScriptedCoordinator(job -> job.setHistoricalReadLimit(4_000_000));
+    LaneId lane =
+        ScriptedCoordinator.getLaneId(
+            "worker-0", coordinator.getAssignments("worker-0").getReaders(0));
+
+    Response response =
+        coordinator.call(
+            LaneMessages.createReportRequest(ReportLaneRequest.newBuilder().setLane(lane)));
+
+    assertThat(4 * response.getReportLanes().getLanes(0).getMaxHistoricalReadBytes())
+        .isEqualTo(1_000_000);
   }
 
   private long sumGrantedBytes() {

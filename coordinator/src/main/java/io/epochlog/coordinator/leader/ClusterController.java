@@ -2,8 +2,10 @@ package io.epochlog.coordinator.leader;
 
 import static io.epochlog.coordinator.state.Refusals.createError;
 
+import com.google.common.math.LongMath;
 import io.epochlog.coordinator.blobs.BlobService;
 import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.read.DefaultReadBudget;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.BarrierWindow;
 import io.epochlog.coordinator.term.CommandQueue;
@@ -13,6 +15,7 @@ import io.epochlog.coordinator.term.WorkerRegistry;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.BlobHeartbeatResponse;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
 import java.time.Duration;
@@ -38,6 +41,7 @@ final class ClusterController {
   private final WorkerRegistry workers;
   private final BlobService blobs;
   private final HealthController health;
+  private final DefaultReadBudget defaultReadBudget;
 
   private final LongPolls assignmentPolls;
   private final SortedMap<String, JobController> jobsByLogId = new TreeMap<>();
@@ -54,6 +58,7 @@ final class ClusterController {
     workers = new WorkerRegistry(term, backgroundCommands);
     blobs = new BlobService(term, backgroundCommands);
     health = new HealthController(term, workers, blobs.getNodes(), jobsByLogId.values());
+    defaultReadBudget = new DefaultReadBudget(term, blobs.getNodes()::getUpNodeCount);
     assignmentPolls =
         new LongPolls(
             term.getLoop(),
@@ -102,6 +107,7 @@ final class ClusterController {
       blobs.getDisks().updateBudget(this::getJob);
     }
     term.getState().getLogs().forEach(log -> getJob(log).advanceState());
+    defaultReadBudget.advanceState();
     if (term.getOptions().pollTimeouts().isLargeGroup(workers.estimateAvailableCount())
         && barrierWindow.shouldReleaseHeartbeats(getNanosUntilBarrier())) {
       assignmentPolls.releaseAll();
@@ -125,6 +131,7 @@ final class ClusterController {
 
   private void advanceReadBudget() {
     jobsByLogId.values().forEach(job -> job.getReadBudget().advanceState());
+    defaultReadBudget.advanceState();
   }
 
   private void flushBackgroundCommands() {
@@ -144,7 +151,7 @@ final class ClusterController {
 
   void stop() {
     jobsByLogId.values().forEach(JobController::stop);
-
+    defaultReadBudget.stop();
     assignmentPolls.failAll();
     backgroundCommands.flushCommands();
   }
@@ -202,7 +209,16 @@ final class ClusterController {
   JobController getJob(LogState log) {
     return jobsByLogId.computeIfAbsent(
         log.getId().toString(),
-        _ -> new JobController(term, log, workers, blobs, backgroundCommands));
+        _ -> new JobController(term, log, workers, blobs, backgroundCommands, defaultReadBudget));
+  }
+
+  /** Returns the sum of the jobs' read limits, and of the default one if any job uses it. */
+  long sumReadLimits() {
+    List<JobSpec> jobs = term.getState().getLogs().stream().map(LogState::getSpec).toList();
+    boolean usesDefault = !jobs.stream().allMatch(JobSpec::hasHistoricalReadLimit);
+    return jobs.stream()
+        .mapToLong(JobSpec::getHistoricalReadLimit)
+        .reduce(usesDefault ? defaultReadBudget.getBytesPerSecond() : 0, LongMath::saturatedAdd);
   }
 
   WorkerRegistry getWorkers() {

@@ -8,6 +8,7 @@ import io.epochlog.coordinator.blobs.DiskController;
 import io.epochlog.coordinator.blobs.DiskController.Shortage;
 import io.epochlog.coordinator.phase.RejectionReason;
 import io.epochlog.coordinator.phase.ReportResult;
+import io.epochlog.coordinator.read.DefaultReadBudget;
 import io.epochlog.coordinator.read.LogLocator;
 import io.epochlog.coordinator.read.ReadBudgetScheduler;
 import io.epochlog.coordinator.read.ReaderController;
@@ -61,14 +62,15 @@ final class JobController implements DiskController.Job {
       LogState log,
       WorkerRegistry workers,
       BlobService blobs,
-      CommandQueue backgroundCommands) {
+      CommandQueue backgroundCommands,
+      DefaultReadBudget defaultReadBudget) {
     this.term = term;
     this.log = log;
     this.workers = workers;
     this.blobs = blobs;
     splits = new SplitStatusTable(log);
     this.backgroundCommands = backgroundCommands;
-    readBudget = new ReadBudgetScheduler(term, log);
+    readBudget = new ReadBudgetScheduler(term, log, defaultReadBudget);
     LogLocator logLocator = new LogLocator(term, log, blobs.getNodes());
     locator = logLocator;
     Runnable listener =

@@ -4,7 +4,6 @@ import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.math.LongMath;
 import io.epochlog.coordinator.phase.RejectionReason;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.read.LogLocator;
@@ -395,10 +394,7 @@ public final class Leader {
     GetStatusResponse.Builder status =
         GetStatusResponse.newBuilder()
             .setLeader(self.value())
-            .setHistoricalReadBudget(
-                term.getState().getLogs().stream()
-                    .mapToLong(log -> log.getSpec().getHistoricalReadLimit())
-                    .reduce(0, LongMath::saturatedAdd))
+            .setHistoricalReadBudget(cluster.sumReadLimits())
             .addAllNodes(nodeStatuses.describeNodes())
             .addAllEvents(term.getEvents());
     cluster.getBlobs().describeBlobs(status);

@@ -6,17 +6,11 @@ import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
 import io.epochlog.rpc.proto.ErrorCode;
-import java.time.Duration;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Grants the historical reads of one job within its {@code historical_read_limit}, equally among
- * the sinks that ask. A sink that accepts no rows does not ask, and neither does a job without a
- * limit.
+ * Grants the historical reads of one job within its {@code historical_read_limit}, or without one
+ * from the {@link DefaultReadBudget}.
  */
 public final class ReadBudgetScheduler {
   private static final long MAX_REQUEST_BYTES = 64L << 20;
@@ -26,45 +20,25 @@ public final class ReadBudgetScheduler {
   /** Each lane may hold one unspent grant, so together they hold the budget of 1/4 s. */
   private static final int MIN_READS_PER_LANE_SECOND = 4;
 
-  /** Bounds the request rate of many lanes. */
-  private static final long MIN_LANE_GRANT_BYTES = 1L << 20;
-
-  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
-
-  /** Unused budget is kept for this long, which covers the time between two ticks. */
-  private static final Duration BURST_DURATION = Duration.ofMillis(100);
-
-  private final Term term;
   private final LogState log;
-  private final TokenBucket bucket;
-  private final Map<String, SinkBudgetQueue> queuesBySinkId = new LinkedHashMap<>();
-  private long lastServedBytes;
-  private long lastWaitActiveNanos = -IDLE_TIMEOUT.toNanos() - 1;
+  private final ReadBudgetPool jobPool;
+  private final DefaultReadBudget defaultBudget;
 
   /** Creates the scheduler of {@code log} for one term. */
-  public ReadBudgetScheduler(Term term, LogState log) {
-    this.term = term;
+  public ReadBudgetScheduler(Term term, LogState log, DefaultReadBudget defaultBudget) {
     this.log = log;
-    bucket = new TokenBucket(term.getLoop().getNanoTime(), BURST_DURATION);
+    this.defaultBudget = defaultBudget;
+    jobPool = new ReadBudgetPool(term, () -> log.getSpec().getHistoricalReadLimit());
   }
 
-  /** Returns the largest read that keeps the rate even under the ceiling, or 0 without one. */
-  static long getMaxReadBytes(LogState log) {
-    if (!log.getSpec().hasHistoricalReadLimit()) {
-      return 0;
-    }
-    long bytesPerSecond = log.getSpec().getHistoricalReadLimit();
-    long laneBytes =
-        bytesPerSecond / MIN_READS_PER_LANE_SECOND / Math.max(1, LogLocator.countLanes(log));
-    return Math.clamp(
-        bytesPerSecond / MIN_READS_PER_SECOND,
-        1,
-        Math.clamp(laneBytes, MIN_LANE_GRANT_BYTES, MAX_READ_BYTES));
+  /** Returns the largest read that keeps the rate even under the ceiling. */
+  long getMaxReadBytes() {
+    return Math.min(computeGrantBytes(), MAX_READ_BYTES);
   }
 
   /** Returns whether the ceiling has recently kept a lane waiting. */
   boolean isAtCeiling() {
-    return !term.hasElapsed(lastWaitActiveNanos, IDLE_TIMEOUT);
+    return (hasJobLimit() ? jobPool : defaultBudget.getPool()).isAtCeiling();
   }
 
   /** Returns the bytes that a lane may read, once there is budget or its request has timed out. */
@@ -75,56 +49,38 @@ public final class ReadBudgetScheduler {
         "a read of %d bytes is over the limit of %d",
         request.getBytes(),
         MAX_REQUEST_BYTES);
-    SinkBudgetQueue.Waiter waiter =
-        new SinkBudgetQueue.Waiter(request, computeDeadlineNanos(), new CompletableFuture<>());
-    queuesBySinkId
-        .computeIfAbsent(request.getLane().getSinkId(), _ -> new SinkBudgetQueue())
-        .addWaiter(waiter, lastServedBytes, term.getActiveNanos());
-    grantWaiters();
-    return waiter.granted();
+    if (hasJobLimit()) {
+      return jobPool.acquireBudget(request);
+    }
+    // A full grant also covers later reads, which bounds the request rate however small they are.
+    long grantBytes = Math.max(request.getBytes(), computeGrantBytes());
+    return defaultBudget
+        .getPool()
+        .acquireBudget(request.toBuilder().setBytes(grantBytes).build())
+        .thenApply(grantedBytes -> hasJobLimit() ? 0 : grantedBytes);
   }
 
   /** Answers waiting lanes. Called on each tick. */
   public void advanceState() {
-    queuesBySinkId
-        .values()
-        .removeIf(
-            queue ->
-                !queue.hasWaiters()
-                    && term.hasElapsed(queue.getLastRequestActiveNanos(), IDLE_TIMEOUT));
-    grantWaiters();
-    queuesBySinkId.values().forEach(queue -> queue.expireWaiters(term.getLoop().getNanoTime()));
+    jobPool.advanceState();
   }
 
-  /** Answers every waiting lane with no bytes. */
+  /** Answers the lanes that wait under the job's own limit with no bytes. */
   public void stop() {
-    queuesBySinkId.values().forEach(queue -> queue.expireWaiters(computeDeadlineNanos()));
+    jobPool.stop();
   }
 
-  private long computeDeadlineNanos() {
-    return term.getLoop().getNanoTime() + term.getOptions().readerPollTimeout().toNanos();
+  private boolean hasJobLimit() {
+    return log.getSpec().hasHistoricalReadLimit();
   }
 
-  /** Lanes still ask for a moment after the ceiling is removed. */
-  private void grantWaiters() {
-    boolean hasCeiling = log.getSpec().hasHistoricalReadLimit();
-    bucket.refillTokens(
-        term.getLoop().getNanoTime(), (double) log.getSpec().getHistoricalReadLimit());
-    for (SinkBudgetQueue queue = findNextQueue(); queue != null; queue = findNextQueue()) {
-      if (hasCeiling && !bucket.hasBudget()) {
-        lastWaitActiveNanos = term.getActiveNanos();
-        return;
-      }
-      lastServedBytes = queue.getServedBytes();
-      long grantedBytes = queue.grantNext();
-      bucket.takeBytes(hasCeiling ? grantedBytes : 0);
-    }
-  }
-
-  private @Nullable SinkBudgetQueue findNextQueue() {
-    return queuesBySinkId.values().stream()
-        .filter(SinkBudgetQueue::hasWaiters)
-        .min(Comparator.comparingLong(SinkBudgetQueue::getServedBytes))
-        .orElse(null);
+  private long computeGrantBytes() {
+    long bytesPerSecond =
+        hasJobLimit() ? log.getSpec().getHistoricalReadLimit() : defaultBudget.getBytesPerSecond();
+    long laneCount =
+        Math.max(
+            LogLocator.countLanes(log), hasJobLimit() ? 0 : defaultBudget.getActiveLaneCount());
+    long grantsPerSecond = Math.max(MIN_READS_PER_SECOND, MIN_READS_PER_LANE_SECOND * laneCount);
+    return Math.clamp(bytesPerSecond / grantsPerSecond, 1, MAX_REQUEST_BYTES);
   }
 }

@@ -77,6 +77,7 @@ public final class ReaderController {
   private final ClaimRecorder claims;
   private final RetentionController retention;
   private final LaneScheduler scheduler;
+  private final ReadBudgetScheduler readBudget;
   private NavigableMap<Integer, LaneSession> lanesByFirstVnode = new TreeMap<>();
   private List<LaneSession> lanes = List.of();
   private ListMultimap<WorkerIdentity, LaneSession> lanesByWorker = ArrayListMultimap.create();
@@ -106,6 +107,7 @@ public final class ReaderController {
     this.backgroundCommands = backgroundCommands;
     claims = new ClaimRecorder(term, log, sink, new CommandQueue(term));
     retention = new RetentionController(term, log, sink, backgroundCommands);
+    this.readBudget = readBudget;
     scheduler = new LaneScheduler(term, log, sink, workers.getLaneMemoryShares(), readBudget);
     adoptPlan(/* tracksStart= */ false);
   }
@@ -363,7 +365,7 @@ public final class ReaderController {
         .setRetentionTimeMs(sink.getRetention().getTimeMillis())
         .setTruncatedEpochSum(sink.sumTruncatedEpochs(lane.getRange()))
         .setPaused(isPaused)
-        .setMaxHistoricalReadBytes(ReadBudgetScheduler.getMaxReadBytes(log))
+        .setMaxHistoricalReadBytes(readBudget.getMaxReadBytes())
         .setRowsPerSecond(computeRateLimit(lane.getRange()));
   }
 

@@ -6,6 +6,7 @@ import java.time.Duration;
 final class TokenBucket {
   private final double burstSeconds;
   private double balanceBytes;
+  private double capacityBytes;
   private long refilledAtNanos;
 
   /** Creates an empty bucket that keeps unused budget for {@code burstDuration}. */
@@ -15,15 +16,18 @@ final class TokenBucket {
   }
 
   void refillTokens(long nowNanos, double bytesPerSecond) {
+    capacityBytes = bytesPerSecond * burstSeconds;
     balanceBytes =
-        Math.min(
-            balanceBytes + bytesPerSecond * (nowNanos - refilledAtNanos) / 1e9,
-            bytesPerSecond * burstSeconds);
+        Math.min(balanceBytes + bytesPerSecond * (nowNanos - refilledAtNanos) / 1e9, capacityBytes);
     refilledAtNanos = nowNanos;
   }
 
   boolean hasBudget() {
     return balanceBytes > 0;
+  }
+
+  boolean isFull() {
+    return hasBudget() && balanceBytes >= capacityBytes;
   }
 
   void takeBytes(long bytes) {

@@ -9,11 +9,10 @@ import io.epochlog.rpc.proto.ReadPriority;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.simulation.model.World;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Under a job's ceiling, blob nodes serve only granted historical bytes, and grants obey it. */
+/** Blob nodes serve no more historical bytes than were granted, and grants obey a job's ceiling. */
 public final class HistoricalReadsObeyBudget extends Invariant {
   /** Unused budget of this age may still be granted. */
   private static final double BURST_SECONDS = 0.11;
@@ -23,11 +22,8 @@ public final class HistoricalReadsObeyBudget extends Invariant {
    */
   private record Window(long startNanos, long grantedBytes, long lastNanos, long largestBytes) {}
 
-  /** Lanes learn of a new ceiling with their next report. */
-  private static final long ANNOUNCEMENT_NANOS = Duration.ofSeconds(2).toNanos();
-
   private final Map<String, Window> windowsByLogId = new HashMap<>();
-  private long unspentBytes;
+  private final Map<String, Long> unspentBytesByLogId = new HashMap<>();
 
   /** A grant that is answered at this instant may have been decided before the update. */
   private long lastUpdateNanos = Long.MIN_VALUE;
@@ -49,25 +45,25 @@ public final class HistoricalReadsObeyBudget extends Invariant {
   public void observeResponse(FakeNode server, Request request, Response response) {
     long grantedBytes = response.getAcquireReadBudget().getGrantedBytes();
     if (grantedBytes > 0) {
-      unspentBytes += grantedBytes;
-      checkCeiling(request.getAcquireReadBudget().getLane().getLogId(), grantedBytes);
+      String logId = request.getAcquireReadBudget().getLane().getLogId();
+      unspentBytesByLogId.merge(logId, grantedBytes, Long::sum);
+      checkCeiling(logId, grantedBytes);
     }
-    ReadBlobRequest read = request.getReadBlob();
     if (request.hasReadBlob()
         && !response.hasError()
-        && read.getPriority() == ReadPriority.HISTORICAL
-        && isCeilingKnown(read.getBlobId())) {
-      unspentBytes -= read.getLengthsList().stream().mapToLong(Integer::longValue).sum();
-      require(unspentBytes >= 0, "%d historical bytes were read without budget", -unspentBytes);
+        && request.getReadBlob().getPriority() == ReadPriority.HISTORICAL) {
+      checkRead(request.getReadBlob());
     }
   }
 
-  private boolean isCeilingKnown(long blobId) {
-    BlobRecord blob = world.getMetadata().getBlobs().findBlob(blobId);
-    LogState log = blob == null ? null : world.getMetadata().findLog(blob.getLogId());
-    return log != null
-        && log.getSpec().hasHistoricalReadLimit()
-        && world.getCluster().getNanoTime() > lastUpdateNanos + ANNOUNCEMENT_NANOS;
+  /** A read of a blob that the metadata has just deleted has no known job. */
+  private void checkRead(ReadBlobRequest read) {
+    BlobRecord blob = world.getMetadata().getBlobs().findBlob(read.getBlobId());
+    if (blob != null) {
+      long readBytes = read.getLengthsList().stream().mapToLong(Integer::longValue).sum();
+      long unspentBytes = unspentBytesByLogId.merge(blob.getLogId(), -readBytes, Long::sum);
+      require(unspentBytes >= 0, "%d historical bytes were read without budget", -unspentBytes);
+    }
   }
 
   /**

@@ -24,6 +24,9 @@ public final class LaneClient {
   /** Shorter than the 10 s for which an epoch counts as the tail. */
   private static final long TAIL_VALIDITY_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** The part of a grant that no read waits for expires, because the limit may have changed. */
+  private static final long BUDGET_EXPIRY_NANOS = Duration.ofSeconds(2).toNanos();
+
   /** Lets a catch-up start decoding soon. */
   private static final long MAX_CATCH_UP_READ_BYTES = 4 << 20;
 
@@ -42,6 +45,8 @@ public final class LaneClient {
   private long firstCurrentEpoch;
   private long lastPollNanos;
   private long maxHistoricalReadBytes;
+  private long budgetBytes;
+  private long lastGrantNanos;
 
   /** Creates the client of the lane {@code laneId}. */
   public LaneClient(ReaderContext context, LaneId laneId, SharedPolls sharedPolls) {
@@ -57,6 +62,28 @@ public final class LaneClient {
 
   boolean needsBudget() {
     return maxHistoricalReadBytes > 0;
+  }
+
+  /** Returns the granted bytes that no stream of this lane has spent. */
+  long getBudgetBytes() {
+    return budgetBytes;
+  }
+
+  void addBudget(long byteCount) {
+    budgetBytes += byteCount;
+    lastGrantNanos = context.loop().getNanoTime();
+  }
+
+  boolean tryTakeBudget(long byteCount) {
+    boolean isCovered = byteCount <= budgetBytes;
+    budgetBytes -= isCovered ? byteCount : 0;
+    return isCovered;
+  }
+
+  void expireBudget() {
+    if (context.loop().getNanoTime() - lastGrantNanos > BUDGET_EXPIRY_NANOS) {
+      budgetBytes = 0;
+    }
   }
 
   ReaderContext getContext() {

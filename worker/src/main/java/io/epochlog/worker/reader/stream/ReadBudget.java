@@ -8,10 +8,9 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
 /**
- * Keeps historical reads within their job's {@code historical_read_limit}, if it has one. It asks
- * the coordinator only for reads that have their memory, so no grant is held while the lane waits
- * for its sink. It asks again only once the granted reads are sent, because grants that accumulate
- * in the {@link ReadThrottle} would be spent in a burst above the limit.
+ * Keeps historical reads within their job's rate limit. It asks the coordinator only for reads that
+ * have their memory. It asks again only once the granted reads are sent, because grants that
+ * accumulate in the {@link ReadThrottle} would be spent in a burst above the limit.
  */
 final class ReadBudget {
   private final LaneClient log;
@@ -21,7 +20,6 @@ final class ReadBudget {
   private final Consumer<ReadAdmission.Read> output;
   private final ArrayDeque<ReadAdmission.Read> waitingReads = new ArrayDeque<>();
   private final Backoff backoff;
-  private long grantedBytes;
   private int unsentReadCount;
   private boolean requesting;
 
@@ -43,6 +41,9 @@ final class ReadBudget {
       output.accept(read);
       return;
     }
+    if (waitingReads.isEmpty()) {
+      log.expireBudget();
+    }
     waitingReads.add(read);
     scheduleRequest();
   }
@@ -60,6 +61,7 @@ final class ReadBudget {
   }
 
   private void requestBudget() {
+    submitGrantedReads();
     if (waitingReads.isEmpty() || unsentReadCount > 0) {
       requesting = false;
       return;
@@ -77,7 +79,7 @@ final class ReadBudget {
 
   /** Covers the first waiting read, and the following ones that fit in one request. */
   private long computeRequestBytes() {
-    long requestBytes = -grantedBytes;
+    long requestBytes = -log.getBudgetBytes();
     for (ReadAdmission.Read read : waitingReads) {
       if (requestBytes > 0 && requestBytes + read.byteCount() > log.getMaxReadBytes(read.epoch())) {
         break;
@@ -93,13 +95,15 @@ final class ReadBudget {
       return;
     }
     backoff.resetDelay();
-    grantedBytes += byteCount;
+    log.addBudget(byteCount);
     onGrant.run();
-    while (!waitingReads.isEmpty() && waitingReads.element().byteCount() <= grantedBytes) {
-      grantedBytes -= waitingReads.element().byteCount();
+    requestBudget();
+  }
+
+  private void submitGrantedReads() {
+    while (!waitingReads.isEmpty() && log.tryTakeBudget(waitingReads.element().byteCount())) {
       submitGrantedRead(waitingReads.remove());
     }
-    requestBudget();
   }
 
   private void submitGrantedRead(ReadAdmission.Read read) {
