@@ -1,10 +1,10 @@
 package io.epochlog.coordinator;
 
-import static io.epochlog.testing.ExpectedFailure.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.coordinator.state.MetadataSize;
+import io.epochlog.rpc.AssignmentAssembler;
 import io.epochlog.rpc.proto.DropJobRequest;
 import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
@@ -66,27 +66,19 @@ class MetadataBudgetTest {
   @Test
   void sendsAWorkerOnlyTheJobsThatHaveChanged() {
     ScriptedCoordinator coordinator = createCoordinator(Long.MAX_VALUE / 2);
-    long version = coordinator.getAssignments("worker-0").getVersion();
+    AssignmentAssembler assembler = new AssignmentAssembler();
+    assertThat(assembler.addPage(pollAssignments(coordinator, assembler))).isPresent();
     coordinator.call(createSubmission(coordinator, 1));
     coordinator.runFor(Duration.ofMillis(200));
 
-    PollAssignmentsResponse response =
-        coordinator
-            .call(
-                Request.newBuilder()
-                    .setPollAssignments(
-                        PollAssignmentsRequest.newBuilder()
-                            .setWorker(ScriptedCoordinator.getWorker("worker-0"))
-                            .setVersion(version)))
-            .getPollAssignments();
+    PollAssignmentsResponse response = pollAssignments(coordinator, assembler);
 
-    assertFailsWith(
-        "splits of the unchanged job",
-        () ->
-            assertThat(response.getWritersList())
-                .filteredOn(writer -> writer.getJob().getName().equals("job"))
-                .as("splits of the unchanged job")
-                .allMatch(writer -> writer.getSplitsCount() == 0));
+    assertThat(response.getWritersList())
+        .extracting(writer -> writer.getJob().getName())
+        .containsExactly("j1");
+    assertThat(response.getReadersList())
+        .allMatch(reader -> reader.getJob().getName().equals("j1"));
+    assertThat(assembler.addPage(response).orElseThrow().getWritersList()).hasSize(2);
   }
 
   @Test
@@ -173,6 +165,15 @@ class MetadataBudgetTest {
     return Math.toIntExact(
         (SMALL_LIMIT_BYTES - MetadataSize.estimateJobBytes(coordinator.getState()))
             / MetadataSize.BYTES_PER_BLOB);
+  }
+
+  private static PollAssignmentsResponse pollAssignments(
+      ScriptedCoordinator coordinator, AssignmentAssembler assembler) {
+    PollAssignmentsRequest.Builder poll =
+        PollAssignmentsRequest.newBuilder()
+            .setWorker(ScriptedCoordinator.getWorker("worker-0"))
+            .setReceived(assembler.describeReceived());
+    return coordinator.call(Request.newBuilder().setPollAssignments(poll)).getPollAssignments();
   }
 
   private static ScriptedCoordinator createCoordinator(long limitBytes) {

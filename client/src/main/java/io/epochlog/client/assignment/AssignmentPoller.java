@@ -1,6 +1,7 @@
 package io.epochlog.client.assignment;
 
 import io.epochlog.core.runtime.GuardedLoop;
+import io.epochlog.rpc.AssignmentAssembler;
 import io.epochlog.rpc.CoordinatorClient;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
@@ -29,6 +30,7 @@ public final class AssignmentPoller {
   private final PollAssignmentsRequest.Builder request;
   private final VariableNames variableNames;
   private final Consumer<PollAssignmentsResponse> listener;
+  private final AssignmentAssembler assembler = new AssignmentAssembler();
   private Function<ProbeTask, Optional<ProbeResult>> probeHandler =
       task -> Optional.of(ProbeResult.newBuilder().setProbeId(task.getProbeId()).build());
   private String lastError = "";
@@ -47,7 +49,7 @@ public final class AssignmentPoller {
       Consumer<PollAssignmentsResponse> listener) {
     this.loop = loop;
     this.coordinator = coordinator;
-    this.request = registration.toBuilder();
+    this.request = registration.toBuilder().setReceived(assembler.describeReceived());
     this.variableNames = registration.getVariableNames();
     this.listener = listener;
   }
@@ -101,7 +103,11 @@ public final class AssignmentPoller {
       lastError = "";
     }
     answered = true;
-    boolean changed = response.getVersion() != request.getVersion();
+    Optional<PollAssignmentsResponse> changed = Optional.empty();
+    if (response.hasIndex()) {
+      changed = assembler.addPage(response);
+      request.setReceived(assembler.describeReceived());
+    }
     request
         .setVersion(response.getVersion())
         .clearVariableNames()
@@ -114,8 +120,8 @@ public final class AssignmentPoller {
       request.setVariableNames(variableNames);
     }
     pollAssignments();
-    if (changed && !request.getLeaving()) {
-      listener.accept(response);
+    if (!request.getLeaving()) {
+      changed.ifPresent(listener);
     }
   }
 

@@ -12,6 +12,7 @@ import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.LongPolls;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
+import io.epochlog.rpc.AssignmentPager;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.BlobHeartbeatResponse;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -162,16 +163,10 @@ final class ClusterController {
     }
     health.recordHeartbeat(poll);
     return assignmentPolls.answerPoll(
-        () ->
-            poll.getLeaving()
-                || poll.getVersion() != term.getAssignmentVersion(poll.getWorker().getNodeId()),
+        () -> poll.getLeaving() || lacksAssignments(poll),
         () -> {
-          PollAssignmentsResponse.Builder response = PollAssignmentsResponse.newBuilder();
-          if (poll.getVersion() != term.getAssignmentVersion(poll.getWorker().getNodeId())) {
-            term.getState()
-                .getLogs()
-                .forEach(log -> getJob(log).addAssignments(poll.getWorker(), response));
-          }
+          PollAssignmentsResponse.Builder response =
+              lacksAssignments(poll) ? listAssignments(poll) : PollAssignmentsResponse.newBuilder();
           health.findProbeTask(poll.getWorker().getNodeId()).ifPresent(response::setProbe);
           response.setNeedsVariableNames(workers.needsVariableNames(poll.getWorker().getNodeId()));
           return response
@@ -227,6 +222,22 @@ final class ClusterController {
 
   BlobService getBlobs() {
     return blobs;
+  }
+
+  private boolean lacksAssignments(PollAssignmentsRequest poll) {
+    return poll.getReceived().getIncomplete()
+        || poll.getVersion() != term.getAssignmentVersion(poll.getWorker().getNodeId());
+  }
+
+  private PollAssignmentsResponse.Builder listAssignments(PollAssignmentsRequest poll) {
+    PollAssignmentsResponse.Builder assignments = PollAssignmentsResponse.newBuilder();
+    term.getState()
+        .getLogs()
+        .forEach(log -> getJob(log).addAssignments(poll.getWorker(), assignments));
+    return poll.hasReceived()
+        ? AssignmentPager.createPage(
+            assignments.build(), poll.getReceived().getIndex(), term.getFirstAssignmentVersion())
+        : assignments;
   }
 
   private long getNanosUntilBarrier() {

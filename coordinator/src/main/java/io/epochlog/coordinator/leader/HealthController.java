@@ -16,6 +16,7 @@ import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.AssignmentPager;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PhaseKind;
@@ -215,9 +216,11 @@ final class HealthController {
         .setJob(log.getSpec())
         .addAllSinks(log.getSinks().stream().map(SinkState::getSpec).toList())
         .addAllSplits(
-            log.getSplits().getSplits().stream()
-                .filter(split -> vnodes.contains(split.getVnodes().getStart()))
-                .toList());
+            AssignmentPager.limitSplits(
+                log.getSplits().getSplits().stream()
+                    .filter(split -> vnodes.contains(split.getVnodes().getStart()))
+                    .toList(),
+                AssignmentPager.PAGE_BYTES));
   }
 
   private static void addSink(

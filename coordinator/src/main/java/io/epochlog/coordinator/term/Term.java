@@ -151,6 +151,11 @@ public final class Term {
     return assignmentVersion + assignmentChangesByNodeId.count(nodeId);
   }
 
+  /** Returns a random value that identifies this term's assignments. */
+  public long getFirstAssignmentVersion() {
+    return firstAssignmentVersion;
+  }
+
   /** Returns whether worker {@code nodeId} has {@code version} from another leader. */
   public boolean isVersionOfOtherTerm(String nodeId, long version) {
     return version != 0

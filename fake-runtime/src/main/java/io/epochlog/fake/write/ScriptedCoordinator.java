@@ -2,12 +2,14 @@ package io.epochlog.fake.write;
 
 import io.epochlog.core.id.NodeId;
 import io.epochlog.fake.FakeCluster;
+import io.epochlog.rpc.AssignmentPager;
 import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.config.CoordinatorAddress;
 import io.epochlog.rpc.proto.BlobConstraint;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.PollWriterResponse;
@@ -117,9 +119,20 @@ public final class ScriptedCoordinator {
     requests.add(request);
     Response.Builder response = Response.newBuilder();
     if (request.hasPollAssignments()) {
-      boolean changed = request.getPollAssignments().getVersion() != assignments.getVersion();
-      return waitForChange(changed || request.getPollAssignments().getLeaving())
-          .thenApply(ignored -> response.setPollAssignments(assignments).build());
+      PollAssignmentsRequest poll = request.getPollAssignments();
+      boolean changed =
+          poll.getVersion() != assignments.getVersion() || poll.getReceived().getIncomplete();
+      return waitForChange(changed || poll.getLeaving())
+          .thenApply(
+              ignored ->
+                  response
+                      .setPollAssignments(
+                          AssignmentPager.createPage(
+                                  assignments,
+                                  poll.getReceived().getIndex(),
+                                  assignments.getVersion())
+                              .setVersion(assignments.getVersion()))
+                      .build());
     }
     if (request.hasPollWriter()) {
       PollWriterRequest poll = request.getPollWriter();
