@@ -136,8 +136,12 @@ final class FakeEndpoint implements Endpoint {
         server.servedCalls.add(this);
         result.whenComplete((reply, failure) -> server.servedCalls.remove(this));
         connection.queueMessage(
-            new FakeNetwork.Message(node.getName(), server.node.getName(), request, false),
-            (long) request.getSerializedSize() + bytes.length,
+            new FakeNetwork.Message(
+                node.getName(),
+                server.node.getName(),
+                request,
+                false,
+                (long) request.getSerializedSize() + bytes.length),
             server.loop,
             () -> serveRequest(server, bytes));
       }
@@ -177,8 +181,12 @@ final class FakeEndpoint implements Endpoint {
 
     private void sendResponse(FakeEndpoint server, Response response, byte[] bytes) {
       connection.queueMessage(
-          new FakeNetwork.Message(server.node.getName(), node.getName(), request, true),
-          (long) response.getSerializedSize() + bytes.length,
+          new FakeNetwork.Message(
+              server.node.getName(),
+              node.getName(),
+              request,
+              true,
+              (long) response.getSerializedSize() + bytes.length),
           loop,
           () -> completeCall(response, bytes));
     }

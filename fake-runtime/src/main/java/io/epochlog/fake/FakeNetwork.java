@@ -49,7 +49,8 @@ public final class FakeNetwork {
   private record Route(String sender, String receiver) {}
 
   /** A request, or the reply to it, between two named nodes. */
-  public record Message(String sender, String receiver, Request request, boolean isReply) {}
+  public record Message(
+      String sender, String receiver, Request request, boolean isReply, long byteCount) {}
 
   /** Scripts the fate of single messages. */
   @FunctionalInterface
@@ -177,11 +178,11 @@ public final class FakeNetwork {
     private long lastRequestNanos;
     private long lastReplyNanos;
 
-    void queueMessage(Message message, long byteCount, FakeLoop loop, Runnable arrival) {
+    void queueMessage(Message message, FakeLoop loop, Runnable arrival) {
       long arrivalNanos =
           cluster.getNanoTime()
               + random.nextLong(MIN_LATENCY_NANOS, MAX_LATENCY_NANOS)
-              + computeTransferNanos(message.sender(), message.receiver(), byteCount);
+              + computeTransferNanos(message.sender(), message.receiver(), message.byteCount());
       if (message.isReply()) {
         lastReplyNanos = Math.max(lastReplyNanos, arrivalNanos);
         sendMessage(message, lastReplyNanos, loop, arrival);

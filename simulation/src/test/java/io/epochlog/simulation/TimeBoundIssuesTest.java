@@ -64,22 +64,6 @@ class TimeBoundIssuesTest {
   }
 
   @Test
-  void excludesAWorkerWithASlowProcessorWithinTenSeconds() {
-    assertViolation(
-        "CheckpointsSettle",
-        WorkerFaults.streamSlowProcessorSeeds().limit(100),
-        Simulation::runSeed);
-  }
-
-  @Test
-  void replacesALeaderThatLosesThreePercentOfItsPacketsWithinNineSeconds() {
-    assertViolation(
-        "DegradedMemberDoesNotLead",
-        LongStream.range(0, 1000),
-        seed -> Simulation.runWorld(seed, world -> RaftSimulation.runLossyLeader(world, 0.03)));
-  }
-
-  @Test
   void electsALeaderAfterACrashInABareMajority() {
     assertViolation(
         "after a crash in a bare majority",

@@ -111,6 +111,10 @@ public final class Worker {
                 ConnectionMemory.computeTargetBytes(options.readers().memory().connectionBytes()))
             .build();
     poller = new AssignmentPoller(controlLoop, controlClient, registration, this::applyAssignments);
+    TaskDelayMeter delayMeter =
+        new TaskDelayMeter(
+            controlLoop, runtime.createExecutor("task-delay", 1), poller::setTaskDelayMillis);
+    controlLoop.execute(delayMeter::scheduleSample);
     ProbeRunner probes =
         new ProbeRunner(
             runtime,

@@ -67,6 +67,11 @@ public final class AssignmentPoller {
     request.setForeignCpuPercent(percent);
   }
 
+  /** Sets the median time by which recent tasks have started late. */
+  public void setTaskDelayMillis(int delayMillis) {
+    request.setTaskDelayMs(delayMillis);
+  }
+
   /** Polls until {@link #leaveCluster} is called or the loop is closed. */
   public void pollAssignments() {
     if (!request.getLeaving()) {

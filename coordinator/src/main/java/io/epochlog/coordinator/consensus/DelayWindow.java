@@ -27,10 +27,15 @@ final class DelayWindow {
     maximumMillis[0] = Math.max(maximumMillis[0], currentMillis);
   }
 
+  /** Returns the longest delay of this second and the previous one. */
+  int getRecentMillis() {
+    return Math.max(maximumMillis[0], maximumMillis[1]);
+  }
+
   DelaySummary getSummary() {
     int[] sortedMillis = maximumMillis.clone();
     Arrays.sort(sortedMillis);
-    int recentMillis = Math.max(maximumMillis[0], maximumMillis[1]);
+    int recentMillis = getRecentMillis();
     return DelaySummary.newBuilder()
         .setCurrentMs(currentMillis)
         .setSustainedMs(Math.min(recentMillis, sortedMillis[BUCKET_COUNT - SUSTAINED_BUCKET_COUNT]))

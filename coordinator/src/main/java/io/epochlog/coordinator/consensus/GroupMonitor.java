@@ -2,6 +2,7 @@ package io.epochlog.coordinator.consensus;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.rpc.Endpoint;
@@ -58,25 +59,14 @@ public final class GroupMonitor {
   private static final long LAST_ENTRY_TIMEOUT_NANOS = Duration.ofMillis(200).toNanos();
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
 
-  /** Each tick and report wakes a thread, which is most of an idle coordinator's processor time. */
-  private enum TickRate {
-    STEADY(150),
-    /** During an election or a survey, and after a delay. */
-    ALERT(50),
-    /** Each tick also sends a report, to detect packet loss. */
-    FAST_SAMPLING(10);
+  /** A link that drops only large packets would stall Raft and pass every unpadded report. */
+  private static final ByteString PADDING = ByteString.copyFrom(new byte[9000]);
 
-    private final long intervalNanos;
-
-    TickRate(int intervalMillis) {
-      intervalNanos = TimeUnit.MILLISECONDS.toNanos(intervalMillis);
-    }
-
-    /** The jitter keeps samples from having a fixed offset from the barriers. */
-    long drawIntervalNanos(RandomGenerator random) {
-      return random.nextLong(intervalNanos * 9 / 10, intervalNanos * 11 / 10);
-    }
-  }
+  /**
+   * Small round trips follow each padded one, so that a loss of 3% shows within a second or two.
+   * TCP repairs most losses in a padded report without a timeout.
+   */
+  private static final int EXTRA_ROUND_TRIP_COUNT = 3;
 
   private final Membership membership;
   private final PeerClient peers;
@@ -151,7 +141,7 @@ public final class GroupMonitor {
           .recordDelay(loop.getNanoTime(), TimeUnit.MILLISECONDS.toNanos(request.getRoundTripMs()));
     }
     recordReport(peer, request.getBootId(), request.getReport());
-    return ownReport;
+    return ownReport.toBuilder().setPadding(request.getReport().getPadding()).build();
   }
 
   /** Returns a handler that counts the probes for {@code coordinator} and announces surveys. */
@@ -282,7 +272,7 @@ public final class GroupMonitor {
       if (isConnected(session)
           && session.getReport().getNetworkDelay().getPeakMs()
               < LeadershipPolicy.MIN_DELAY_MILLIS) {
-        monitor.recordRoundTrips(ownReport, session.getRoundTrips().getSummary());
+        monitor.recordRoundTrips(ownReport, session.getRoundTrips().getRecentMillis());
       }
     }
     if (members.stream()
@@ -504,7 +494,10 @@ public final class GroupMonitor {
             && isConnected(session)
             && !differsUrgently(report, session.getReport());
     session.recordReport(
-        sampler.interpolateActiveNanos(tickRate.intervalNanos), bootId, report, membership.self());
+        sampler.interpolateActiveNanos(tickRate.getIntervalNanos()),
+        bootId,
+        report,
+        membership.self());
     voteGuard.recordPeerToken(peer, session.getReport().getVoteToken());
     if (report.hasMove() && report.getState().getTerm() >= lastLeaderReport.getState().getTerm()) {
       lastLeaderReport = report;
@@ -548,16 +541,20 @@ public final class GroupMonitor {
                   && !session.hasOpenRoundTrip();
           session.sampleOpenRoundTrip(loop.getNanoTime());
           if (!stopped && (broadcasting || due || sampling)) {
-            sendReport(peer, session, measuring && isConnected(session));
+            session.recordSend(loop.getNanoTime());
+            sendReport(
+                peer, measuring && isConnected(session), due, due ? EXTRA_ROUND_TRIP_COUNT : 0);
           }
         });
   }
 
-  private void sendReport(NodeId peer, PeerSession session, boolean measuring) {
+  private void sendReport(NodeId peer, boolean measuring, boolean padded, int extraCount) {
+    PeerSession session = getSession(peer);
     long sendNanos = loop.getNanoTime();
     RaftRequest.Builder request =
-        peers.createRequest(RaftRequest.Kind.GET_TERM).setReport(ownReport);
-    session.recordSend(sendNanos);
+        peers
+            .createRequest(RaftRequest.Kind.GET_TERM)
+            .setReport(ownReport.toBuilder().setPadding(padded ? PADDING : ByteString.EMPTY));
     if (measuring) {
       session.startRoundTrip(sendNanos, request);
     }
@@ -571,6 +568,9 @@ public final class GroupMonitor {
                 }
                 if (failure == null) {
                   recordReport(peer, response.getBootId(), extractReport(peer, response));
+                  if (measuring && extraCount > 0 && !stopped) {
+                    sendReport(peer, isConnected(session), false, extraCount - 1);
+                  }
                 } else if (RpcException.convertFailure(failure).getCode()
                     == ErrorCode.UNAVAILABLE) {
                   session.recordRefusal();

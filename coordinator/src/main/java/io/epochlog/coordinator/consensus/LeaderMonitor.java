@@ -25,7 +25,7 @@ final class LeaderMonitor {
   /** Lets the last entry reach the successor ahead of the resignation. */
   private static final long LAST_ENTRY_NANOS = Duration.ofMillis(30).toNanos();
 
-  private static final long FAST_SAMPLING_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long FAST_SAMPLING_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long EVIDENCE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
   private final RaftEngine engine;
@@ -112,8 +112,8 @@ final class LeaderMonitor {
   /**
    * Packet loss and short bursts escape a few samples a second, so a long delay raises the rate.
    */
-  void recordRoundTrips(MemberReport leader, DelaySummary delay) {
-    if (delay.getCurrentMs() >= LeadershipPolicy.getMinDelayMillis(leader)) {
+  void recordRoundTrips(MemberReport leader, int longestMillis) {
+    if (longestMillis >= LeadershipPolicy.getMinDelayMillis(leader)) {
       fastSamplingEndNanos = sampler.getRunningNanos() + FAST_SAMPLING_NANOS;
     }
   }

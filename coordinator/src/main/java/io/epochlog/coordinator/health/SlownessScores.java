@@ -53,7 +53,7 @@ final class SlownessScores {
   private static final double MAX_SIZE_FACTOR = 4;
 
   /** The capacity that is assumed of a worker that is late without being saturated. */
-  private static final double LATE_WORKER_RATE = 0.7;
+  static final double LATE_WORKER_RATE = 0.7;
 
   // Points are for one second of checkpoints.
   private static final double MIN_POINTS = 1.25;

@@ -5,6 +5,7 @@ import io.epochlog.coordinator.blobs.BlobNodeRegistry;
 import io.epochlog.coordinator.health.ConnectorUse;
 import io.epochlog.coordinator.health.NodeHealth;
 import io.epochlog.coordinator.health.ProbeScheduler;
+import io.epochlog.coordinator.health.TaskDelays;
 import io.epochlog.coordinator.phase.PhasePlan;
 import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Command;
@@ -54,6 +55,7 @@ final class HealthController {
   private final BlobNodeRegistry blobNodes;
   private final Collection<JobController> jobs;
   private final ProbeScheduler probes;
+  private final TaskDelays taskDelays;
   private final CommandQueue commands;
   private final Map<String, ProbeTask> tasksByNodeId = new HashMap<>();
   private long storedVersion;
@@ -71,6 +73,7 @@ final class HealthController {
     this.jobs = jobs;
     health = term.getHealth();
     probes = new ProbeScheduler(health, term.getRandom().nextLong(1, Long.MAX_VALUE / 2));
+    taskDelays = new TaskDelays(health);
     commands = new CommandQueue(term);
     term.getState().getNodeHealth().values().forEach(health::restoreRecord);
   }
@@ -89,6 +92,7 @@ final class HealthController {
       probes.recordNewProcess(nodeId);
     }
     health.recordForeignCpuPercent(nodeId, poll.getForeignCpuPercent());
+    taskDelays.recordDelay(nodeId, poll.getTaskDelayMs());
     if (poll.hasProbeResult()) {
       probes.recordResult(nodeId, poll.getProbeResult());
     }

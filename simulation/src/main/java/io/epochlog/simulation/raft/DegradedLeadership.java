@@ -22,8 +22,7 @@ final class DegradedLeadership {
 
   private static final Duration MOVE_DEADLINE = Duration.ofSeconds(9);
 
-  /** A few reports a second can all escape a loss below 10% for longer than the usual deadline. */
-  private static final Duration RARE_LOSS_DEADLINE = Duration.ofSeconds(25);
+  private static final int MTU_BYTES = 1500;
 
   private enum Kind {
     KILLED,
@@ -87,8 +86,7 @@ final class DegradedLeadership {
         group.world.recordViolation("LeadershipIsStable: too many elections after " + fault);
       } else if (hasOneHost
           && host.equals(group.getLeader())
-          && cluster.getNanoTime() - startNanos
-              > (kind == Kind.RARELY_LOSSY ? RARE_LOSS_DEADLINE : MOVE_DEADLINE).toNanos()) {
+          && cluster.getNanoTime() - startNanos > MOVE_DEADLINE.toNanos()) {
         group.world.recordViolation("DegradedMemberDoesNotLead: " + fault);
       } else if (cluster.getNanoTime() - Math.max(startNanos, getLastServiceNanos(kind))
           > MAX_INTERRUPTION.toNanos()) {
@@ -102,6 +100,25 @@ final class DegradedLeadership {
     setConditions(leader, Duration.ZERO, lossFraction);
     if (!cluster.runUntil(() -> !leader.equals(group.getLeader()), MOVE_DEADLINE)) {
       group.world.recordViolation("DegradedMemberDoesNotLead: a loss of " + lossFraction);
+    }
+  }
+
+  void checkLeaderThatDropsLargePackets() {
+    RaftHost leader = group.getLeader();
+    boolean outbound = draws.drawChance(0.5);
+    cluster
+        .getNetwork()
+        .setInterceptor(
+            message ->
+                message.byteCount() > MTU_BYTES
+                        && leader
+                            .id
+                            .value()
+                            .equals(outbound ? message.sender() : message.receiver())
+                    ? null
+                    : Duration.ZERO);
+    if (!cluster.runUntil(() -> !leader.equals(group.getLeader()), MAX_INTERRUPTION)) {
+      group.world.recordViolation("DegradedMemberDoesNotLead: it drops large packets");
     }
   }
 

@@ -29,11 +29,12 @@ public final class RaftSimulation {
 
   /** Requires that a leader with {@code lossFraction} of packet loss is replaced in time. */
   public static void runLossyLeader(World world, double lossFraction) {
-    RaftSimulation simulation = new RaftSimulation(world);
-    DegradedLeadership degradation = new DegradedLeadership(simulation.group);
-    simulation.group.hosts.forEach(RaftHost::startIfStopped);
-    simulation.requireCommitsAfter(SETTLING_DURATION, "the start");
-    degradation.checkLossyLeader(lossFraction);
+    new RaftSimulation(world).startHealthyGroup().checkLossyLeader(lossFraction);
+  }
+
+  /** Requires that a leader whose link drops only large packets is replaced in time. */
+  public static void runLeaderThatDropsLargePackets(World world) {
+    new RaftSimulation(world).startHealthyGroup().checkLeaderThatDropsLargePackets();
   }
 
   /** Requires that a bare majority commits again after one of its members has crashed. */
@@ -47,6 +48,13 @@ public final class RaftSimulation {
     hosts.getFirst().getProcess().node.losePower();
     hosts.getFirst().startIfStopped();
     simulation.requireCommitsAfter(SETTLING_DURATION, "a crash in a bare majority");
+  }
+
+  private DegradedLeadership startHealthyGroup() {
+    DegradedLeadership degradation = new DegradedLeadership(group);
+    group.hosts.forEach(RaftHost::startIfStopped);
+    requireCommitsAfter(SETTLING_DURATION, "the start");
+    return degradation;
   }
 
   private void runPhases() {

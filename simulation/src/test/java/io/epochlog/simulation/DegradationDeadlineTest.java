@@ -1,0 +1,37 @@
+package io.epochlog.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.simulation.raft.RaftSimulation;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Runs more seeds of the faults that few checkpoints or reports show. */
+class DegradationDeadlineTest {
+  @Test
+  void excludesAWorkerWithASlowProcessorWithinTenSeconds() {
+    assertNoViolation(WorkerFaults.streamSlowProcessorSeeds().limit(34), Simulation::runSeed);
+  }
+
+  @Test
+  void replacesALeaderThatLosesThreePercentOfItsPacketsWithinNineSeconds() {
+    assertNoViolation(
+        LongStream.range(0, 300),
+        seed -> Simulation.runWorld(seed, world -> RaftSimulation.runLossyLeader(world, 0.03)));
+  }
+
+  @Test
+  void replacesALeaderThatDropsOnlyLargePackets() {
+    assertNoViolation(
+        LongStream.range(0, 50),
+        seed -> Simulation.runWorld(seed, RaftSimulation::runLeaderThatDropsLargePackets));
+  }
+
+  private static void assertNoViolation(LongStream seeds, LongFunction<SeedResult> runner) {
+    assertThat(LongStream.of(seeds.toArray()).parallel().mapToObj(runner).toList())
+        .filteredOn(result -> result.violation() != null)
+        .extracting(result -> result.seed() + ": " + result.violation())
+        .isEmpty();
+  }
+}
