@@ -67,7 +67,7 @@ class MetadataBudgetTest {
   void sendsAWorkerOnlyTheJobsThatHaveChanged() {
     ScriptedCoordinator coordinator = createCoordinator(Long.MAX_VALUE / 2);
     AssignmentAssembler assembler = new AssignmentAssembler();
-    assertThat(assembler.addPage(pollAssignments(coordinator, assembler))).isPresent();
+    assembler.addPage(pollAssignments(coordinator, assembler));
     coordinator.call(createSubmission(coordinator, 1));
     coordinator.runFor(Duration.ofMillis(200));
 
@@ -78,7 +78,7 @@ class MetadataBudgetTest {
         .containsExactly("j1");
     assertThat(response.getReadersList())
         .allMatch(reader -> reader.getJob().getName().equals("j1"));
-    assertThat(assembler.addPage(response).orElseThrow().getWritersList()).hasSize(2);
+    assertThat(assembler.addPage(response).getWritersList()).hasSize(2);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.epochlog.rpc;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.epochlog.rpc.proto.AssignmentIndex;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
 import io.epochlog.rpc.proto.ReaderAssignment;
@@ -14,13 +16,16 @@ import java.util.Set;
 public final class AssignmentAssembler {
   private final Map<Long, WriterAssignment> writersById = new LinkedHashMap<>();
   private final Map<Long, ReaderAssignment> readersById = new LinkedHashMap<>();
+  private final Map<String, WriterAssignment> appliedWritersByLogId = new LinkedHashMap<>();
+  private List<ReaderAssignment> appliedReaders = List.of();
   private boolean incomplete;
 
   /**
    * Adds the response to a poll that had the last result of {@link #describeReceived}, and returns
-   * the assignments if they are now complete.
+   * what the worker should run. Until the last page, a complete writer replaces its predecessor,
+   * and everything else stays.
    */
-  public Optional<PollAssignmentsResponse> addPage(PollAssignmentsResponse page) {
+  public PollAssignmentsResponse addPage(PollAssignmentsResponse page) {
     AssignmentIndex index = page.getIndex();
     writersById.keySet().retainAll(Set.copyOf(index.getWriterIdsList()));
     readersById.keySet().retainAll(Set.copyOf(index.getReaderIdsList()));
@@ -31,9 +36,19 @@ public final class AssignmentAssembler {
           (first, next) -> first.toBuilder().addAllSplits(next.getSplitsList()).build());
     }
     page.getReadersList().forEach(reader -> readersById.put(reader.getAssignmentId(), reader));
-    Optional<PollAssignmentsResponse> assignments = assembleAssignments(index);
-    incomplete = assignments.isEmpty();
-    return assignments;
+    List<WriterAssignment> writers = listCompleteWriters(index);
+    incomplete =
+        writers.size() < index.getWriterIdsCount()
+            || !readersById.keySet().containsAll(index.getReaderIdsList());
+    if (!incomplete) {
+      appliedWritersByLogId.clear();
+      appliedReaders = index.getReaderIdsList().stream().map(readersById::get).toList();
+    }
+    writers.forEach(writer -> appliedWritersByLogId.put(writer.getStartPhase().getLogId(), writer));
+    return PollAssignmentsResponse.newBuilder()
+        .addAllWriters(appliedWritersByLogId.values())
+        .addAllReaders(appliedReaders)
+        .build();
   }
 
   /** Returns what the next poll tells the leader. */
@@ -45,22 +60,14 @@ public final class AssignmentAssembler {
     return ReceivedAssignments.newBuilder().setIndex(index).setIncomplete(incomplete).build();
   }
 
-  private Optional<PollAssignmentsResponse> assembleAssignments(AssignmentIndex index) {
-    PollAssignmentsResponse.Builder assignments = PollAssignmentsResponse.newBuilder();
+  private List<WriterAssignment> listCompleteWriters(AssignmentIndex index) {
+    List<WriterAssignment> writers = new ArrayList<>();
     for (int position = 0; position < index.getWriterIdsCount(); position++) {
       WriterAssignment writer = writersById.get(index.getWriterIds(position));
-      if (writer == null || writer.getSplitsCount() != index.getSplitCounts(position)) {
-        return Optional.empty();
+      if (writer != null && writer.getSplitsCount() == index.getSplitCounts(position)) {
+        writers.add(writer);
       }
-      assignments.addWriters(writer);
     }
-    for (long id : index.getReaderIdsList()) {
-      ReaderAssignment reader = readersById.get(id);
-      if (reader == null) {
-        return Optional.empty();
-      }
-      assignments.addReaders(reader);
-    }
-    return Optional.of(assignments.build());
+    return writers;
   }
 }

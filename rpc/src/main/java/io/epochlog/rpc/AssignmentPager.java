@@ -1,5 +1,8 @@
 package io.epochlog.rpc;
 
+import java.util.function.Supplier;
+import java.util.Comparator;
+import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.epochlog.rpc.proto.Actor;
@@ -19,6 +22,9 @@ import java.util.Set;
  * heartbeat, so a response must be quick to send and to parse, however many splits there are.
  */
 public final class AssignmentPager {
+  /** A lane, whose assignment grows with its vnodes and is therefore built only to be sent. */
+  public record Reader(PhaseId startPhase, List<Actor> actors, Supplier<ReaderAssignment> factory) {}
+
   /** A page ends with the first split or assignment that exceeds this size. */
   public static final int PAGE_BYTES = 1 << 20;
 
@@ -27,9 +33,11 @@ public final class AssignmentPager {
   private final Set<Long> readerIds;
   private final PollAssignmentsResponse.Builder page = PollAssignmentsResponse.newBuilder();
   private final AssignmentIndex.Builder index = AssignmentIndex.newBuilder();
-  private long remainingBytes = PAGE_BYTES;
+  private long remainingBytes;
 
-  private AssignmentPager(long termId, AssignmentIndex received) {
+  private AssignmentPager(long termId, PollAssignmentsRequest poll) {
+    AssignmentIndex received = poll.getReceived().getIndex();
+    remainingBytes = poll.hasReceived() ? PAGE_BYTES : Long.MAX_VALUE;
     this.termId = termId;
     readerIds = Set.copyOf(received.getReaderIdsList());
     int writerCount = Math.min(received.getWriterIdsCount(), received.getSplitCountsCount());
@@ -39,15 +47,17 @@ public final class AssignmentPager {
   }
 
   /**
-   * Returns the next page of {@code assignments}.
+   * Returns the next page for {@code poll}. Small writers go first, and wait for no large one.
    *
    * @param termId differs between leaders, so that no assignment has parts from two of them
    */
   public static PollAssignmentsResponse.Builder createPage(
-      PollAssignmentsResponse assignments, AssignmentIndex received, long termId) {
-    AssignmentPager pager = new AssignmentPager(termId, received);
-    assignments.getWritersList().forEach(pager::addWriter);
-    assignments.getReadersList().forEach(pager::addReader);
+      PollAssignmentsRequest poll, List<WriterAssignment> writers, List<Reader> readers, long termId) {
+    AssignmentPager pager = new AssignmentPager(termId, poll);
+    writers.stream()
+        .sorted(Comparator.comparingInt(WriterAssignment::getSplitsCount))
+        .forEach(pager::addWriter);
+    readers.forEach(pager::addReader);
     return pager.page.setIndex(pager.index);
   }
 
@@ -80,11 +90,11 @@ public final class AssignmentPager {
   }
 
   /** A lane uses its assignment only to start, so later truncation points need not be sent. */
-  private void addReader(ReaderAssignment reader) {
-    long id = computeId(reader.getStartPhase(), reader.getActorsList());
+  private void addReader(Reader reader) {
+    long id = computeId(reader.startPhase(), reader.actors());
     index.addReaderIds(id);
     if (remainingBytes > 0 && !readerIds.contains(id)) {
-      ReaderAssignment part = reader.toBuilder().setAssignmentId(id).build();
+      ReaderAssignment part = reader.factory().get().toBuilder().setAssignmentId(id).build();
       page.addReaders(part);
       remainingBytes -= part.getSerializedSize();
     }

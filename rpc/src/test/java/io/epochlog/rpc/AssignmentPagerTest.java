@@ -2,6 +2,8 @@ package io.epochlog.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import com.google.protobuf.ByteString;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
@@ -28,7 +30,7 @@ class AssignmentPagerTest {
 
   @Test
   void discardsThePagesOfAReplacedGeneration() {
-    assertThat(assembler.addPage(createPage(createAssignments(1, 1000), 1))).isEmpty();
+    assertThat(assembler.addPage(createPage(createAssignments(1, 1000), 1)).getWritersCount()).isZero();
     PollAssignmentsResponse next = createAssignments(2, 600);
 
     assertThat(sendAllPages(next, 1).equals(next)).isTrue();
@@ -37,30 +39,49 @@ class AssignmentPagerTest {
 
   @Test
   void discardsThePagesOfAnotherLeaderWithTheSameGeneration() {
-    assertThat(assembler.addPage(createPage(createAssignments(1, 1000), 1))).isEmpty();
+    assertThat(assembler.addPage(createPage(createAssignments(1, 1000), 1)).getWritersCount()).isZero();
     PollAssignmentsResponse.Builder restored = createAssignments(1, 1000).toBuilder();
     restored.getWritersBuilder(0).getSplitsBuilder(0).clearOffset();
 
     assertThat(sendAllPages(restored.build(), 2).equals(restored.build())).isTrue();
   }
 
+  @Test
+  void startsASmallWriterFirstAndKeepsTheRestUntilTheLastPage() {
+    sendAllPages(createAssignments(1, 1), 1);
+    PollAssignmentsResponse.Builder next = createAssignments(2, 1000).toBuilder();
+    next.addWritersBuilder().getStartPhaseBuilder().setLogId("small").setGeneration(9);
+
+    PollAssignmentsResponse running = assembler.addPage(createPage(next.build(), 1));
+
+    assertThat(running.getWritersList())
+        .extracting(writer -> writer.getStartPhase().getGeneration())
+        .containsExactly(1L, 9L);
+    assertThat(running.getReaders(0).getStartPhase().getGeneration()).isEqualTo(1);
+  }
+
   /** Returns the assembled assignments without their ids. */
   private PollAssignmentsResponse sendAllPages(PollAssignmentsResponse assignments, long termId) {
-    Optional<PollAssignmentsResponse> assembled = Optional.empty();
-    for (int count = 0; count < 100 && assembled.isEmpty(); count++) {
+    PollAssignmentsResponse.Builder result;
+    do {
       PollAssignmentsResponse page = createPage(assignments, termId);
       assertThat(page.getSerializedSize()).isLessThan(2 * AssignmentPager.PAGE_BYTES);
-      assembled = assembler.addPage(page);
-      assertThat(assembler.describeReceived().getIncomplete()).isEqualTo(assembled.isEmpty());
-    }
-    PollAssignmentsResponse.Builder result = assembled.orElseThrow().toBuilder();
+      assertThat(page.getWritersCount() + page.getReadersCount()).isPositive();
+      result = assembler.addPage(page).toBuilder();
+    } while (assembler.describeReceived().getIncomplete());
     result.getWritersBuilderList().forEach(WriterAssignment.Builder::clearAssignmentId);
     result.getReadersBuilderList().forEach(ReaderAssignment.Builder::clearAssignmentId);
     return result.build();
   }
 
   private PollAssignmentsResponse createPage(PollAssignmentsResponse assignments, long termId) {
-    return AssignmentPager.createPage(assignments, assembler.describeReceived().getIndex(), termId)
+    return AssignmentPager.createPage(
+            PollAssignmentsRequest.newBuilder().setReceived(assembler.describeReceived()).build(),
+            assignments.getWritersList(),
+            assignments.getReadersList().stream()
+                .map(reader -> new AssignmentPager.Reader(reader.getStartPhase(), List.of(), () -> reader))
+                .toList(),
+            termId)
         .build();
   }
 

@@ -110,7 +110,7 @@ public final class AssignmentPoller {
     answered = true;
     Optional<PollAssignmentsResponse> changed = Optional.empty();
     if (response.hasIndex()) {
-      changed = assembler.addPage(response);
+      changed = Optional.of(assembler.addPage(response));
       request.setReceived(assembler.describeReceived());
     }
     request

@@ -2,6 +2,8 @@ package io.epochlog.coordinator.leader;
 
 import static io.epochlog.coordinator.state.Refusals.createError;
 
+import java.util.ArrayList;
+import io.epochlog.rpc.proto.WriterAssignment;
 import com.google.common.math.LongMath;
 import io.epochlog.coordinator.blobs.BlobService;
 import io.epochlog.coordinator.proto.Command;
@@ -230,14 +232,13 @@ final class ClusterController {
   }
 
   private PollAssignmentsResponse.Builder listAssignments(PollAssignmentsRequest poll) {
-    PollAssignmentsResponse.Builder assignments = PollAssignmentsResponse.newBuilder();
-    term.getState()
-        .getLogs()
-        .forEach(log -> getJob(log).addAssignments(poll.getWorker(), assignments));
-    return poll.hasReceived()
-        ? AssignmentPager.createPage(
-            assignments.build(), poll.getReceived().getIndex(), term.getFirstAssignmentVersion())
-        : assignments;
+    List<WriterAssignment> writers = new ArrayList<>();
+    List<AssignmentPager.Reader> readers = new ArrayList<>();
+    for (LogState log : term.getState().getLogs()) {
+      getJob(log).getWriters().findAssignment(poll.getWorker()).ifPresent(writers::add);
+      readers.addAll(getJob(log).listReaders(poll.getWorker()));
+    }
+    return AssignmentPager.createPage(poll, writers, readers, term.getFirstAssignmentVersion());
   }
 
   private long getNanosUntilBarrier() {

@@ -3,6 +3,8 @@ package io.epochlog.coordinator.leader;
 import static io.epochlog.coordinator.state.Refusals.createError;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.List;
+import io.epochlog.rpc.AssignmentPager;
 import io.epochlog.coordinator.blobs.BlobService;
 import io.epochlog.coordinator.blobs.DiskController;
 import io.epochlog.coordinator.blobs.DiskController.Shortage;
@@ -169,15 +171,14 @@ final class JobController implements DiskController.Job {
     }
   }
 
-  void addAssignments(WorkerIdentity worker, PollAssignmentsResponse.Builder response) {
-    writers.findAssignment(worker).ifPresent(response::addWriters);
+  List<AssignmentPager.Reader> listReaders(WorkerIdentity worker) {
     if (blobs.hasMetadataLoss()) {
       // A running lane may hold rows of the lost checkpoints, and must not commit them.
-      return;
+      return List.of();
     }
-    log.getSinks()
-        .forEach(
-            sink -> response.addAllReaders(getSinkEntry(sink).readers().getAssignments(worker)));
+    return log.getSinks().stream()
+        .flatMap(sink -> getSinkEntry(sink).readers().getAssignments(worker).stream())
+        .toList();
   }
 
   ReaderController getReaders(LaneId lane) {

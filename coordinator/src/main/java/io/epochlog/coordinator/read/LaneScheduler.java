@@ -48,6 +48,9 @@ final class LaneScheduler {
    */
   private static final long REVIEW_MILLIS_PER_LANE = 5;
 
+  /** A review reads every vnode, and a busy leader is late with assignments and barriers. */
+  private static final int VNODES_PER_REVIEW_MILLI = 20;
+
   /** Each review renews the sink's demand for memory, which expires after 2 s. */
   private static final long MAX_REVIEW_INTERVAL_MILLIS = 1500;
 
@@ -157,7 +160,7 @@ final class LaneScheduler {
     lastReviewActiveNanos = term.getActiveNanos();
     reviewIntervalMillis =
         Math.clamp(
-            REVIEW_MILLIS_PER_LANE * sessions.size(),
+            Math.max(REVIEW_MILLIS_PER_LANE * sessions.size(), moveCounts.length / VNODES_PER_REVIEW_MILLI),
             MIN_REVIEW_INTERVAL_MILLIS,
             MAX_REVIEW_INTERVAL_MILLIS);
     writers = layout.findWriters(sink.getTruncatedEpoch(log.getAllVnodes()));

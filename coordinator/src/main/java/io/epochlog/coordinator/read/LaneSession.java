@@ -2,6 +2,7 @@ package io.epochlog.coordinator.read;
 
 import static io.epochlog.coordinator.state.Refusals.require;
 
+import io.epochlog.rpc.AssignmentPager;
 import io.epochlog.coordinator.health.ConnectorUse;
 import io.epochlog.coordinator.phase.PhasePlan;
 import io.epochlog.coordinator.phase.PhaseTracker;
@@ -103,7 +104,11 @@ final class LaneSession {
   }
 
   /** Returns the lane's assignment, from the current truncation points. */
-  ReaderAssignment createAssignment(JobSpec job, List<FormerSinkMessage> formerSinks) {
+  AssignmentPager.Reader describeReader(JobSpec job, List<FormerSinkMessage> formerSinks) {
+    return new AssignmentPager.Reader(startPhase, actors, () -> createAssignment(job, formerSinks));
+  }
+
+  private ReaderAssignment createAssignment(JobSpec job, List<FormerSinkMessage> formerSinks) {
     return ReaderAssignment.newBuilder()
         .setStartPhase(startPhase)
         .setJob(job)

@@ -4,6 +4,7 @@ import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochlog.rpc.AssignmentPager;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -178,11 +179,11 @@ public final class ReaderController {
   }
 
   /** Returns the lanes that {@code worker} should run. */
-  public List<ReaderAssignment> getAssignments(WorkerIdentity worker) {
+  public List<AssignmentPager.Reader> getAssignments(WorkerIdentity worker) {
     followGeneration();
     return needsReaders
         ? lanesByWorker.get(worker).stream()
-            .map(lane -> lane.createAssignment(log.getSpec(), formerSinks))
+            .map(lane -> lane.describeReader(log.getSpec(), formerSinks))
             .toList()
         : List.of();
   }

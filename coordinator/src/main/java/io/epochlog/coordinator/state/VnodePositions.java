@@ -35,7 +35,11 @@ final class VnodePositions {
   }
 
   Epoch getLowestEpoch(VnodeRange range) {
-    return new Epoch(Arrays.stream(epochs, range.start(), range.end()).min().orElse(0));
+    long lowest = range.start() < range.end() ? Long.MAX_VALUE : 0;
+    for (int vnode = range.start(); vnode < range.end(); vnode++) {
+      lowest = Math.min(lowest, epochs[vnode]);
+    }
+    return new Epoch(lowest);
   }
 
   Epoch getHighestEpoch() {

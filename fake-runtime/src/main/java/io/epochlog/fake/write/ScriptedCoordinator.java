@@ -127,9 +127,7 @@ public final class ScriptedCoordinator {
               ignored ->
                   response
                       .setPollAssignments(
-                          AssignmentPager.createPage(
-                                  assignments,
-                                  poll.getReceived().getIndex(),
+                          AssignmentPager.createPage(poll, assignments.getWritersList(), List.of(),
                                   assignments.getVersion())
                               .setVersion(assignments.getVersion()))
                       .build());
