@@ -18,6 +18,12 @@ final class DiskMonitor {
 
   private static final long IDLE_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /** With three blob nodes, no checkpoint completes while one of them reports an error. */
+  private static final int FIRST_ERROR_DIVISOR = 10;
+
+  /** A failure within this many error durations of the previous one is a repeated one. */
+  private static final int REPETITION_DURATION_COUNT = 6;
+
   private final BlobContext context;
   private final TaskExecutor executor;
 
@@ -37,6 +43,7 @@ final class DiskMonitor {
   private long lastWriteEndNanos;
   private String writeError = "";
   private long writeErrorAtNanos;
+  private long writeErrorDurationNanos;
 
   DiskMonitor(BlobContext context, TaskExecutor executor) throws IOException {
     this.context = context;
@@ -113,6 +120,7 @@ final class DiskMonitor {
       fileSystemFreeBytes = 0;
       return recordRefusal(id, byteCount);
     }
+    updateErrorDuration();
     writeError = "blob " + id + ": write or fsync failed: " + failure;
     writeErrorAtNanos = context.loop().getNanoTime();
     return new RpcException(ErrorCode.INTERNAL, writeError);
@@ -130,7 +138,18 @@ final class DiskMonitor {
     }
     refusedBytes = 0;
     long ageNanos = context.loop().getNanoTime() - writeErrorAtNanos;
-    return ageNanos < context.options().appends().errorDuration().toNanos() ? writeError : "";
+    return ageNanos < writeErrorDurationNanos ? writeError : "";
+  }
+
+  /** Failures while an error is reported belong to the same incident. */
+  private void updateErrorDuration() {
+    long fullNanos = context.options().appends().errorDuration().toNanos();
+    long ageNanos = context.loop().getNanoTime() - writeErrorAtNanos;
+    if (writeError.isEmpty() || ageNanos >= REPETITION_DURATION_COUNT * fullNanos) {
+      writeErrorDurationNanos = fullNanos / FIRST_ERROR_DIVISOR;
+    } else if (ageNanos >= writeErrorDurationNanos) {
+      writeErrorDurationNanos = fullNanos;
+    }
   }
 
   private void pollSpace() {

@@ -53,6 +53,7 @@ public final class SimulatedDisk implements BlobDisk {
   private int maxSyncMillis = 2;
   private Duration syncDelay = Duration.ZERO;
   private boolean failing;
+  private boolean failsNextSync;
 
   SimulatedDisk(World world, String nodeId) {
     this.world = world;
@@ -80,6 +81,11 @@ public final class SimulatedDisk implements BlobDisk {
   /** Makes syncs of data fail with an I/O error. */
   public void setFailing(boolean failing) {
     this.failing = failing;
+  }
+
+  /** Makes one fsync of a blob fail. */
+  public void failNextSync() {
+    failsNextSync = true;
   }
 
   public long getUsedBytes() {
@@ -352,7 +358,8 @@ public final class SimulatedDisk implements BlobDisk {
 
     @Override
     public void syncData() throws IOException {
-      if (failing) {
+      if (failing || failsNextSync) {
+        failsNextSync = false;
         throw new IOException(SimulatedSource.INJECTED_FAULT);
       }
       int length = file.getLength();
