@@ -1,7 +1,6 @@
 package io.epochlog.coordinator.consensus;
 
 import io.epochlog.core.id.NodeId;
-import io.epochlog.rpc.proto.DelaySummary;
 import io.epochlog.rpc.proto.LeadershipMove;
 import io.epochlog.rpc.proto.MemberReport;
 import java.time.Duration;

@@ -306,6 +306,8 @@ final class LeadershipPolicy {
       Delay delay, Stream<MemberReport> members) {
     return members
         .filter(member -> member.hasNetworkDelay() && !member.getDegraded())
+        // A member with one link shares its delay, and a stall keeps it from reporting that.
+        .filter(member -> delay.resource() != Resource.NETWORK || member.getHeardIdsCount() > 1)
         .filter(
             member ->
                 delay.millis() >= Math.max(MIN_DELAY_MILLIS, DELAY_FACTOR * getPeakMillis(member)))

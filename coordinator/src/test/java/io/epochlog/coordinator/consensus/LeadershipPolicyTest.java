@@ -30,6 +30,15 @@ class LeadershipPolicyTest {
   }
 
   @Test
+  void keepsLeaderWhoseSlowLinkIsAlsoTheOnlyOneOfItsFollower() {
+    MemberReport leader =
+        createMember("c0", 0).setNetworkDelay(DelaySummary.newBuilder().setCurrentMs(1006)).build();
+
+    assertThat(checkDelays(0, leader, createMember("c1", 49))).isEmpty();
+    assertThat(checkDelays(0, leader, createMember("c1", 49).addHeardIds("c2"))).isPresent();
+  }
+
+  @Test
   void keepsBusyLeaderWhoseOwnLoadExplainsItsDelay() {
     MemberReport.Builder leader =
         createMember("c0", 0).setCpuDelay(DelaySummary.newBuilder().setSustainedMs(100));
