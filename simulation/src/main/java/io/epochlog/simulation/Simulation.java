@@ -54,6 +54,7 @@ final class Simulation {
   /** The simulation that the current thread runs, for the time stamps of log lines. */
   static final ThreadLocal<@Nullable FakeCluster> CURRENT_CLOCK = new ThreadLocal<>();
 
+  private static final int SCRIPT_WORKER_COUNT = 6;
   private static final Logger LOG = LoggerFactory.getLogger(Simulation.class);
   private static final Duration OFFER_INTERVAL = Duration.ofMillis(100);
 
@@ -149,6 +150,9 @@ final class Simulation {
         seed,
         world -> {
           Simulation simulation = new Simulation(world, seed);
+          while (simulation.cluster.workers.size() < SCRIPT_WORKER_COUNT) {
+            simulation.cluster.addWorker(world);
+          }
           simulation.startHosts();
           Objects.requireNonNull(simulation.workerFaults).runScript(simulation.recovery, script);
         });

@@ -109,9 +109,7 @@ final class WorkerFaults {
             NodeSettings.createWithProductionTimeouts(
                 SourceOptions.DEFAULT, buffers, 32 << 10, ReaderOptions.DEFAULT),
             _ -> IntStream.range(0, 6).mapToObj(index -> "zone-" + index % 3).toList());
-    // A small cluster takes a crashing worker back after each restart.
-    int workerCount =
-        getKind(seed) == Kind.CRASHING ? 6 : world.getDraws().drawElement(List.of(2, 3, 6));
+    int workerCount = world.getDraws().drawElement(List.of(2, 3, 6));
     while (cluster.workers.size() < workerCount) {
       cluster.addWorker(world);
     }

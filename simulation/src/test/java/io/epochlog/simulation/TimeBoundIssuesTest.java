@@ -3,6 +3,7 @@ package io.epochlog.simulation;
 import static io.epochlog.testing.ExpectedFailure.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.simulation.model.SimulatedDisk;
 import io.epochlog.simulation.raft.RaftSimulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,12 +15,11 @@ import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Expected failures for the bounds of docs/guarantees.md that do not hold. */
+/** Scripted faults against the bounds of docs/guarantees.md, some as expected failures. */
 class TimeBoundIssuesTest {
   private static final long MAX_CHECKPOINT_MILLIS = 3000;
   private static final Duration ROLLBACK_WINDOW = Duration.ofMinutes(10);
 
-  /** The cluster of this seed has six workers. */
   private static final long SEED = WorkerFaults.FIRST_SEED + 2;
 
   @Test
@@ -49,18 +49,44 @@ class TimeBoundIssuesTest {
 
   @Test
   void rollsBackAtMostTwiceForACrashLoopAmongThreeWorkers() {
-    assertManyRollbacks(
-        (cluster, faults) -> {
-          for (WorkerHost spare : cluster.workers.subList(3, cluster.workers.size())) {
-            spare.getProcess().close();
-            faults.addEnd(spare::startIfStopped);
-          }
-          WorkerHost worker = cluster.workers.getFirst();
-          for (int minute = 1; minute < ROLLBACK_WINDOW.toMinutes(); minute++) {
-            faults.scheduleStep(Duration.ofMinutes(minute), () -> worker.getProcess().close());
-            faults.scheduleStep(Duration.ofMinutes(minute).plusSeconds(2), worker::startIfStopped);
-          }
-        });
+    SeedResult result =
+        Simulation.runScript(
+            SEED,
+            (cluster, faults, load) -> {
+              for (WorkerHost spare : cluster.workers.subList(3, cluster.workers.size())) {
+                spare.getProcess().close();
+                faults.addEnd(spare::startIfStopped);
+              }
+              // The loss of the spares costs a rollback of its own.
+              load.runFor(Duration.ofSeconds(10));
+              WorkerHost worker = cluster.workers.getFirst();
+              for (int minute = 1; minute < ROLLBACK_WINDOW.toMinutes(); minute++) {
+                faults.scheduleStep(Duration.ofMinutes(minute), () -> worker.getProcess().close());
+                faults.scheduleStep(
+                    Duration.ofMinutes(minute).plusSeconds(2), worker::startIfStopped);
+              }
+              assertThat(load.runFor(ROLLBACK_WINDOW).rollbackCount()).isLessThanOrEqualTo(2);
+            });
+
+    assertThat(result.violation()).isNull();
+  }
+
+  @Test
+  void completesCheckpointsInTimeAfterOneFailedWriteAmongThreeBlobNodes() {
+    SteadyLoad.Period period =
+        measureFault(
+            (cluster, faults) -> {
+              for (BlobHost spare : cluster.blobNodes.subList(3, cluster.blobNodes.size())) {
+                spare.getProcess().close();
+                faults.addEnd(spare::startIfStopped);
+              }
+              SimulatedDisk disk = cluster.blobNodes.getFirst().getDisk();
+              faults.scheduleStep(Duration.ofSeconds(15), disk::failNextSync);
+            },
+            Duration.ofSeconds(30));
+
+    assertThat(period.maxCheckpointMillis()).isLessThanOrEqualTo(MAX_CHECKPOINT_MILLIS);
+    assertThat(period.unhealthyWorkerIds()).isEmpty();
   }
 
   @Test

@@ -43,7 +43,6 @@ public final class NodeHealth {
   /** At most one in this many workers, and at least one, is excluded although it can work. */
   private static final int WORKERS_PER_EXCLUSION = 3;
 
-  private static final int MIN_WORKERS_TO_SPARE_ONE = 5;
   private static final int CONTENDED_CPU_PERCENT = 50;
 
   /** The second rollback gets the longest probation, so that a flapping node causes no third. */
@@ -192,14 +191,14 @@ public final class NodeHealth {
 
   /**
    * Records a worker's new process. A restart counts as a repair, unless the fault is a repeated
-   * one and the cluster can easily spare the worker.
+   * one and another worker can take the work.
    *
    * @param needsWarmUp whether it gets no work until it has passed one probe
    */
   public void recordNewProcess(String nodeId, boolean needsWarmUp) {
     if (isExcluded(nodeId)
         && getEntry(nodeId).lastProbationNanos > Probation.FIRST_DURATION_NANOS
-        && upWorkerIds.stream().filter(this::isHealthy).count() >= MIN_WORKERS_TO_SPARE_ONE) {
+        && hasAlternativeTo(nodeId)) {
       return;
     }
     if (needsWarmUp) {

@@ -52,7 +52,7 @@ class NodeHealthTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 0", "6, 90"})
+  @CsvSource({"1, 0", "2, 90", "3, 90", "6, 90"})
   void keepsACrashingWorkerOutOnlyIfTheClusterCanSpareIt(int workerCount, long expectedSeconds) {
     HealthFixture sized = new HealthFixture(workerCount);
     List<Long> seconds = new ArrayList<>();
