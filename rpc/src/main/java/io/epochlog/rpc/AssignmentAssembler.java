@@ -1,15 +1,14 @@
 package io.epochlog.rpc;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.epochlog.rpc.proto.AssignmentIndex;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.ReceivedAssignments;
 import io.epochlog.rpc.proto.WriterAssignment;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
 /** Builds a worker's complete assignments from the pages of {@link AssignmentPager}. */

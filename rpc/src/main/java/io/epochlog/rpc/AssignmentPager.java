@@ -1,21 +1,21 @@
 package io.epochlog.rpc;
 
-import java.util.function.Supplier;
-import java.util.Comparator;
-import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.epochlog.rpc.proto.Actor;
 import io.epochlog.rpc.proto.AssignmentIndex;
 import io.epochlog.rpc.proto.PhaseId;
+import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.SplitState;
 import io.epochlog.rpc.proto.WriterAssignment;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Selects one page of the assignments that a worker lacks. The worker's next poll is also its next
@@ -23,7 +23,8 @@ import java.util.Set;
  */
 public final class AssignmentPager {
   /** A lane, whose assignment grows with its vnodes and is therefore built only to be sent. */
-  public record Reader(PhaseId startPhase, List<Actor> actors, Supplier<ReaderAssignment> factory) {}
+  public record Reader(
+      PhaseId startPhase, List<Actor> actors, Supplier<ReaderAssignment> factory) {}
 
   /** A page ends with the first split or assignment that exceeds this size. */
   public static final int PAGE_BYTES = 1 << 20;
@@ -38,7 +39,7 @@ public final class AssignmentPager {
   private AssignmentPager(long termId, PollAssignmentsRequest poll) {
     AssignmentIndex received = poll.getReceived().getIndex();
     remainingBytes = poll.hasReceived() ? PAGE_BYTES : Long.MAX_VALUE;
-    this.termId = termId;
+    this.termId = poll.hasReceived() ? termId : 0;
     readerIds = Set.copyOf(received.getReaderIdsList());
     int writerCount = Math.min(received.getWriterIdsCount(), received.getSplitCountsCount());
     for (int position = 0; position < writerCount; position++) {
@@ -52,7 +53,10 @@ public final class AssignmentPager {
    * @param termId differs between leaders, so that no assignment has parts from two of them
    */
   public static PollAssignmentsResponse.Builder createPage(
-      PollAssignmentsRequest poll, List<WriterAssignment> writers, List<Reader> readers, long termId) {
+      PollAssignmentsRequest poll,
+      List<WriterAssignment> writers,
+      List<Reader> readers,
+      long termId) {
     AssignmentPager pager = new AssignmentPager(termId, poll);
     writers.stream()
         .sorted(Comparator.comparingInt(WriterAssignment::getSplitsCount))

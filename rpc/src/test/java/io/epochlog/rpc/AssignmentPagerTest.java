@@ -2,14 +2,13 @@ package io.epochlog.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import com.google.protobuf.ByteString;
 import io.epochlog.rpc.proto.PhaseId;
+import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.WriterAssignment;
-import java.util.Optional;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class AssignmentPagerTest {
@@ -30,7 +29,8 @@ class AssignmentPagerTest {
 
   @Test
   void discardsThePagesOfAReplacedGeneration() {
-    assertThat(assembler.addPage(createPage(createAssignments(1, 1000), 1)).getWritersCount()).isZero();
+    assertThat(assembler.addPage(createPage(createAssignments(1, 1000), 1)).getWritersCount())
+        .isZero();
     PollAssignmentsResponse next = createAssignments(2, 600);
 
     assertThat(sendAllPages(next, 1).equals(next)).isTrue();
@@ -39,7 +39,8 @@ class AssignmentPagerTest {
 
   @Test
   void discardsThePagesOfAnotherLeaderWithTheSameGeneration() {
-    assertThat(assembler.addPage(createPage(createAssignments(1, 1000), 1)).getWritersCount()).isZero();
+    assertThat(assembler.addPage(createPage(createAssignments(1, 1000), 1)).getWritersCount())
+        .isZero();
     PollAssignmentsResponse.Builder restored = createAssignments(1, 1000).toBuilder();
     restored.getWritersBuilder(0).getSplitsBuilder(0).clearOffset();
 
@@ -79,7 +80,9 @@ class AssignmentPagerTest {
             PollAssignmentsRequest.newBuilder().setReceived(assembler.describeReceived()).build(),
             assignments.getWritersList(),
             assignments.getReadersList().stream()
-                .map(reader -> new AssignmentPager.Reader(reader.getStartPhase(), List.of(), () -> reader))
+                .map(
+                    reader ->
+                        new AssignmentPager.Reader(reader.getStartPhase(), List.of(), () -> reader))
                 .toList(),
             termId)
         .build();

@@ -2,8 +2,6 @@ package io.epochlog.coordinator.leader;
 
 import static io.epochlog.coordinator.state.Refusals.createError;
 
-import java.util.ArrayList;
-import io.epochlog.rpc.proto.WriterAssignment;
 import com.google.common.math.LongMath;
 import io.epochlog.coordinator.blobs.BlobService;
 import io.epochlog.coordinator.proto.Command;
@@ -21,7 +19,9 @@ import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
+import io.epochlog.rpc.proto.WriterAssignment;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;

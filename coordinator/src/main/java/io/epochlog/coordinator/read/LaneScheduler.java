@@ -160,7 +160,9 @@ final class LaneScheduler {
     lastReviewActiveNanos = term.getActiveNanos();
     reviewIntervalMillis =
         Math.clamp(
-            Math.max(REVIEW_MILLIS_PER_LANE * sessions.size(), moveCounts.length / VNODES_PER_REVIEW_MILLI),
+            Math.max(
+                REVIEW_MILLIS_PER_LANE * sessions.size(),
+                moveCounts.length / VNODES_PER_REVIEW_MILLI),
             MIN_REVIEW_INTERVAL_MILLIS,
             MAX_REVIEW_INTERVAL_MILLIS);
     writers = layout.findWriters(sink.getTruncatedEpoch(log.getAllVnodes()));

@@ -2,7 +2,6 @@ package io.epochlog.coordinator.read;
 
 import static io.epochlog.coordinator.state.Refusals.require;
 
-import io.epochlog.rpc.AssignmentPager;
 import io.epochlog.coordinator.health.ConnectorUse;
 import io.epochlog.coordinator.phase.PhasePlan;
 import io.epochlog.coordinator.phase.PhaseTracker;
@@ -17,6 +16,7 @@ import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.id.ActorId;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.AssignmentPager;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.Actor;

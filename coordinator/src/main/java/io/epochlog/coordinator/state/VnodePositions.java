@@ -5,7 +5,6 @@ import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.TruncationPoints;
-import java.util.Arrays;
 
 /** A position in the log for each vnode: an epoch, with the rows and bytes up to its end. */
 final class VnodePositions {

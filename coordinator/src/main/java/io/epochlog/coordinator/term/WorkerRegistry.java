@@ -29,8 +29,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The workers' sessions, and which of the workers {@link NodeHealth} allows to be planned. */
 public final class WorkerRegistry {
-  /** Live workers find a new leader within this time of each other. */
-  private static final Duration MAX_ARRIVAL_GAP = Duration.ofMillis(300);
+  /**
+   * Live workers find a new leader within this time of each other. One pause of the leader counts
+   * for no more.
+   */
+  private static final Duration MAX_ARRIVAL_GAP = Duration.ofMillis(200);
 
   private static final class Session {
     private final PollAssignmentsRequest firstPoll;

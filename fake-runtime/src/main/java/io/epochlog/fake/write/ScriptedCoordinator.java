@@ -127,7 +127,10 @@ public final class ScriptedCoordinator {
               ignored ->
                   response
                       .setPollAssignments(
-                          AssignmentPager.createPage(poll, assignments.getWritersList(), List.of(),
+                          AssignmentPager.createPage(
+                                  poll,
+                                  assignments.getWritersList(),
+                                  List.of(),
                                   assignments.getVersion())
                               .setVersion(assignments.getVersion()))
                       .build());

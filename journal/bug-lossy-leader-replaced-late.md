@@ -1,0 +1,13 @@
+# A lossy leader was replaced late
+
+**Finder:** the simulator, after which its deadline had been raised from 9 to 25 s; and an independent model tester, whose leader dropped only large packets and cost 4.1 and 7.7 s.
+
+**Cause.** Seven reports a second can all escape a loss of 3% for several seconds. Reports were also smaller than a packet, so they passed a link on which Raft's appends did not.
+
+**Fix.** Each periodic report and its response are padded to 9,000 bytes, and three small round trips follow. They are small because TCP repairs most losses within a longer message without a timeout. The deadline is 9 s again.
+
+**Failed attempt.** The further round trips alone left 13 of 300 seeds late: a fast one replaced the slow sample before the next tick saw it. The leader now looks at the longest of the last second or two.
+
+**Cost.** Four times the reports, and about 130 kB/s on each link of the leader. A link between the leader and a worker that drops only large packets is not examined.
+
+**Tests.** `DegradationDeadlineTest.replacesALeaderThatLosesThreePercentOfItsPacketsWithinNineSeconds`, `replacesALeaderThatDropsOnlyLargePackets`; `DegradedLeadership`.
