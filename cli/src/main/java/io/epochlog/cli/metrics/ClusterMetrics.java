@@ -51,7 +51,7 @@ final class ClusterMetrics {
         (double) status.getUnavailableBlobs());
     metrics.addGauge(
         "historical_read_budget_bytes_per_second",
-        "The sum of the jobs' historical read limits; 0 if none has one.",
+        "The sum of the jobs' historical read limits, and of the default one if a job uses it.",
         labels,
         (double) status.getHistoricalReadBudget());
     metrics.addGauge(
