@@ -37,12 +37,16 @@ final class KeyChangeCheck {
 
   private boolean hasDistantHalves;
 
+  /** The first halves that were saved while the job had no upsert sink, and lack their second. */
+  private long unheldBeforeCount;
+
   /** Restores a result of {@link #toState}. */
   void restoreState(long[] state) {
     HeldRecords held = getHeldRecords(UpdateReport.RESTORED_INTERVAL);
     held.heldCount = state[0];
     held.unexplainedCount = state[1];
     held.isAmbiguous = state[2] != 0;
+    unheldBeforeCount = state.length > 3 ? state[3] : 0;
   }
 
   long[] toState() {
@@ -50,7 +54,8 @@ final class KeyChangeCheck {
     return new long[] {
       all.stream().mapToLong(held -> held.heldCount).sum(),
       all.stream().mapToLong(held -> held.unexplainedCount).sum(),
-      all.stream().filter(held -> held.isAmbiguous).count()
+      all.stream().filter(held -> held.isAmbiguous).count(),
+      unheldBeforeCount
     };
   }
 
@@ -77,7 +82,10 @@ final class KeyChangeCheck {
     }
     unpairedAfterCount -= explainAdjacentRecords(total);
     unpairedAfterCount += explainReusedKeys(total);
-    if (explainRecords(Long.MAX_VALUE, unpairedAfterCount) > 0) {
+    unheldBeforeCount += total.unheldBeforeCount;
+    long completedUnheldCount = Math.min(unheldBeforeCount, unpairedAfterCount);
+    unheldBeforeCount -= completedUnheldCount;
+    if (explainRecords(Long.MAX_VALUE, unpairedAfterCount - completedUnheldCount) > 0) {
       heldRecordsByInterval.values().forEach(held -> held.isAmbiguous = true);
     }
     boolean isSafe = true;

@@ -102,7 +102,7 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
    */
   private transient Set<Long> unheldKeyHashes;
 
-  private transient boolean hasUntrackedRecord;
+  private transient long untrackedRecordCount;
 
   /**
    * Union state lets each subtask select its keys after a rescale. It is registered only when
@@ -291,21 +291,22 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
     if (unheldKeyHashes.size() < MAX_HELD_RECORD_COUNT) {
       unheldKeyHashes.add(keyHash);
     } else {
-      hasUntrackedRecord = true;
+      untrackedRecordCount++;
     }
   }
 
   /** Returns whether the held records must stay so at a cut, and fails if others should have. */
   private boolean confirmRequiresPairs() {
-    boolean hasUnheldRecord = hasUntrackedRecord || !unheldKeyHashes.isEmpty();
+    boolean hasUnheldRecord = untrackedRecordCount > 0 || !unheldKeyHashes.isEmpty();
     boolean requiresPairs =
         (hasUnheldRecord || hasOpenUpdate()) && requirements.fetchRequiresPairedUpdates();
     checkState(
         !hasUnheldRecord || !requiresPairs,
         "an upsert sink was added to job %s between an UPDATE_BEFORE and its UPDATE_AFTER, and would delete that key; the restart of the Flink job writes the update again",
         address.jobName());
+    report.unheldBeforeCount += unheldKeyHashes.size() + untrackedRecordCount;
     unheldKeyHashes.clear();
-    hasUntrackedRecord = false;
+    untrackedRecordCount = 0;
     return requiresPairs;
   }
 

@@ -44,7 +44,15 @@ final class UpdateReport {
   /** The {@code UPDATE_AFTER} records whose key had no held record. */
   long unpairedAfterCount;
 
-  /** Those of them with the tag {@link UpdateTagger#UNKNOWN_PREDECESSOR}. */
+  /**
+   * The {@code UPDATE_BEFORE} records that were not held, and that no record of their key followed.
+   */
+  long unheldBeforeCount;
+
+  /**
+   * The unpaired {@code UPDATE_AFTER} records with the tag {@link
+   * UpdateTagger#UNKNOWN_PREDECESSOR}.
+   */
   long leadingAfterCount;
 
   /** The tags of those that directly followed an {@code UPDATE_BEFORE}. */
@@ -78,12 +86,13 @@ final class UpdateReport {
   }
 
   boolean isEmpty() {
-    return countsByInterval.isEmpty() && unpairedAfterCount == 0;
+    return countsByInterval.isEmpty() && unpairedAfterCount == 0 && unheldBeforeCount == 0;
   }
 
   byte[] toBytes() {
     ByteArrayDataOutput output = ByteStreams.newDataOutput();
     output.writeLong(unpairedAfterCount);
+    output.writeLong(unheldBeforeCount);
     output.writeLong(leadingAfterCount);
     output.writeBoolean(hasDistantHalves);
     writeTags(unpairedAfterTags, output);
@@ -106,6 +115,7 @@ final class UpdateReport {
   void addSerialized(byte[] bytes) {
     ByteBuffer input = ByteBuffer.wrap(bytes);
     unpairedAfterCount += input.getLong();
+    unheldBeforeCount += input.getLong();
     leadingAfterCount += input.getLong();
     hasDistantHalves |= input.get() != 0;
     readTags(input, unpairedAfterTags);

@@ -14,13 +14,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 class KeyChangeCheckTest {
   /**
    * In {@code changelog}, {@code -a} is an UPDATE_BEFORE of key a, {@code +a} an UPDATE_AFTER,
-   * {@code |} a barrier, and {@code R} a restore. The oldest record that remains held then times
-   * out.
+   * {@code ~a} an UPDATE_BEFORE that was saved before the upsert sink was added, {@code |} a
+   * barrier, and {@code R} a restore. The oldest record that remains held then times out.
    */
   @ParameterizedTest
   @CsvSource({
     "-a +b |, true",
     "-a | | +b |, true",
+    "~a | +a -b +c |, true",
+    "~a | R +a -b +c |, true",
+    "~a | +z -b +c |, true",
+    "~a +z | -b | R +c |, true",
+    "~a | +a -b |, false",
+    "~a | R +a -b |, false",
     "-a | R +b | R, true",
     "-a +b | -b +a |, true",
     "-a | +b -c | +c -d | +d |, true",
@@ -60,15 +66,6 @@ class KeyChangeCheckTest {
         "the job fails", () -> assertThat(mayTimeOut).as("the job fails").isTrue());
   }
 
-  /** The first half of {@code +a} was saved before the upsert sink was added, and is not held. */
-  @Test
-  void keyChangeAfterAnUpdateThatASinkAddSplitsMayTimeOut() {
-    boolean mayTimeOut = mayOldestRecordTimeOut("| +a -b +c |");
-
-    ExpectedFailure.assertFailsWith(
-        "the job fails", () -> assertThat(mayTimeOut).as("the job fails").isTrue());
-  }
-
   private static boolean mayOldestRecordTimeOut(String changelog) {
     KeyChangeCheck check = new KeyChangeCheck();
     Map<String, Long> intervalsByHeldKey = new HashMap<>();
@@ -87,6 +84,9 @@ class KeyChangeCheckTest {
         intervalsByHeldKey.replaceAll((key, interval) -> UpdateReport.RESTORED_INTERVAL);
         tagsByKey.replaceAll((key, tag) -> UpdateTagger.NO_PREDECESSOR);
         nextAfterTag = UpdateTagger.UNKNOWN_PREDECESSOR;
+      } else if (event.startsWith("~")) {
+        report.unheldBeforeCount++;
+        nextAfterTag = --lastTag;
       } else if (event.startsWith("-")) {
         intervalsByHeldKey.put(event.substring(1), lastBarrierId);
         report.getCounts(lastBarrierId).arrivedCount++;
