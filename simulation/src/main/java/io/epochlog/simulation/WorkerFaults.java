@@ -26,6 +26,9 @@ final class WorkerFaults {
   /** Seeds from this one on run this scenario. */
   static final long FIRST_SEED = 4_000_000_000L;
 
+  /** Seeds from this one on leave too little capacity without an excluded worker. */
+  static final long FIRST_SHORTAGE_SEED = 4_500_000_000L;
+
   /** Applies a fault to a healthy cluster, and measures the load. */
   interface Script {
     void runFault(SimulatedCluster cluster, LastingFaults faults, SteadyLoad load);
@@ -67,6 +70,7 @@ final class WorkerFaults {
   private final Administrator admin;
   private final LastingFaults faults;
   private final Kind kind;
+  private final boolean hasShortage;
 
   /** Consecutive seeds have consecutive kinds of fault. */
   WorkerFaults(long seed, World world, SimulatedCluster cluster, Administrator admin) {
@@ -75,7 +79,8 @@ final class WorkerFaults {
     this.admin = admin;
     draws = world.getDraws();
     faults = new LastingFaults(world);
-    kind = getKind(seed);
+    hasShortage = seed >= FIRST_SHORTAGE_SEED;
+    kind = hasShortage ? Kind.CRASHING : getKind(seed);
   }
 
   static LongStream streamSlowProcessorSeeds() {
@@ -109,7 +114,8 @@ final class WorkerFaults {
             NodeSettings.createWithProductionTimeouts(
                 SourceOptions.DEFAULT, buffers, 32 << 10, ReaderOptions.DEFAULT),
             _ -> IntStream.range(0, 6).mapToObj(index -> "zone-" + index % 3).toList());
-    int workerCount = world.getDraws().drawElement(List.of(2, 3, 6));
+    int workerCount =
+        seed >= FIRST_SHORTAGE_SEED ? 2 : world.getDraws().drawElement(List.of(2, 3, 6));
     while (cluster.workers.size() < workerCount) {
       cluster.addWorker(world);
     }
@@ -119,7 +125,11 @@ final class WorkerFaults {
   /** Submits the job, runs the fault and the checks, and verifies the output. */
   void runScenario(RecoveryCheck recovery) {
     submitJob(recovery);
-    runFault();
+    if (hasShortage) {
+      runShortage();
+    } else {
+      runFault();
+    }
     recovery.checkRecovery(false);
   }
 
@@ -169,6 +179,25 @@ final class WorkerFaults {
     }
   }
 
+  /** A second crash starts a probation of 90 s, but the other worker falls behind its input. */
+  private void runShortage() {
+    SteadyLoad load = new SteadyLoad(world, admin, /* hasHotSplit= */ false);
+    WorkerHost worker = cluster.workers.getFirst();
+    for (int crash = 0; crash < 2; crash++) {
+      load.runFor(SETTLING_TIME.multipliedBy(2));
+      worker.getProcess().close();
+      load.runFor(Duration.ofSeconds(2));
+      worker.startIfStopped();
+    }
+    SteadyLoad.Period spared = load.runFor(SETTLING_TIME);
+    require("CrashingWorkerStaysOut", !load.isInUse(worker.getName()), spared);
+    throttleLink(cluster.workers.getLast(), draws.drawInt(130, 160));
+    SteadyLoad.Period shortage =
+        load.runUntil(() -> load.isInUse(worker.getName()), Duration.ofSeconds(45));
+    require("NeededWorkerReturns", load.isInUse(worker.getName()), shortage);
+    faults.endFaults();
+  }
+
   private void checkFault(SteadyLoad load, SteadyLoad.Period healthy, String nodeId) {
     SteadyLoad.Period onset = load.runFor(SETTLING_TIME);
     boolean isFailover = kind == Kind.KILLED || kind == Kind.FROZEN;
@@ -214,16 +243,7 @@ final class WorkerFaults {
       }
       case FROZEN -> faults.freezeHost(worker);
       case CRASHING -> repeatCrashes(worker, draws.drawMillis(5_000, 60_000));
-      case THROTTLED ->
-          faults.degradeLink(
-              worker,
-              new LinkConditions(
-                  BlobTable.REPLICA_COUNT
-                      * SteadyLoad.WORKER_BYTES_PER_SECOND
-                      * draws.drawInt(10, 95)
-                      / 100,
-                  Duration.ZERO,
-                  0));
+      case THROTTLED -> throttleLink(worker, draws.drawInt(10, 95));
       case DELAYED -> delayLink(worker, draws.drawMillis(30, 600));
       case LOSSY ->
           faults.degradeLink(
@@ -255,6 +275,13 @@ final class WorkerFaults {
         }
       }
     }
+  }
+
+  /** Leaves the link {@code percent} of the bandwidth that one worker's share needs. */
+  private void throttleLink(WorkerHost worker, int percent) {
+    long bytesPerSecond =
+        BlobTable.REPLICA_COUNT * SteadyLoad.WORKER_BYTES_PER_SECOND * percent / 100;
+    faults.degradeLink(worker, new LinkConditions(bytesPerSecond, Duration.ZERO, 0));
   }
 
   private void delayLink(WorkerHost worker, Duration delay) {

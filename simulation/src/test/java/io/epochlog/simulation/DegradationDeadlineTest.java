@@ -15,6 +15,13 @@ class DegradationDeadlineTest {
   }
 
   @Test
+  void endsAProbationIfTheOtherWorkerFallsBehind() {
+    assertNoViolation(
+        LongStream.range(0, 4).map(index -> WorkerFaults.FIRST_SHORTAGE_SEED + index),
+        Simulation::runSeed);
+  }
+
+  @Test
   void replacesALeaderThatLosesThreePercentOfItsPacketsWithinNineSeconds() {
     assertNoViolation(
         LongStream.range(0, 300),
