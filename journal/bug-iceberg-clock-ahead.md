@@ -8,6 +8,8 @@
 
 **Not fixable.** A REST catalog builds and checks the metadata with its own clock, and no request sets that date. Iceberg's handlers refuse a snapshot from a writer that is ahead, so there it takes a wrong clock of the catalog, or of the committing worker.
 
-**Cost.** Until real time catches up, snapshots carry the future date, which misleads time travel and delays their expiry and the deletion of metadata files.
+The fault test again lets a worker's clock jump 30 days ahead.
+
+**Cost.** Until real time catches up, snapshots carry the future date, which misleads time travel and delays their expiry.
 
 **Tests.** `TableHistoryTest.commitsAfterAWriterWhoseClockIsAnHourAhead`. The expected failure is in `RestCatalogTest.namesTheClockIfTheLastCommitLiesInTheFuture`.

@@ -15,6 +15,6 @@ A paused sink needs old files to find its progress after an expiry. So the delet
 | List the directory | A renamed table and its successor share it |
 | Expire snapshots | Time travel and incremental readers need them |
 
-**Cost.** A catalog backup beyond the retention refers to a deleted file; the error names the way on. One property for each 50 commits within the retention. The kept files still grow with the snapshots, so their total is linear, as in the last release. Files leak if other writers make over 50 commits between two of the sink's. Not timed.
+**Cost.** A catalog backup beyond the retention refers to a deleted file; the error names the way on. A worker whose clock is wrong for over 100 commits can delete files early by that error. One property for each 50 commits within the retention. The kept files still grow with the snapshots, so their total is linear, as in the last release. Files leak if other writers make over 50 commits between two of the sink's. Not timed.
 
 **Test.** `MetadataCleanerTest`.

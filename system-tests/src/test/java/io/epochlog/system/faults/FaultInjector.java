@@ -127,16 +127,9 @@ final class FaultInjector {
     return () -> cluster.startNodes(nodes);
   }
 
-  /** Iceberg refuses every commit while a table's last one lies over a minute in the future. */
   private AutoCloseable changeClock(LocalNode node, RandomGenerator random) {
     long offsetSeconds = CLOCK_OFFSETS_SECONDS.get(random.nextInt(CLOCK_OFFSETS_SECONDS.size()));
-    boolean mayCommitToIceberg =
-        node.getRole() == Role.WORKER
-            && cluster.getWorkload().getAddedSinks().contains(SinkKind.ICEBERG);
-    return changeSetting(
-        node,
-        Setting.CLOCK_OFFSET_SECONDS,
-        mayCommitToIceberg ? Math.min(offsetSeconds, 60) : offsetSeconds);
+    return changeSetting(node, Setting.CLOCK_OFFSET_SECONDS, offsetSeconds);
   }
 
   private AutoCloseable changeSetting(LocalNode node, Setting setting, long value) {

@@ -1,11 +1,10 @@
 package io.epochlog.system.operations;
 
-import io.epochlog.testing.ExpectedFailure;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.epochlog.system.TestCluster.CommandResult;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.PostgresServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +12,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;

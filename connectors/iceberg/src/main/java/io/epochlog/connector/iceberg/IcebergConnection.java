@@ -192,7 +192,10 @@ final class IcebergConnection implements CoordinatedConnection {
                     () -> {
                       getCommitter().prefetchMetadata();
                       getCommitter().deleteStagedManifests(staged);
-                      getCommitter().deleteOldMetadata();
+                      // A promoted standby refers to a file from before the outage.
+                      if (!isFailoverSuspected()) {
+                        getCommitter().deleteOldMetadata();
+                      }
                       return true;
                     }));
   }

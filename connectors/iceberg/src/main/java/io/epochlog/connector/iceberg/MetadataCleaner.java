@@ -67,9 +67,8 @@ final class MetadataCleaner {
         && !metadata.properties().containsKey(METADATA_PREVIOUS_VERSIONS_MAX);
   }
 
-  /** Adds the properties of a commit that replaces {@code base} at {@code commitMillis}. */
-  void recordCommit(
-      TableMetadata base, TableMetadata.Builder commit, long commitMillis, Duration retention) {
+  /** Adds the properties of a commit that replaces {@code base}. */
+  void recordCommit(TableMetadata base, TableMetadata.Builder commit, Duration retention) {
     if (!isEnabled(base)) {
       return;
     }
@@ -80,7 +79,7 @@ final class MetadataCleaner {
     if (isBatchDue(base)) {
       properties.put(
           BATCH_PREFIX + base.lastSequenceNumber(),
-          commitMillis + " " + base.metadataFileLocation());
+          System.currentTimeMillis() + " " + base.metadataFileLocation());
       properties.putAll(ProgressFinder.confirmOtherSinks(base, files, keys));
     }
     deletedBatchKeys.retainAll(base.properties().keySet());
@@ -97,10 +96,10 @@ final class MetadataCleaner {
             - getRetentionMillis(current);
     long startNanos = System.nanoTime();
     for (Batch batch : listBatches(current)) {
-      if (batch.endMillis > maxEndMillis || isAmongLatest(batch, current, Integer.MAX_VALUE)) {
-        return;
-      }
-      if (deletedBatchKeys.contains(batch.getKey())) {
+      // A batch from a clock that was ahead does not delay the later ones.
+      if (batch.endMillis > maxEndMillis
+          || isAmongLatest(batch, current, Integer.MAX_VALUE)
+          || deletedBatchKeys.contains(batch.getKey())) {
         continue;
       }
       if (!batch.equals(pendingBatch)) {

@@ -157,7 +157,7 @@ final class SnapshotCommitter {
               .setBranchSnapshot(dated, SnapshotRef.MAIN_BRANCH)
               .setProperties(Map.of(keys.progress(), marker));
       if (retention != null) {
-        cleaner.recordCommit(base, commit, dated.timestampMillis(), retention);
+        cleaner.recordCommit(base, commit, retention);
       }
       try {
         operations.commit(base, commit.build());

@@ -65,6 +65,19 @@ class MetadataCleanerTest {
   }
 
   @Test
+  void deletesFilesWhileTheTableIsDatedInTheFuture() throws Exception {
+    Path file = Path.of(loadMetadata().metadataFileLocation());
+    Files.writeString(
+        file,
+        Files.readString(file)
+            .replaceFirst("(\"last-updated-ms\" *: *)\\d+", "$1" + 4_102_444_800_000L));
+
+    commitRows(fixture.openDriver(SCHEMA), Duration.ZERO, COMMIT_COUNT);
+
+    assertThat(file).doesNotExist();
+  }
+
+  @Test
   void takesOverTheDeletionInATableOfAnEarlierRelease() throws Exception {
     fixture
         .loadTable()

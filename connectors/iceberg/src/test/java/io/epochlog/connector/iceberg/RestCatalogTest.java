@@ -13,11 +13,13 @@ import io.epochlog.testing.SinkDriver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.junit.jupiter.api.AutoClose;
@@ -150,6 +152,25 @@ class RestCatalogTest extends IcebergContract {
 
     openDriver(1).addRow(0, 1, "a").commitRows();
     assertThat(readIds()).containsExactly(1L);
+  }
+
+  @Test
+  void deletesMetadataFilesBeyondTheRetention() throws Exception {
+    SinkDriver driver = openDriver(1);
+    loadTable()
+        .updateProperties()
+        .set(TableProperties.METADATA_PREVIOUS_VERSIONS_MAX, "2")
+        .commit();
+    String location =
+        ((HasTableOperations) loadTable()).operations().current().metadataFileLocation();
+    getTableConnection(driver).setRetention(Duration.ZERO);
+
+    for (int id = 0; id < 6; id++) {
+      driver.addRow(0, id, "a").commitRows();
+    }
+
+    assertThat(Path.of(location)).doesNotExist();
+    assertThat(readIds()).hasSize(6);
   }
 
   @Test
