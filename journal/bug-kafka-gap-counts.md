@@ -12,4 +12,4 @@
 
 **Test.** `MissingRecordsTest.initialGapsExcuseNoGapAtAnotherOffset`, `InitialGapsTest`. The late stop is an expected failure there.
 
-**Regression.** An independent model tester showed that `job update` could move the end into a merged range, and the job then stopped at old gaps. `GapRangeSplitter` now reads that range again at an update, and splits it if its count is unchanged. A job of format version 2 that ends before its baseline needs one such update. Test: `updateSplitsAMergedRangeAtTheEndOnlyIfNoFurtherRecordIsMissing`.
+**Regression.** An independent model tester showed that `job update` could move the end into a merged range, and the job then stopped at old gaps. `GapRangeSplitter` now reads that range again at an update, and splits it if its count is unchanged. A job of format version 2 that ends before its baseline needs one such update. Test: `updateSplitsAMergedRangeAtTheEndOnlyIfNoFurtherRecordIsMissing`. The split also dropped the ranges that the job had passed, so a late `append` sink was refused; test: `splitOfAMergedRangeKeepsTheGapsThatTheJobHasPassed`.

@@ -41,13 +41,15 @@ final class BrokerClient implements AutoCloseable {
   }
 
   private final ResponsePool pool;
+  private final Time clock;
   private final Metrics metrics = new Metrics();
   private final Metadata metadata;
   private final Selector selector;
   private final NetworkClient client;
   private final Map<String, ResponseHandler> handlersByNode = new HashMap<>();
 
-  BrokerClient(ConsumerConfig config, String topic, ResponsePool pool) {
+  BrokerClient(ConsumerConfig config, String topic, ResponsePool pool, Time clock) {
+    this.clock = clock;
     this.pool = pool;
     LogContext logContext = new LogContext("[topic " + topic + "] ");
     List<String> servers = config.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG);
@@ -69,12 +71,12 @@ final class BrokerClient implements AutoCloseable {
             NetworkReceive.UNLIMITED,
             config.getLong(ConsumerConfig.CONNECTIONS_MAX_IDLE_MS_CONFIG),
             metrics,
-            Time.SYSTEM,
+            clock,
             "consumer",
             Map.of(),
             /* metricsPerConnection= */ false,
             /* recordTimePerConnection= */ false,
-            ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext),
+            ClientUtils.createChannelBuilder(config, clock, logContext),
             pool,
             logContext);
     client =
@@ -91,7 +93,7 @@ final class BrokerClient implements AutoCloseable {
             config.getInt(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG),
             config.getLong(ConsumerConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG),
             config.getLong(ConsumerConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG),
-            Time.SYSTEM,
+            clock,
             /* discoverBrokerVersions= */ true,
             new ApiVersions(),
             /* throttleTimeSensor= */ null,
@@ -117,8 +119,7 @@ final class BrokerClient implements AutoCloseable {
   /** Returns whether {@code node} can take a request now, and otherwise starts to connect. */
   boolean prepareNode(Node node) {
     NetworkClientUtils.maybeThrowAuthFailure(client, node);
-    return !handlersByNode.containsKey(node.idString())
-        && client.ready(node, System.currentTimeMillis());
+    return !handlersByNode.containsKey(node.idString()) && client.ready(node, clock.milliseconds());
   }
 
   boolean isDisconnected(Node node) {
@@ -127,7 +128,7 @@ final class BrokerClient implements AutoCloseable {
 
   /** Sends a request to a node for which {@link #prepareNode} has just returned true. */
   void sendRequest(Node node, AbstractRequest.Builder<?> request, ResponseHandler handler) {
-    long nowMillis = System.currentTimeMillis();
+    long nowMillis = clock.milliseconds();
     handlersByNode.put(node.idString(), handler);
     client.send(
         client.newClientRequest(node.idString(), request, nowMillis, /* expectResponse= */ true),
@@ -137,7 +138,7 @@ final class BrokerClient implements AutoCloseable {
   /** Does network I/O for at most {@code timeoutMillis}, and calls the handlers of responses. */
   void pollResponses(long timeoutMillis) throws IOException {
     pool.preparePoll();
-    for (ClientResponse response : client.poll(timeoutMillis, System.currentTimeMillis())) {
+    for (ClientResponse response : client.poll(timeoutMillis, clock.milliseconds())) {
       requireNonNull(handlersByNode.remove(response.destination())).handleResponse(response);
     }
     selector.completedReceives().forEach(receive -> pool.release(receive.payload()));

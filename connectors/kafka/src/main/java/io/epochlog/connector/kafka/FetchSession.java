@@ -86,7 +86,7 @@ final class FetchSession implements AutoCloseable {
     config = options.client().loadConsumerConfig();
     cleanup = guard.needsCleanupConfig() ? null : CleanupConfig.parse(options, Map.of());
     pool = new ResponsePool(account);
-    client = new BrokerClient(config, options.topic(), pool);
+    client = new BrokerClient(config, options.topic(), pool, fetcher.getClock());
     metadata = client.getMetadata();
     metadataCheck = new MetadataCheck(guard, client);
   }
@@ -302,7 +302,8 @@ final class FetchSession implements AutoCloseable {
                 (int) Math.min(shareBytes, config.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG)));
     TombstoneHorizon horizon =
         GapPolicy.needsTombstones(options, guard.requirements())
-            ? new TombstoneHorizon(System.currentTimeMillis(), currentCleanup.retentionMillis())
+            ? new TombstoneHorizon(
+                fetcher.getClock().getEarliestMillis(), currentCleanup.retentionMillis())
             : null;
     client.sendRequest(node, request, response -> handleRecords(node, due, horizon, response));
   }
@@ -345,7 +346,7 @@ final class FetchSession implements AutoCloseable {
               options,
               guard.requirements(),
               requireNonNull(cleanup).retentionMillis(),
-              response.receivedTimeMs());
+              fetcher.getClock().getLatestMillis());
       boolean needsCheck =
           guard.limitsPartitions()
               || response.requestHeader().apiVersion() <= LAST_VERSION_WITHOUT_TOPIC_ID;

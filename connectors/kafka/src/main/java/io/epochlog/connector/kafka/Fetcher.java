@@ -22,6 +22,7 @@ final class Fetcher {
 
   private final KafkaOptions options;
   private final TopicGuard guard;
+  private final MonotonicClock clock = new MonotonicClock();
   private final long maxBufferedBytes;
   private final Set<ChunkQueue> queues = new LinkedHashSet<>();
   private long bufferedBytes;
@@ -100,6 +101,10 @@ final class Fetcher {
       queue.announceInput();
     }
     return true;
+  }
+
+  MonotonicClock getClock() {
+    return clock;
   }
 
   long getMaxBufferedBytes() {

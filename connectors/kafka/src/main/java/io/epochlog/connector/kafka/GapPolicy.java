@@ -87,7 +87,8 @@ record GapPolicy(
           "without the topic's delete.retention.ms an expired tombstone cannot be ruled out;"
               + " allow DescribeConfigs on the topic, or set delete_retention in the source and run job update");
     }
-    if (receivedMillis - horizon.startMillis() >= minRetentionMillis) {
+    // A start in the future shows that one of the two clocks is wrong by that much.
+    if (Math.abs(receivedMillis - horizon.startMillis()) >= minRetentionMillis) {
       throw new GapException(
           position.withHorizon(TombstoneHorizon.EXPIRED),
           gapEnd,

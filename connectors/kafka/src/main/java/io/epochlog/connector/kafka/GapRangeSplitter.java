@@ -75,6 +75,10 @@ final class GapRangeSplitter {
     }
     gaps.addOffset(merged.endOffset(), missingCount);
     List<GapRange> ranges = new ArrayList<>(gaps.getRanges());
+    if (start.missingCount() > 0) {
+      // The check of a late sink needs the gaps that the job has passed.
+      ranges.addFirst(new GapRange(partition, 0, start.offset(), start.missingCount()));
+    }
     stored.stream().filter(range -> range.startOffset() >= merged.endOffset()).forEach(ranges::add);
     return ranges;
   }

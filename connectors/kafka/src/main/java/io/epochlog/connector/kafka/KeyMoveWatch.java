@@ -33,6 +33,7 @@ final class KeyMoveWatch {
   private final TopicGuard guard;
   private final KafkaOptions options;
   private final Schema schema;
+  private final MonotonicClock clock = new MonotonicClock();
   private final Set<Runnable> listeners = new LinkedHashSet<>();
   private boolean isScanning;
 
@@ -94,7 +95,7 @@ final class KeyMoveWatch {
   }
 
   boolean isExpired() {
-    return System.currentTimeMillis() > options.stage().watchEndMillis();
+    return clock.getEarliestMillis() > options.stage().watchEndMillis();
   }
 
   /** Returns whether the records below {@code endOffset} may be saved. */

@@ -245,6 +245,7 @@ final class PartitionCursor {
   private static boolean isOutdated(@Nullable TombstoneHorizon saved, TombstoneHorizon next) {
     return saved == null
         || saved.retentionMillis() != next.retentionMillis()
+        || next.startMillis() < saved.startMillis()
         || next.startMillis() - saved.startMillis()
             > Math.min(next.retentionMillis(), TimeUnit.DAYS.toMillis(1))
                 / HORIZON_UPDATES_PER_RETENTION;

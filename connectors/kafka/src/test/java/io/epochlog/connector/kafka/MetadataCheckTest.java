@@ -55,7 +55,8 @@ class MetadataCheckTest {
     ResponsePool pool = new ResponsePool(MemoryAccount.UNLIMITED);
     pool.setSizes(1 << 20, 0);
     try (BrokerClient client =
-        new BrokerClient(options.client().loadConsumerConfig(), TOPIC, pool)) {
+        new BrokerClient(
+            options.client().loadConsumerConfig(), TOPIC, pool, new MonotonicClock())) {
       MetadataCheck check =
           new MetadataCheck(new TopicGuard(options, Set.of(InputRequirement.KEY_ORDER)), client);
       client.getMetadata().requestUpdate(/* resetEquivalentResponseBackoff= */ true);

@@ -134,6 +134,22 @@ class MissingRecordsTest {
   }
 
   @Test
+  void splitOfAMergedRangeKeepsTheGapsThatTheJobHasPassed() throws Exception {
+    topic.enableCompaction(LONG_RETENTION);
+    overwriteKey("1", 0, formatRow(1, 1), formatRow(1, 2));
+    overwriteKey("2", 3, formatRow(2, 1), formatRow(2, 2));
+    ConnectorOptions withOnlyACount = setup.resolveOptions().withOption("baseline.gap_ranges");
+    try (SourceJob job = new SourceJob(withOnlyACount, EVERY_RECORD)) {
+      job.resumeJob().pollRows(1);
+      job.updateJob(setup.setOption("end_offsets", "3"));
+      List<Split> splits = job.getState(/* active= */ true, /* drained= */ true).splits();
+
+      assertThat(job.createSource().findUnprovenRequirements(Set.of(EVERY_RECORD), splits))
+          .isEmpty();
+    }
+  }
+
+  @Test
   void recordThatLacksOnlyAnOptionIsNoDeadLetter() throws Exception {
     sendRecord("7", "{\"op\": \"c\", \"after\": {\"id\": 3}}");
     try (KafkaTopic letters = new KafkaTopic(cluster, 1)) {

@@ -1,0 +1,57 @@
+package io.epochlog.connector.kafka;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.apache.kafka.common.utils.Time;
+
+/**
+ * The wall clock as it would be without its jumps since this object's creation. Kafka's network
+ * client needs that, or its backoffs last as long as a backward jump. Thread-safe.
+ */
+final class MonotonicClock implements Time {
+  private final LongSupplier wallClock;
+  private final long startMillis;
+  private final long startNanos = System.nanoTime();
+
+  MonotonicClock() {
+    this(System::currentTimeMillis);
+  }
+
+  MonotonicClock(LongSupplier wallClock) {
+    this.wallClock = wallClock;
+    startMillis = wallClock.getAsLong();
+  }
+
+  /** Returns a time that is not after the true one, whether a jump was an error or a correction. */
+  long getEarliestMillis() {
+    return Math.min(milliseconds(), wallClock.getAsLong());
+  }
+
+  /** Like {@link #getEarliestMillis}, but not before the true time. */
+  long getLatestMillis() {
+    return Math.max(milliseconds(), wallClock.getAsLong());
+  }
+
+  @Override
+  public long milliseconds() {
+    return startMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  }
+
+  @Override
+  public long nanoseconds() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public void sleep(long millis) {
+    Time.SYSTEM.sleep(millis);
+  }
+
+  @Override
+  public void waitObject(Object monitor, Supplier<Boolean> condition, long deadlineMillis)
+      throws InterruptedException {
+    Time.SYSTEM.waitObject(
+        monitor, condition, deadlineMillis - milliseconds() + Time.SYSTEM.milliseconds());
+  }
+}
