@@ -2,15 +2,18 @@ package io.epochlog.connector.iceberg;
 
 import io.epochlog.core.schema.Column;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.UpdateProperties;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.JsonUtil;
 
@@ -21,16 +24,47 @@ import org.apache.iceberg.util.JsonUtil;
 final class FieldIds {
   private FieldIds() {}
 
-  /** Returns a mutable copy of the mapping in the table's properties. */
+  /** Returns a mutable copy of the latest mapping in the table's properties. */
   static Map<String, Integer> readStored(TableMetadata metadata, PropertyKeys keys) {
+    if (!metadata.properties().containsKey(keys.fieldIds())) {
+      return new TreeMap<>();
+    }
+    return Stream.concat(Stream.of(keys.fieldIds()), streamCopyKeys(metadata, keys))
+        .map(key -> parseJson(metadata.property(key, "{}")))
+        .max(Comparator.comparingLong(FieldIds::sumIds))
+        .orElseThrow();
+  }
+
+  /**
+   * A REST catalog applies a change of properties unconditionally, so a late request can overwrite
+   * a later mapping. It leaves that mapping's copy, whose key has the sum of the ids. That sum
+   * rises with each added column.
+   */
+  static void storeMapping(
+      UpdateProperties update,
+      TableMetadata base,
+      PropertyKeys keys,
+      Map<String, Integer> fieldIds) {
+    String json = JsonUtil.mapper().valueToTree(fieldIds).toString();
+    String copyKey = keys.fieldIdsCopyPrefix() + sumIds(fieldIds);
+    streamCopyKeys(base, keys).filter(key -> !key.equals(copyKey)).forEach(update::remove);
+    update.set(keys.fieldIds(), json).set(copyKey, json);
+  }
+
+  private static Stream<String> streamCopyKeys(TableMetadata metadata, PropertyKeys keys) {
+    return metadata.properties().keySet().stream()
+        .filter(key -> key.startsWith(keys.fieldIdsCopyPrefix()));
+  }
+
+  private static Map<String, Integer> parseJson(String text) {
     Map<String, Integer> fieldIds = new TreeMap<>();
-    JsonUtil.parse(metadata.property(keys.fieldIds(), "{}"), json -> json.properties())
+    JsonUtil.parse(text, json -> json.properties())
         .forEach(entry -> fieldIds.put(entry.getKey(), entry.getValue().intValue()));
     return fieldIds;
   }
 
-  static String formatJson(Map<String, Integer> fieldIds) {
-    return JsonUtil.mapper().valueToTree(fieldIds).toString();
+  private static long sumIds(Map<String, Integer> fieldIds) {
+    return fieldIds.values().stream().mapToLong(Integer::longValue).sum();
   }
 
   /** Returns the stored mapping without dropped fields, and with new matches by name. */

@@ -12,8 +12,14 @@ import org.apache.iceberg.TableMetadata;
  * @param confirmedProgress the progress that a snapshot of another writer holds, with its id
  * @param tableUuid the UUID of the sink's table, which differs in a copy of the properties
  * @param fieldIds a JSON object with the field id of each of the job's columns
+ * @param fieldIdsCopyPrefix see {@link FieldIds#storeMapping}
  */
-record PropertyKeys(String progress, String confirmedProgress, String tableUuid, String fieldIds) {
+record PropertyKeys(
+    String progress,
+    String confirmedProgress,
+    String tableUuid,
+    String fieldIds,
+    String fieldIdsCopyPrefix) {
   static final String PROGRESS_PREFIX = "epochlog.progress.";
   static final String FIELD_IDS_PREFIX = "epochlog.field-ids.";
 
@@ -26,7 +32,8 @@ record PropertyKeys(String progress, String confirmedProgress, String tableUuid,
         PROGRESS_PREFIX + progressId,
         "epochlog.confirmed-progress." + progressId,
         "epochlog.table-uuid." + progressId,
-        FIELD_IDS_PREFIX + sinkId);
+        FIELD_IDS_PREFIX + sinkId,
+        "epochlog.field-ids-copy." + sinkId + ".");
   }
 
   /**

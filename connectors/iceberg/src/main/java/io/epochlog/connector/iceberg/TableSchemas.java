@@ -120,7 +120,8 @@ final class TableSchemas {
                         MetadataCleaner.RETENTION_KEY,
                         base.property(MetadataCleaner.RETENTION_KEY, "0"));
               }
-              properties.set(keys.fieldIds(), FieldIds.formatJson(fieldIds)).commit();
+              FieldIds.storeMapping(properties, base, keys, fieldIds);
+              properties.commit();
             });
       } catch (CommitFailedException conflict) {
         if (attempt >= MAX_ATTEMPT_COUNT) {

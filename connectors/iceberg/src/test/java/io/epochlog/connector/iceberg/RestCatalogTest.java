@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.exceptions.CommitFailedException;
@@ -171,6 +172,25 @@ class RestCatalogTest extends IcebergContract {
 
     assertThat(Path.of(location)).doesNotExist();
     assertThat(readIds()).hasSize(6);
+  }
+
+  @Test
+  void followsARenamedColumnAfterALateRequestWithEarlierFieldIds() throws Exception {
+    CompletableFuture<Supplier<Object>> delayed = new CompletableFuture<>();
+    server.interceptNextCommit(
+        commit -> {
+          delayed.complete(commit);
+          throw new IOException("timeout");
+        });
+    assertFailure(SinkException.Kind.RETRYABLE, () -> openDriver(1));
+    Schema extended = createSchema("id int64", "name string", "score float64");
+    SinkDriver driver = openDriver(createSink(extended), extended, 2);
+    loadTable().updateSchema().renameColumn("score", "rating").commit();
+
+    var _ = delayed.get().get();
+    driver.addRow(0, 1, "a", 0.5).commitRows();
+
+    assertThat(readRows(createSchema("rating float64"))).containsExactly(List.of(0.5));
   }
 
   @Test
