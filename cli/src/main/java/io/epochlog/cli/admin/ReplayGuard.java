@@ -21,9 +21,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -60,16 +58,20 @@ final class ReplayGuard {
 
   /** Refuses two sinks of one job file that write the same table. */
   static void checkDistinctTargets(ConnectorRegistry connectors, SubmitJobRequest request) {
-    Map<List<String>, String> sinkNamesByTarget = new HashMap<>();
-    for (SinkSpec sink : getSinks(request)) {
-      for (String id : SinkTargets.identifyTargets(connectors, request.getJob(), sink)) {
-        String otherName =
-            sinkNamesByTarget.put(List.of(sink.getConnector().getType(), id), sink.getName());
-        if (otherName != null) {
-          throw new CommandException(
-              "sinks %s and %s both write %s, which would get each row twice; give one of them another table, or pass %s"
-                  .formatted(otherName, sink.getName(), id, OPTION));
-        }
+    List<SinkSpec> sinks = getSinks(request);
+    for (int index = 0; index < sinks.size(); index++) {
+      checkDistinctTarget(connectors, request.getJob(), sinks.get(index), sinks.subList(0, index));
+    }
+  }
+
+  private static void checkDistinctTarget(
+      ConnectorRegistry connectors, JobSpec job, SinkSpec sink, List<SinkSpec> otherSinks) {
+    for (SinkSpec other : otherSinks) {
+      Optional<String> id = SinkTargets.findCommonTarget(connectors, job, sink, other);
+      if (id.isPresent()) {
+        throw new CommandException(
+            "sinks %s and %s both write %s, which would get each row twice; give one of them another table, or pass %s"
+                .formatted(other.getName(), sink.getName(), id.get(), OPTION));
       }
     }
   }
@@ -329,6 +331,8 @@ final class ReplayGuard {
       }
     }
     if (predecessor.isEmpty()) {
+      // The search has missed a sink that spells the table in another way and has no progress yet.
+      checkDistinctTarget(connectors, job.getSpec(), sink, job.getSinks());
       checkDeletedVersions(
           search.findTargets(false).stream().filter(shared -> !belongsTo(shared, job)).toList(),
           job.getSpec(),

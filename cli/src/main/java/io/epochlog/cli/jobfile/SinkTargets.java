@@ -1,9 +1,11 @@
 package io.epochlog.cli.jobfile;
 
+import com.google.common.collect.Sets;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.Sink;
+import io.epochlog.client.connector.SinkException;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SinkSpec;
@@ -44,6 +46,37 @@ public final class SinkTargets {
           .identifyShardTargets(options, Schemas.fromMessage(job.getSchema()));
     } catch (InvalidOptionException _) {
       return List.of();
+    }
+  }
+
+  /**
+   * Returns a table that both sinks write. For tables of one name, it asks their stores if it can,
+   * because a search path or a proxy may lead to the same one.
+   */
+  public static Optional<String> findCommonTarget(
+      ConnectorRegistry connectors, JobSpec job, SinkSpec first, SinkSpec second) {
+    if (!first.getConnector().getType().equalsIgnoreCase(second.getConnector().getType())) {
+      return Optional.empty();
+    }
+    Set<String> ids =
+        Sets.intersection(
+            identifyTargets(connectors, job, first), identifyTargets(connectors, job, second));
+    Optional<Sink> firstSink = createSink(connectors, job, first);
+    Optional<Sink> secondSink = createSink(connectors, job, second);
+    Optional<String> tableName = firstSink.flatMap(Sink::getTableName);
+    if (!ids.isEmpty()
+        || tableName.isEmpty()
+        || !tableName.equals(secondSink.flatMap(Sink::getTableName))) {
+      return ids.stream().findFirst();
+    }
+    try {
+      return Sets.intersection(
+              firstSink.orElseThrow().resolveTargets(), secondSink.orElseThrow().resolveTargets())
+          .stream()
+          .findFirst();
+    } catch (SinkException _) {
+      // Submitting a job while its sink is down is ordinary use.
+      return Optional.empty();
     }
   }
 

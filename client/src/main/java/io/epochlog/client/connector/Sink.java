@@ -74,6 +74,14 @@ public interface Sink {
   }
 
   /**
+   * Like {@link SinkFactory#identifyTargets}, but asks the store, within a few seconds, which
+   * tables the options name. The results compare only with each other.
+   */
+  default Set<String> resolveTargets() throws SinkException {
+    return Set.of();
+  }
+
+  /**
    * Returns whether the table is certainly missing or empty, which lets a job replay the input of a
    * dropped one. It is false if the store cannot be read within a few seconds.
    */

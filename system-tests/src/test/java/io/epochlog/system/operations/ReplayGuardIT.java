@@ -250,6 +250,19 @@ class ReplayGuardIT extends WarehouseFixture {
   }
 
   @Test
+  void refusesTwoSinksWhoseTablesMeetThroughTheSearchPath() throws Exception {
+    executeSql(
+        url, "CREATE SCHEMA app; ALTER DATABASE %s SET search_path = app".formatted(database));
+    String same =
+        formatJob(SOURCE, formatWarehouse(), formatSink("second", url, "table: app.events"));
+    assertThat(runRefusedCommand("job", "submit", writeFile("job.yaml", same)))
+        .contains("both write table app.events");
+
+    String other = same.replace("app.events", "archive.events");
+    cluster.runCommand("job", "submit", writeFile("job.yaml", other), "--dry-run");
+  }
+
+  @Test
   void refusesTheTableOfAPresentOrRemovedSink() throws Exception {
     String archive = formatSink("archive", url, "table: archive");
     startJob(formatWarehouse(), archive);

@@ -253,14 +253,7 @@ final class PostgresSession implements SqlSession {
 
   @Override
   public String findSchema(TableName table) throws SQLException {
-    String sql =
-        """
-        SELECT coalesce((SELECT nspname FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
-          WHERE pg_class.oid = to_regclass(?)), current_schema(), '')
-        """;
-    return Statements.queryRows(
-            requireNonNull(connection), sql, row -> row.getString(1), table.toString())
-        .getFirst();
+    return PostgresTargets.findSchema(requireNonNull(connection), table);
   }
 
   @Override

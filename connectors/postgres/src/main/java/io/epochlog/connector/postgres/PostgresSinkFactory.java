@@ -72,6 +72,11 @@ public final class PostgresSinkFactory implements SinkFactory {
     }
 
     @Override
+    public Set<String> resolveTargets() throws SinkException {
+      return PostgresTargets.resolveTargets(options);
+    }
+
+    @Override
     public boolean isTargetEmpty() {
       return EmptyTableCheck.areShardsEmpty(options);
     }

@@ -6,9 +6,15 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Splitter;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.Locations;
+import io.epochlog.client.connector.Sink;
+import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.SinkFactory;
+import io.epochlog.connector.sql.SqlSession;
 import io.epochlog.connector.sql.SqlSinkOptions;
+import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableName;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Properties;
@@ -19,10 +25,13 @@ import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
 
-/** Implements {@link SinkFactory#identifyTargets}, from only the options that locate the table. */
+/** Finds the tables that a sink's options name. */
 final class PostgresTargets {
   private PostgresTargets() {}
 
+  /**
+   * Implements {@link SinkFactory#identifyTargets}, from only the options that locate the table.
+   */
   static Set<String> identifyTargets(ConnectorOptions options) {
     // The sink writes the lower-case table if only that exists.
     TableName table = SqlSinkOptions.parseTable(options).toLowerCase();
@@ -43,6 +52,43 @@ final class PostgresTargets {
       }
     }
     return ids;
+  }
+
+  /**
+   * Implements {@link Sink#resolveTargets}. The start time identifies a server under any address.
+   */
+  static Set<String> resolveTargets(PostgresOptions options) throws SinkException {
+    Set<String> ids = new TreeSet<>();
+    for (String url : options.urls()) {
+      try (Connection connection = PostgresConnections.openCheckConnection(url, options)) {
+        TableName table = options.sql().table();
+        if (TransactionPrologue.describeTable(connection, table).isEmpty()) {
+          table = table.toLowerCase();
+        }
+        String sql =
+            "SELECT current_database() || ' of the server that started at ' || extract(epoch FROM pg_postmaster_start_time())";
+        ids.add(
+            "table %s.%s in database %s"
+                .formatted(
+                    table.schema() != null ? table.schema() : findSchema(connection, table),
+                    table.name(),
+                    Statements.queryRows(connection, sql, row -> row.getString(1)).getFirst()));
+      } catch (SQLException e) {
+        throw new SinkException(SinkException.Kind.RETRYABLE, String.valueOf(e.getMessage()), e);
+      }
+    }
+    return ids;
+  }
+
+  /** Implements {@link SqlSession#findSchema}. */
+  static String findSchema(Connection connection, TableName table) throws SQLException {
+    String sql =
+        """
+        SELECT coalesce((SELECT nspname FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+          WHERE pg_class.oid = to_regclass(?)), current_schema(), '')
+        """;
+    return Statements.queryRows(connection, sql, row -> row.getString(1), table.toString())
+        .getFirst();
   }
 
   /** Returns the search path of a login, unless its role or its database sets another. */
