@@ -12,6 +12,8 @@ For the generated column, each offset keeps the columns that had a value in a sn
 
 The others cannot be told from correct changes by their events, and `docs/connectors/formats.md` has the setup that avoids each. A replaced null equals an update to the default. A delete under another replica identity equals the delete of the key 0. A deferrable key's shift is "delete 1, insert 2, delete 2, insert 3", which equals moving one row twice.
 
+One load had left 190 extra rows in each copy. Removing Kafka Connect's offset at a kill reproduced that with 299 rows: its new snapshot omitted their deletes, and all three copies had exactly the topic's keys.
+
 **Cost.** A column that is dropped between a snapshot and the next change needs `debezium.absent_columns`. A prefix in the offset during a snapshot.
 
 **Test.** `ConnectRecordTest.rejectsAStreamedEventThatLacksAFieldOfTheSnapshot`, `MissingRecordsTest.snapshotColumnsSurviveARestartWithPendingDeadLetters`. The rest is the expected failure `rejectsAnEventThatMisstatesItsRow`.

@@ -2,7 +2,7 @@
 
 **Found by** an independent model tester of the Kafka source, by reading.
 
-**Symptom.** Against a fake registry, a record was decoded by the default context's schema of the same id, and gave another value.
+**Symptom.** A record is decoded by the default context's schema of the same id, which can give other values.
 
 **Cause.** Each context has its own ids. Confluent's registry picks the context by the request's `subject`, which the source did not send.
 
