@@ -8,6 +8,8 @@
 
 **Fix.** The mark that blob nodes keep also has the index of the leader's last applied Raft entry. A new leader compares it with the first entry of its term. That index, unlike a counter in the state, is the same on all members.
 
+An independent model tester of this fix found that such a job did not show the loss, which was reported as an error of blob placement. Every job shows it now (`showsTheLossForAJobWhoseInputHasEnded`).
+
 **Cost.** A blob node now stores its mark, at most every 5 s, after any command. A restore that loses any command waits for `force-join`.
 
 **Test.** `MetadataLossTest.noticesLostCommandsThatWroteNoBlobAndNoCheckpoint`.

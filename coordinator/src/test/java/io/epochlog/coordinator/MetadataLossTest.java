@@ -7,6 +7,7 @@ import io.epochlog.rpc.proto.BlobPlacement;
 import io.epochlog.rpc.proto.CheckpointMark;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
 import io.epochlog.rpc.proto.ReportBlobNodesRequest;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
 import java.io.IOException;
 import java.time.Duration;
@@ -66,6 +67,20 @@ class MetadataLossTest {
     leader.getLog().acceptLoss();
     leader.runFor(Duration.ofSeconds(1));
     return leader.getJob().getSinks(0).getGeneration();
+  }
+
+  @Test
+  void showsTheLossForAJobWhoseInputHasEnded() {
+    for (String workerId : List.of("worker-0", "worker-1")) {
+      ReportPhaseRequest.Builder report = coordinator.awaitBarrier(workerId);
+      report.getActorsList().forEach(actor -> report.addEndedActorIds(actor.getActorId()));
+      coordinator.sendReport(report);
+    }
+    coordinator.getHeartbeat(holderId).setHighestBlobId(999);
+    coordinator.runFor(Duration.ofSeconds(1));
+
+    assertThat(coordinator.getJob().getState()).isEqualTo("draining");
+    assertThat(coordinator.getJob().getLastError()).contains("holds blob 999", "force-join");
   }
 
   @Test

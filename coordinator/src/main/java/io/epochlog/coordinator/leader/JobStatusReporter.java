@@ -58,8 +58,7 @@ final class JobStatusReporter {
       job.getExternalWriters().describeWriters(status);
     }
     status.setBackpressured(status.getBackpressured() && !log.isPaused());
-    if (!log.hasInputEnded()
-        && !status.getInputRejected()
+    if ((blobs.hasMetadataLoss() || (!log.hasInputEnded() && !status.getInputRejected()))
         && !blobNodes.getPlacementError().isEmpty()) {
       status.setLastError(blobNodes.getPlacementError());
     }
