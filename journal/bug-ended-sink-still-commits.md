@@ -9,7 +9,10 @@
 
 **Not fixable: a target that the command line cannot write.** A `COMMIT` that has left the worker is stopped only by a message
 to the server. Pausing the sink first does not help, since a frozen worker neither confirms nor closes, and a wait for the
-target would block the one command that removes a sink whose target is gone. The command prints a warning instead. An Iceberg
-sink has no such fence.
+target would block the one command that removes a sink whose target is gone. The command prints a warning instead.
+
+**Not built: Iceberg.** A table property would not fence a commit in a REST catalog, which compares only the head. An empty
+snapshot with other progress would, but the command line would have to write files in the warehouse, and to know the sink whose
+progress a replacement continues. The expected failure is `EndedSinkTest.commitsNothingAfterItIsFenced`.
 
 **Cost.** Removing an unfinished SQL sink connects to each shard, and takes a connection timeout for one that is silent.
