@@ -6,6 +6,8 @@
 
 **Fix.** The new generation is at least the next blob id. That id comes from the blob nodes' disks, and rises by a million at each acceptance.
 
-**Cost.** None. If the first restore wrote no blob, the second can repeat its generation; that history saved no row.
+**First attempt.** The id rose only if the first restore had written a blob, and I took the other case for harmless. An independent model tester showed on real processes that its lanes had still claimed the target, so the sink stayed fenced at 5,352 of 50,000 rows. The blob nodes' mark now has that id in place of a count of acceptances, which repeated too.
 
-**Test.** `MetadataLossTest.secondRestoreOfOneBackupSkipsTheGenerationsOfTheFirst`.
+**Cost.** None.
+
+**Test.** `MetadataLossTest.secondRestoreOfOneBackupSkipsTheGenerationsOfTheFirst` and `secondRestoreSkipsTheGenerationsOfAFirstThatWroteNoBlob`.

@@ -61,6 +61,18 @@ class MetadataLossTest {
     assertThat(acceptLoss(restored, blobId)).isGreaterThan(firstGeneration + 100_000);
   }
 
+  @Test
+  void secondRestoreSkipsTheGenerationsOfAFirstThatWroteNoBlob() {
+    long firstGeneration = acceptLoss(coordinator, 999);
+    ScriptedCoordinator restored = new ScriptedCoordinator(job -> job);
+    restored.commitBlob(100);
+    restored
+        .getHeartbeat(holderId)
+        .setCheckpointMark(coordinator.getBlobReply(holderId).getCheckpointMark());
+
+    assertThat(acceptLoss(restored, 999)).isGreaterThan(firstGeneration + 100_000);
+  }
+
   /** Returns the generation of the lanes after the acceptance. */
   private long acceptLoss(ScriptedCoordinator leader, long highestBlobId) {
     leader.getHeartbeat(holderId).setHighestBlobId(highestBlobId);

@@ -192,7 +192,7 @@ public final class FileBlobDisk implements BlobDisk {
           CheckpointMark.newBuilder()
               .setLogId(values.get(0))
               .setEpoch(Long.parseLong(values.get(1)))
-              .setAcceptedLossCount(Long.parseLong(values.get(2)))
+              .setHistoryId(Long.parseLong(values.get(2)))
               .setLogIndex(Long.parseLong(values.get(3)))
               .build());
     } catch (NoSuchFileException | CorruptDataException unusable) {
@@ -207,7 +207,7 @@ public final class FileBlobDisk implements BlobDisk {
         List.of(
             mark.getLogId(),
             Long.toString(mark.getEpoch()),
-            Long.toString(mark.getAcceptedLossCount()),
+            Long.toString(mark.getHistoryId()),
             Long.toString(mark.getLogIndex())));
   }
 

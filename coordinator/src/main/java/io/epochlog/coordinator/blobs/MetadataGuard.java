@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.blobs;
 
+import com.google.common.primitives.Longs;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.state.BlobTable;
 import io.epochlog.coordinator.state.LogState;
@@ -67,24 +68,22 @@ final class MetadataGuard {
 
   /** Compares the metadata with a node's highest blob id and its last checkpoint mark. */
   void checkDisk(String nodeId, long nodeHighestBlobId, CheckpointMark nodeMark) {
-    highestBlobId = Math.max(highestBlobId, nodeHighestBlobId);
+    highestBlobId = Longs.max(highestBlobId, nodeHighestBlobId, nodeMark.getHistoryId());
     boolean isFirstCheck = checkedNodeIds.add(nodeId);
     long blobIdLimit = isFirstCheck ? firstOwnBlobId : blobs.getNextBlobId();
     LogState log = term.getState().findLog(nodeMark.getLogId());
     if (nodeHighestBlobId >= blobIdLimit) {
       recordLoss(nodeId + " holds blob " + nodeHighestBlobId);
-    } else if (nodeMark.getAcceptedLossCount() > blobs.getAcceptedLossCount()
-        || (nodeMark.getAcceptedLossCount() == blobs.getAcceptedLossCount()
-            && log != null
-            && nodeMark.getEpoch() > log.getCommittedEpoch().value())) {
+    } else if (nodeMark.getHistoryId() > blobs.getHistoryId()) {
+      recordLoss(nodeId + " knows of an accepted loss");
+    } else if (nodeMark.getHistoryId() == blobs.getHistoryId()
+        && log != null
+        && nodeMark.getEpoch() > log.getCommittedEpoch().value()) {
       recordLoss(
           "%s knows of checkpoint %d of job %s"
-              .formatted(
-                  nodeId,
-                  nodeMark.getEpoch(),
-                  log == null ? nodeMark.getLogId() : log.getSpec().getName()));
+              .formatted(nodeId, nodeMark.getEpoch(), log.getSpec().getName()));
     } else if (isFirstCheck
-        && nodeMark.getAcceptedLossCount() == blobs.getAcceptedLossCount()
+        && nodeMark.getHistoryId() == blobs.getHistoryId()
         && nodeMark.getLogIndex() >= Math.max(1, firstOwnIndex)) {
       recordLoss(nodeId + " knows of log entry " + nodeMark.getLogIndex());
     }
@@ -108,10 +107,10 @@ final class MetadataGuard {
     if (hasError()) {
       return Optional.empty();
     }
-    boolean isSameHistory = nodeMark.getAcceptedLossCount() == blobs.getAcceptedLossCount();
+    boolean isSameHistory = nodeMark.getHistoryId() == blobs.getHistoryId();
     return Optional.of(
         mark.orElse(isSameHistory ? nodeMark : CheckpointMark.getDefaultInstance()).toBuilder()
-            .setAcceptedLossCount(blobs.getAcceptedLossCount())
+            .setHistoryId(blobs.getHistoryId())
             .setLogIndex(term.getLog().getAppliedIndex())
             .build());
   }

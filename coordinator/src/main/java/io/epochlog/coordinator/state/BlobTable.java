@@ -46,12 +46,12 @@ public final class BlobTable {
   private final RangeSet<Long> deletedIds = TreeRangeSet.create();
   private long nextBlobId;
   private String lossEvidence;
-  private long acceptedLossCount;
+  private long historyId;
 
   BlobTable(SnapshotHeader stored) {
     nextBlobId = Math.max(1, stored.getNextBlobId());
     lossEvidence = stored.getMetadataLoss();
-    acceptedLossCount = stored.getAcceptedLossCount();
+    historyId = stored.getHistoryId();
     for (int i = 0; i < stored.getDeletedBlobIdRangesCount(); i += 2) {
       deletedIds.add(
           Range.closedOpen(stored.getDeletedBlobIdRanges(i), stored.getDeletedBlobIdRanges(i + 1)));
@@ -60,7 +60,7 @@ public final class BlobTable {
 
   void writeTo(SnapshotHeader.Builder header) {
     header.setNextBlobId(nextBlobId).setBlobCount(blobs.size());
-    header.setMetadataLoss(lossEvidence).setAcceptedLossCount(acceptedLossCount);
+    header.setMetadataLoss(lossEvidence).setHistoryId(historyId);
     for (Range<Long> range : deletedIds.asRanges()) {
       header
           .addDeletedBlobIdRanges(range.lowerEndpoint())
@@ -114,8 +114,9 @@ public final class BlobTable {
     return lossEvidence;
   }
 
-  public long getAcceptedLossCount() {
-    return acceptedLossCount;
+  /** Returns the first blob id after the last accepted loss, or 0. No other history has it. */
+  public long getHistoryId() {
+    return historyId;
   }
 
   void recordLoss(String evidence) {
@@ -129,7 +130,7 @@ public final class BlobTable {
       nextBlobId = newNextBlobId;
     }
     lossEvidence = "";
-    acceptedLossCount++;
+    historyId = nextBlobId;
   }
 
   /** Returns the number of blobs that have a replica on a node. */
