@@ -111,10 +111,6 @@ public final class Worker {
                 ConnectionMemory.computeTargetBytes(options.readers().memory().connectionBytes()))
             .build();
     poller = new AssignmentPoller(controlLoop, controlClient, registration, this::applyAssignments);
-    TaskDelayMeter delayMeter =
-        new TaskDelayMeter(
-            controlLoop, runtime.createExecutor("task-delay", 1), poller::setTaskDelayMillis);
-    controlLoop.execute(delayMeter::scheduleSample);
     ProbeRunner probes =
         new ProbeRunner(
             runtime,
@@ -138,6 +134,12 @@ public final class Worker {
       NodeRuntime runtime, NodeConfig config, ConnectorRegistry connectors, WorkerOptions options) {
     Worker worker = new Worker(runtime, config, connectors, options);
     worker.controlLoop.execute(worker.poller::pollAssignments);
+    TaskDelayMeter delayMeter =
+        new TaskDelayMeter(
+            worker.controlLoop,
+            runtime.createExecutor("task-delay", 1),
+            worker.poller::setTaskDelayMillis);
+    worker.controlLoop.execute(delayMeter::scheduleSample);
     return worker;
   }
 
