@@ -6,6 +6,6 @@
 
 **Fix.** An update records the encoding that it replaces, as `former_encodings`. Every check of a finished file tries those, and the three usual ones for jobs that an earlier release updated.
 
-**Cost.** A file that does not match is read once for each encoding. For a touched file of a former encoding, a worker compares only the first and last KiB; `job update` and `job wait` compare all.
+**Cost.** A file that does not match is read once for each encoding. The first version chose the encoding by the first and last KiB, and an independent model tester stopped an intact file of ISO-8859-1 with it; a worker now compares all bytes before it reports a change.
 
 **Test.** `FileUpdateTest.keepsAFinishedFileFinishedAfterAChangeOfEncoding`.

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -101,17 +100,16 @@ final class ChangeDetector {
     if (version.sizeBytes() != offset.fileSizeBytes()) {
       return true;
     }
-    if (version.equals(finishedVersion)) {
-      return false;
+    if (offset.needsVerification(version)) {
+      return Files.isReadable(file);
     }
     // In another encoding the checksum costs a pass over the file, too much for each recovery.
-    boolean needsVerification = offset.needsVerification(version);
-    if (needsVerification || finishedVersion != null || encoding.equals(StandardCharsets.UTF_8)) {
-      // The reader could not verify a file of a former encoding.
-      Optional<Charset> readEncoding = FileIdentity.findEncoding(file, options, offset.position());
-      if (readEncoding.isEmpty() || (needsVerification && readEncoding.get().equals(encoding))) {
-        return Files.isReadable(file);
-      }
+    boolean needsChecksum =
+        finishedVersion == null
+            ? encoding.equals(StandardCharsets.UTF_8)
+            : !version.equals(finishedVersion);
+    if (needsChecksum && FileIdentity.findEncoding(file, options, offset.position()).isEmpty()) {
+      return Files.isReadable(file);
     }
     finishedVersion = version;
     return false;

@@ -112,7 +112,8 @@ final class FileIdentity {
     return Files.isReadable(original) && Files.mismatch(file, original) < 0;
   }
 
-  private static boolean hasSavedInput(Path file, FileOptions options, Position position) {
+  /** Returns whether {@code file} has all input before {@code position} in a possible encoding. */
+  static boolean hasSavedInput(Path file, FileOptions options, Position position) {
     return options.listPossibleEncodings().stream()
         .anyMatch(encoding -> hasSavedInput(file, encoding, position));
   }

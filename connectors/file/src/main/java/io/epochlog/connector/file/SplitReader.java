@@ -136,7 +136,11 @@ final class SplitReader {
     } catch (ReaderMemory.ExhaustedException e) {
       closeFile();
     } catch (FileChangedException e) {
-      error = createRejection(e.getLineNumber(), e);
+      if (verifyInFormerEncodings()) {
+        outcome = Outcome.FINISHED;
+      } else {
+        error = createRejection(e.getLineNumber(), e);
+      }
     } catch (InputException e) {
       error = createRejection(offset.position().lineCount() + 1, e);
     } catch (IOException e) {
@@ -173,6 +177,21 @@ final class SplitReader {
     }
     input = null;
     isVerifying = false;
+  }
+
+  /** Returns whether a finished file only seemed changed, and then records its present time. */
+  private boolean verifyInFormerEncodings() {
+    FileVersion version = FileVersion.readVersion(file);
+    boolean isIntact =
+        offset.finished()
+            && !options.formerEncodings().isEmpty()
+            && version != null
+            && version.sizeBytes() == offset.fileSizeBytes()
+            && FileIdentity.hasSavedInput(file, options, offset.position());
+    if (isIntact) {
+      setOffset(offset.withModifiedNanos(requireNonNull(version).getModifiedNanos()));
+    }
+    return isIntact;
   }
 
   /** Returns whether the scan has ended with one convention. */

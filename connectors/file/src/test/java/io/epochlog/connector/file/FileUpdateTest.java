@@ -105,10 +105,20 @@ final class FileUpdateTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"UTF-8, windows-1252", "windows-1252, UTF-8", "x-MacRoman, UTF-8"})
+  @CsvSource({
+    "UTF-8, windows-1252",
+    "windows-1252, UTF-8",
+    "x-MacRoman, UTF-8",
+    "ISO-8859-1, ISO-8859-2"
+  })
   void keepsAFinishedFileFinishedAfterAChangeOfEncoding(String before, String after)
       throws IOException {
-    Path file = Files.writeString(directory.resolve("a.csv"), TEXT, Charset.forName(before));
+    String filler = "1,a\n".repeat(1000);
+    Path file =
+        Files.writeString(
+            directory.resolve("a.csv"),
+            "id,name\n" + filler + "2,ñ\n" + filler,
+            Charset.forName(before));
     Outcome finished = files.setOption("encoding", before).resolveOptions().readAll();
     SourceState first = createState(finished, true);
     ConnectorOptions updated =
