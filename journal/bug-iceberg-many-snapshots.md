@@ -4,7 +4,7 @@
 
 **Cause.** Every lane parsed and kept the whole metadata file, for every range.
 
-**Fix.** Only the lane of vnode 0 needs snapshots. The others read a JDBC catalog's metadata through `SnapshotFilterFileIo`, which skips them while streaming and cannot write a metadata file, and ask a REST catalog for referenced snapshots only. One that must change the table loads it whole, one lane of a sink at a time.
+**Fix.** Only the lane of vnode 0 needs snapshots. The others read a JDBC catalog's metadata through `SnapshotFilterFileIo`, which skips them while streaming and cannot write a metadata file, and ask a REST catalog for referenced snapshots only. One that must change the table loads it whole, one lane of a sink at a time. That includes the committing lane's first load: without it, an independent model tester ended the worker by `job add-column` at 125,000 snapshots.
 
 That worker then delivered at 150,000 snapshots and exited at 200,000. So the committer stops at one snapshot for each 8 KiB of heap, names the cause, and resumes after an expiry.
 

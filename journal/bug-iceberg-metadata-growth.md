@@ -4,9 +4,17 @@
 
 **Cause.** That fix kept every metadata file, and each lists all snapshots. By arithmetic, a day of commits at the default interval left about 39 GB instead of 1 GB.
 
-**Fix.** The coordinator sends the retention with each commit, and `MetadataCleaner` deletes a file once it has been replaced for that long before the oldest entry of the metadata log. Counting from that entry, and not from now, leaves 100 commits of slack after an outage or a jump of a clock. The table stores the longest retention of all its sinks. Only tables that a sink has created take part.
+**Fix.** The coordinator sends the retention with each task, and `MetadataCleaner` deletes a file once it has left the metadata log and has been replaced for that long. The table stores the longest retention of all its sinks. Only tables that a sink has created take part.
 
 A paused sink needs old files to find its progress after an expiry. So the deleting sink records the progress of the others in the table every 50 commits.
+
+An independent model tester broke the first version three times:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With a dropped job's progress and 43,200 snapshots, no commit, and then the worker exited | The search for that progress parsed 100 files | It ends after 4 MiB or one large file, a commit makes one that fails, and a connection does not repeat it |
+| A jump of the clock deleted files within the retention | Ages came from wall clocks | Commits accumulate each batch's age from monotonic time |
+| An idle sink's raised retention did not reach a shared table | Only commits stored it | Reads do too. A paused sink does not connect, so its raise applies when it resumes. |
 
 | Option | Why not |
 |---|---|
@@ -15,6 +23,6 @@ A paused sink needs old files to find its progress after an expiry. So the delet
 | List the directory | A renamed table and its successor share it |
 | Expire snapshots | Time travel and incremental readers need them |
 
-**Cost.** A catalog backup beyond the retention refers to a deleted file; the error names the way on. A worker whose clock is wrong for over 100 commits can delete files early by that error. One property for each 50 commits within the retention. The kept files still grow with the snapshots, so their total is linear, as in the last release. Files leak if other writers make over 50 commits between two of the sink's. Not timed.
+**Cost.** A catalog backup beyond the retention refers to a deleted file; the error names the way on. One property for each 50 commits within the retention. The kept files still grow with the snapshots, so their total is linear, as in the last release. Files leak if other writers make over 50 commits between two of the sink's. Not timed.
 
 **Test.** `MetadataCleanerTest`.

@@ -105,7 +105,7 @@ class SinkCommitTest {
     isFailoverSuspected = true;
     commitEpochs(1);
     CommitTask commit = reportStagedRows(finishTask(pollTask(), 0, 0));
-    assertThat(commit.getCommit().getRetentionMs()).isEqualTo(1000);
+    assertThat(commit.getRetentionMs()).isEqualTo(1000);
     finishTask(commit, 1, 1);
 
     answerReads();

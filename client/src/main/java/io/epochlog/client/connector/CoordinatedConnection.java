@@ -19,8 +19,8 @@ public interface CoordinatedConnection extends SinkConnection {
   default void setProgressListener(Runnable listener) {}
 
   /**
-   * Called before each commit with the job's retention. The table must stay readable after a
-   * restore from a backup of that age.
+   * Called before each commit and read of the progress with the job's retention. The table must
+   * stay readable after a restore from a backup of that age.
    */
   default void setRetention(Duration retention) {}
 

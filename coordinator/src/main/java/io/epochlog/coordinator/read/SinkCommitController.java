@@ -221,7 +221,7 @@ final class SinkCommitController {
             findTask(laneRange.get()).isPresent(),
             () ->
                 findTask(laneRange.get())
-                    .map(task -> task.toBuilder().setCallTimeoutMs(callTimeoutMillis).build())
+                    .map(this::addSettings)
                     .orElse(CommitTask.getDefaultInstance()))
         .thenCompose(this::confirmTask);
   }
@@ -266,6 +266,13 @@ final class SinkCommitController {
               .findFirst()
               .flatMap(group -> ranges.getLast().createTask(group, maxTaskVnodeCount));
     };
+  }
+
+  private CommitTask addSettings(CommitTask task) {
+    return task.toBuilder()
+        .setCallTimeoutMs(callTimeoutMillis)
+        .setRetentionMs(Retention.getDuration(log.getSpec()).toMillis())
+        .build();
   }
 
   /** A deposed leader could send a lane to epochs that its successor has reclaimed. */
@@ -451,7 +458,6 @@ final class SinkCommitController {
         CommitStagedTask.newBuilder()
             .setExpected(expected)
             .setNext(next)
-            .setRetentionMs(Retention.getDuration(log.getSpec()).toMillis())
             .addAllDescriptions(descriptions);
     return CommitTask.newBuilder().setTaskId(drawTaskId()).setCommit(commit).build();
   }

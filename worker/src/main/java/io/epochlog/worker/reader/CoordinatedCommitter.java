@@ -353,7 +353,12 @@ final class CoordinatedCommitter implements Committer {
       BiConsumer<CommitTask, T> resultHandler) {
     state = new Calling(sink);
     loop.handleOutcome(
-        sink.callCoordinated(name, call),
+        sink.callCoordinated(
+            name,
+            table -> {
+              table.setRetention(Duration.ofMillis(task.getRetentionMs()));
+              return call.callSink(table);
+            }),
         result -> {
           resultHandler.accept(task, result);
           state = state instanceof Calling ? new Idle(sink) : state;
@@ -398,7 +403,6 @@ final class CoordinatedCommitter implements Committer {
   private static TableProgress commitStagedRows(
       CoordinatedConnection table, CommitStagedTask commit) throws SinkException {
     TableProgress next = convertProgress(commit.getNext());
-    table.setRetention(Duration.ofMillis(commit.getRetentionMs()));
     table.commitStagedRows(
         convertProgress(commit.getExpected()),
         next,

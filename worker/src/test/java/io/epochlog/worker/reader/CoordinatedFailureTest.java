@@ -33,6 +33,7 @@ class CoordinatedFailureTest extends LaneFixture {
   private long inheritedTimeoutMillis;
   private int abortCount;
   private Duration retention = Duration.ZERO;
+  private Duration retentionAtRead = Duration.ZERO;
   private boolean isFailoverReported;
   private Request.BodyCase oversizedBody = Request.BodyCase.BODY_NOT_SET;
 
@@ -103,7 +104,7 @@ class CoordinatedFailureTest extends LaneFixture {
 
   @Test
   void passesTheRetentionToTheTableAndASuspectedFailoverToTheCoordinator() {
-    assertThat(retention).hasMinutes(5);
+    assertThat(retentionAtRead).hasMinutes(5);
     assertThat(isFailoverReported).isTrue();
   }
 
@@ -133,12 +134,15 @@ class CoordinatedFailureTest extends LaneFixture {
     }
     isFailoverReported |= request.getPollCommitTask().getFailoverSuspected();
     CommitTask.Builder task =
-        CommitTask.newBuilder().setTaskId(taskId).setCallTimeoutMs(inheritedTimeoutMillis);
+        CommitTask.newBuilder()
+            .setTaskId(taskId)
+            .setCallTimeoutMs(inheritedTimeoutMillis)
+            .setRetentionMs(300_000);
     if (taskId == 1) {
       return task.setReadProgress(Empty.getDefaultInstance()).build();
     }
     if (taskId % 2 == 0) {
-      return task.setCommit(CommitStagedTask.newBuilder().setRetentionMs(300_000)).build();
+      return task.setCommit(CommitStagedTask.getDefaultInstance()).build();
     }
     task.getStageBuilder().setStart(log.getPoints(log.vnodes, 0)).getPhaseBuilder().setEpoch(1);
     return task.build();
@@ -186,6 +190,7 @@ class CoordinatedFailureTest extends LaneFixture {
 
     @Override
     public TableProgress readProgress() {
+      retentionAtRead = retention;
       return TableProgress.NONE;
     }
 

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One lane's catalog client and unstaged files. */
 final class IcebergConnection implements CoordinatedConnection {
-  /** Lets one lane of a sink at a time load the snapshots in order to change the table. */
+  /** Lets one lane of a sink at a time load the snapshots, as all may do after a new column. */
   private static final Striped<Lock> CHANGE_LOCKS = Striped.lazyWeakLock(1024);
 
   /** Hadoop's and Iceberg's classes load others through the context class loader. */
@@ -123,6 +123,8 @@ final class IcebergConnection implements CoordinatedConnection {
           TableProgress progress = getCommitter().readProgress();
           if (isCommittingLane()) {
             getCommitter().confirmProgress();
+            getCommitter().setRetention(retention);
+            getCommitter().storeRetention();
           }
           return progress;
         });
@@ -231,9 +233,15 @@ final class IcebergConnection implements CoordinatedConnection {
     return claim.vnodes().start() == 0;
   }
 
-  private SnapshotCommitter getCommitter() throws SinkException {
+  private SnapshotCommitter getCommitter() throws SinkException, InterruptedException {
     if (committer == null) {
-      commitClient.prepareTable();
+      Lock lock = CHANGE_LOCKS.get(claim.sinkId());
+      lock.lockInterruptibly();
+      try {
+        commitClient.prepareTable();
+      } finally {
+        lock.unlock();
+      }
       committer =
           new SnapshotCommitter(
               commitClient.getTable(),

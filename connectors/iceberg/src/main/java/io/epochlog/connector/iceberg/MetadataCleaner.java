@@ -8,13 +8,17 @@ import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadata.MetadataLogEntry;
 import org.apache.iceberg.TableMetadataParser;
@@ -29,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Iceberg's own deletion counts commits, and its metadata log forgets a file after 100 of them.
  * So commits record every 50th file in a table property. That file and those of its log are a
- * <em>batch</em>. No directory is listed, because tables can share one.
+ * <em>batch</em>. No directory is listed, because tables can share one. Commits add to a batch's
+ * age the monotonic time for which their connection has known it, so no wall clock takes part.
  */
 final class MetadataCleaner {
   /** The longest retention of the table's sinks. A table without it keeps all metadata files. */
@@ -40,8 +45,15 @@ final class MetadataCleaner {
   /** The next catalog call waits for the deletion, which continues after the next commit. */
   private static final long DELETION_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** The catalog referred to {@code location} until {@code endMillis}. */
-  private record Batch(long sequenceNumber, long endMillis, String location) {
+  /** A search for another sink's progress reads no further file after this many bytes. */
+  private static final long MAX_HISTORY_BYTES = 4 << 20;
+
+  /** The catalog has replaced {@code location} at least {@code ageMillis} ago. */
+  private record Batch(long sequenceNumber, long ageMillis, String location) {
+    String formatValue() {
+      return ageMillis + " " + location;
+    }
+
     String getKey() {
       return BATCH_PREFIX + sequenceNumber;
     }
@@ -49,11 +61,19 @@ final class MetadataCleaner {
 
   private final FileIO files;
   private final PropertyKeys keys;
+  private final Runnable progressListener;
   private final Set<String> deletedBatchKeys = new HashSet<>();
   private final Deque<String> pendingLocations = new ArrayDeque<>();
-  private @Nullable Batch pendingBatch;
+  private @Nullable String pendingBatchLocation;
 
-  MetadataCleaner(FileIO files, PropertyKeys keys) {
+  /** The latest monotonic time at which each batch's file may have been replaced. */
+  private final Map<String, Long> endNanosByLocation = new HashMap<>();
+
+  /** The other sinks' progress that could not be confirmed, and is not searched for again. */
+  private final Set<Map.Entry<String, String>> unconfirmedProgress = new HashSet<>();
+
+  MetadataCleaner(FileIO files, PropertyKeys keys, Runnable progressListener) {
+    this.progressListener = progressListener;
     this.files = files;
     this.keys = keys;
   }
@@ -67,46 +87,78 @@ final class MetadataCleaner {
         && !metadata.properties().containsKey(METADATA_PREVIOUS_VERSIONS_MAX);
   }
 
+  /** Returns whether {@link #RETENTION_KEY} must rise to {@code retention}. */
+  static boolean needsLongerRetention(TableMetadata metadata, Duration retention) {
+    return isEnabled(metadata) && retention.toMillis() > getRetentionMillis(metadata);
+  }
+
+  /** Starts to measure the age of the batches that this connection sees for the first time. */
+  void observeBatches(TableMetadata metadata) {
+    listBatches(metadata);
+  }
+
   /** Adds the properties of a commit that replaces {@code base}. */
   void recordCommit(TableMetadata base, TableMetadata.Builder commit, Duration retention) {
     if (!isEnabled(base)) {
       return;
     }
     Map<String, String> properties = new HashMap<>();
-    if (retention.toMillis() > getRetentionMillis(base)) {
+    if (needsLongerRetention(base, retention)) {
       properties.put(RETENTION_KEY, Long.toString(retention.toMillis()));
     }
-    if (isBatchDue(base)) {
-      properties.put(
-          BATCH_PREFIX + base.lastSequenceNumber(),
-          System.currentTimeMillis() + " " + base.metadataFileLocation());
-      properties.putAll(ProgressFinder.confirmOtherSinks(base, files, keys));
-    }
     deletedBatchKeys.retainAll(base.properties().keySet());
+    List<Batch> batches = listBatches(base);
+    batches.stream()
+        .filter(batch -> !deletedBatchKeys.contains(batch.getKey()))
+        .forEach(batch -> properties.put(batch.getKey(), batch.formatValue()));
+    if (isBatchDue(base, batches)) {
+      Batch added = new Batch(base.lastSequenceNumber(), 0, base.metadataFileLocation());
+      properties.put(added.getKey(), added.formatValue());
+      confirmOtherSinks(base, properties);
+    }
     commit.setProperties(properties).removeProperties(Set.copyOf(deletedBatchKeys));
   }
 
-  /** Deletes files that had been replaced for the retention when the metadata log began. */
+  /** A paused sink then needs no earlier metadata file to find its progress. */
+  private void confirmOtherSinks(TableMetadata base, Map<String, String> properties) {
+    // One failed search of earlier files is the limit of a commit, however many sinks there were.
+    long maxHistoryBytes = MAX_HISTORY_BYTES;
+    for (Map.Entry<String, String> entry : base.properties().entrySet()) {
+      if (!entry.getKey().startsWith(PropertyKeys.PROGRESS_PREFIX)
+          || entry.getKey().equals(keys.progress())
+          || unconfirmedProgress.contains(entry)) {
+        continue;
+      }
+      Optional<Map.Entry<String, String>> confirmed =
+          ProgressFinder.confirmOtherSink(base, files, entry.getKey(), maxHistoryBytes);
+      if (confirmed.isPresent()) {
+        properties.put(confirmed.get().getKey(), confirmed.get().getValue());
+      } else if (maxHistoryBytes > 0) {
+        unconfirmedProgress.add(entry);
+        maxHistoryBytes = 0;
+      }
+      progressListener.run();
+    }
+  }
+
+  /** Deletes files that have left the metadata log, and have been replaced for the retention. */
   void deleteExpiredFiles(TableMetadata current) {
     if (!isEnabled(current) || current.previousFiles().isEmpty()) {
       return;
     }
-    long maxEndMillis =
-        Math.min(current.previousFiles().getFirst().timestampMillis(), System.currentTimeMillis())
-            - getRetentionMillis(current);
+    long retentionMillis = getRetentionMillis(current);
     long startNanos = System.nanoTime();
     for (Batch batch : listBatches(current)) {
-      // A batch from a clock that was ahead does not delay the later ones.
-      if (batch.endMillis > maxEndMillis
+      if (batch.ageMillis < retentionMillis
           || isAmongLatest(batch, current, Integer.MAX_VALUE)
           || deletedBatchKeys.contains(batch.getKey())) {
         continue;
       }
-      if (!batch.equals(pendingBatch)) {
-        pendingBatch = null;
+      if (!batch.location.equals(pendingBatchLocation)) {
+        pendingBatchLocation = null;
         pendingLocations.clear();
         queueFiles(batch, current);
-        pendingBatch = batch;
+        pendingBatchLocation = batch.location;
       }
       while (!pendingLocations.isEmpty()) {
         files.deleteFile(pendingLocations.getFirst());
@@ -154,8 +206,7 @@ final class MetadataCleaner {
   }
 
   /** Batches overlap by half, so that other writers' commits leave no file between two. */
-  private static boolean isBatchDue(TableMetadata base) {
-    List<Batch> batches = listBatches(base);
+  private static boolean isBatchDue(TableMetadata base, List<Batch> batches) {
     int logSize =
         base.propertyAsInt(
             METADATA_PREVIOUS_VERSIONS_MAX, TableProperties.METADATA_PREVIOUS_VERSIONS_MAX_DEFAULT);
@@ -170,18 +221,29 @@ final class MetadataCleaner {
         .anyMatch(batch.location::equals);
   }
 
-  /** Returns the batches from the oldest to the newest. */
-  private static List<Batch> listBatches(TableMetadata metadata) {
-    return PropertyUtil.propertiesWithPrefix(metadata.properties(), BATCH_PREFIX)
-        .entrySet()
-        .stream()
-        .map(
-            entry -> {
-              List<String> fields = Splitter.on(' ').limit(2).splitToList(entry.getValue());
-              return new Batch(
-                  Long.parseLong(entry.getKey()), Long.parseLong(fields.get(0)), fields.get(1));
-            })
-        .sorted(Comparator.comparingLong(Batch::sequenceNumber))
-        .toList();
+  /** Returns the batches from the oldest to the newest, with their present ages. */
+  private List<Batch> listBatches(TableMetadata metadata) {
+    long nowNanos = System.nanoTime();
+    List<Batch> batches = new ArrayList<>();
+    PropertyUtil.propertiesWithPrefix(metadata.properties(), BATCH_PREFIX)
+        .forEach(
+            (number, value) -> {
+              List<String> fields = Splitter.on(' ').limit(2).splitToList(value);
+              long endNanos =
+                  endNanosByLocation.merge(
+                      fields.get(1),
+                      nowNanos - TimeUnit.MILLISECONDS.toNanos(Long.parseLong(fields.get(0))),
+                      Math::min);
+              batches.add(
+                  new Batch(
+                      Long.parseLong(number),
+                      TimeUnit.NANOSECONDS.toMillis(nowNanos - endNanos),
+                      fields.get(1)));
+            });
+    endNanosByLocation
+        .keySet()
+        .retainAll(batches.stream().map(Batch::location).collect(Collectors.toSet()));
+    batches.sort(Comparator.comparingLong(Batch::sequenceNumber));
+    return batches;
   }
 }

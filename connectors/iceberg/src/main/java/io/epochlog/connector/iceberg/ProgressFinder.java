@@ -5,9 +5,9 @@ import io.epochlog.client.connector.TableProgress;
 import io.epochlog.core.id.SinkId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
@@ -26,11 +26,13 @@ import org.jspecify.annotations.Nullable;
  * ancestry is lost and the data files show that the commit's rows are there.
  */
 final class ProgressFinder {
-  /** Bounds the time that a commit spends on another sink. */
-  private static final int MAX_FILE_COUNT_FOR_OTHER_SINK = 100;
+  private static final long UNLIMITED_BYTES = Long.MAX_VALUE;
 
   private final FileIO files;
-  private final int maxFileCount;
+
+  /** With a limit on the earlier metadata files, no manifest is read either. */
+  private final long maxHistoryBytes;
+
   private final PropertyKeys keys;
   private @Nullable ProgressMarker derivedMarker;
 
@@ -38,42 +40,33 @@ final class ProgressFinder {
   private ProgressMarker lastResult = ProgressMarker.NONE;
 
   ProgressFinder(FileIO files, PropertyKeys keys) {
-    this(files, keys, Integer.MAX_VALUE);
+    this(files, keys, UNLIMITED_BYTES);
   }
 
-  private ProgressFinder(FileIO files, PropertyKeys keys, int maxFileCount) {
+  private ProgressFinder(FileIO files, PropertyKeys keys, long maxHistoryBytes) {
     this.files = files;
     this.keys = keys;
-    this.maxFileCount = maxFileCount;
+    this.maxHistoryBytes = maxHistoryBytes;
   }
 
-  /**
-   * Returns the properties that state the progress of the table's other sinks at its current
-   * snapshot. A sink that is paused then needs no earlier metadata file to find its progress.
-   */
-  static Map<String, String> confirmOtherSinks(
-      TableMetadata metadata, FileIO files, PropertyKeys ownKeys) {
-    Map<String, String> properties = new HashMap<>();
+  /** Returns the property that states the progress under {@code key} at the current snapshot. */
+  static Optional<Map.Entry<String, String>> confirmOtherSink(
+      TableMetadata metadata, FileIO files, String key, long maxHistoryBytes) {
     Snapshot head = metadata.currentSnapshot();
-    for (String key : metadata.properties().keySet()) {
-      if (head == null
-          || !key.startsWith(PropertyKeys.PROGRESS_PREFIX)
-          || key.equals(ownKeys.progress())) {
-        continue;
-      }
-      try {
-        PropertyKeys keys =
-            new PropertyKeys(SinkId.parse(key.substring(PropertyKeys.PROGRESS_PREFIX.length())));
-        ProgressMarker held =
-            new ProgressFinder(files, keys, MAX_FILE_COUNT_FOR_OTHER_SINK)
-                .findCurrentMarker(metadata);
-        properties.put(
-            keys.confirmedProgress(), held.withSnapshotId(head.snapshotId()).formatText());
-      } catch (SinkException | IllegalArgumentException _) {
-        // That sink reports it, if it still exists.
-      }
+    if (head == null) {
+      return Optional.empty();
     }
-    return properties;
+    try {
+      PropertyKeys keys =
+          new PropertyKeys(SinkId.parse(key.substring(PropertyKeys.PROGRESS_PREFIX.length())));
+      ProgressMarker held =
+          new ProgressFinder(files, keys, maxHistoryBytes).findCurrentMarker(metadata);
+      return Optional.of(
+          Map.entry(keys.confirmedProgress(), held.withSnapshotId(head.snapshotId()).formatText()));
+    } catch (SinkException | IllegalArgumentException _) {
+      // That sink reports it, if it still exists.
+      return Optional.empty();
+    }
   }
 
   /** Returns the last result that took more than the current metadata file to find. */
@@ -91,7 +84,7 @@ final class ProgressFinder {
       return ProgressMarker.NONE;
     }
     ProgressMarker lastCommit = findMarker(metadata.properties(), keys.progress());
-    SnapshotHistory history = new SnapshotHistory(metadata, files, maxFileCount);
+    SnapshotHistory history = new SnapshotHistory(metadata, files, maxHistoryBytes);
     boolean isDerived = false;
     boolean hasCherryPick = false;
     Snapshot snapshot = head;
@@ -112,7 +105,9 @@ final class ProgressFinder {
     if (lastCommit == null) {
       return Objects.requireNonNull(held);
     }
-    if (held == null && containsCommit(metadata, lastCommit)) {
+    if (held == null
+        && maxHistoryBytes == UNLIMITED_BYTES
+        && containsCommit(metadata, lastCommit)) {
       held = lastCommit;
     }
     if (held == null || (hasCherryPick && !held.progress().equals(lastCommit.progress()))) {

@@ -49,7 +49,7 @@ final class SnapshotCommitter {
 
   SnapshotCommitter(Table table, PropertyKeys keys, long heapBytes, Runnable progressListener) {
     this.heapBytes = heapBytes;
-    this.cleaner = new MetadataCleaner(table.io(), keys);
+    this.cleaner = new MetadataCleaner(table.io(), keys, progressListener);
     this.progressListener = progressListener;
     this.table = table;
     this.operations = ((HasTableOperations) table).operations();
@@ -71,6 +71,20 @@ final class SnapshotCommitter {
 
   TableProgress readProgress() throws SinkException {
     return finder.findProgress(operations.refresh());
+  }
+
+  /** Lets the retention of a sink without commits reach the table's other sinks. */
+  void storeRetention() {
+    try {
+      cleaner.observeBatches(operations.current());
+      if (retention != null
+          && MetadataCleaner.needsLongerRetention(operations.current(), retention)) {
+        setProperty(MetadataCleaner.RETENTION_KEY, Long.toString(retention.toMillis()));
+      }
+    } catch (RuntimeException failure) {
+      // The next read or commit tries again.
+      LOG.debug("cannot set {}: {}", MetadataCleaner.RETENTION_KEY, failure.getClass().getName());
+    }
   }
 
   /** Stores progress that was found among expired snapshots, before the metadata log drops them. */

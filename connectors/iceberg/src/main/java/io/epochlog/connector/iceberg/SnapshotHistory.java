@@ -9,6 +9,7 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +25,11 @@ final class SnapshotHistory {
 
   private final Set<String> listedLocations = new HashSet<>();
   private TableMetadata version;
-  private int remainingFileCount;
+  private long remainingByteCount;
 
-  SnapshotHistory(TableMetadata current, FileIO files, int maxFileCount) {
-    remainingFileCount = maxFileCount;
+  /** It reads no further file once it has read {@code maxByteCount}. */
+  SnapshotHistory(TableMetadata current, FileIO files, long maxByteCount) {
+    remainingByteCount = maxByteCount;
     this.files = files;
     version = current;
   }
@@ -59,10 +61,11 @@ final class SnapshotHistory {
         olderLocations.addLast(entry.file());
       }
     }
-    while (!olderLocations.isEmpty() && remainingFileCount > 0) {
-      remainingFileCount--;
+    while (!olderLocations.isEmpty() && remainingByteCount > 0) {
       try {
-        version = TableMetadataParser.read(files, olderLocations.removeFirst());
+        InputFile file = files.newInputFile(olderLocations.removeFirst());
+        version = TableMetadataParser.read(file);
+        remainingByteCount -= file.getLength();
         return true;
       } catch (NotFoundException _) {
         // An older file may list the same snapshots.

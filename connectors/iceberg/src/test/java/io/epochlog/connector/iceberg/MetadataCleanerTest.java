@@ -7,6 +7,7 @@ import static org.apache.iceberg.TableProperties.METADATA_PREVIOUS_VERSIONS_MAX;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Sets;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.id.Generation;
@@ -18,12 +19,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.util.PropertyUtil;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,6 +78,65 @@ class MetadataCleanerTest {
     commitRows(fixture.openDriver(SCHEMA), Duration.ZERO, COMMIT_COUNT);
 
     assertThat(file).doesNotExist();
+  }
+
+  @Test
+  void measuresTheRetentionWithoutAWallClock() throws Exception {
+    commitRows(driver, Duration.ofHours(1), COMMIT_COUNT);
+
+    assertThat(
+            PropertyUtil.propertiesWithPrefix(
+                    loadMetadata().properties(), MetadataCleaner.BATCH_PREFIX)
+                .values())
+        .extracting(value -> Long.parseLong(value.substring(0, value.indexOf(' '))))
+        .as("the ages of the batches")
+        .allMatch(ageMillis -> ageMillis < Duration.ofHours(1).toMillis())
+        .anyMatch(ageMillis -> ageMillis > 0);
+  }
+
+  @Test
+  void storesTheRaisedRetentionOfAnIdleSink() throws Exception {
+    commitRows(driver, Duration.ofHours(1), 0);
+
+    assertThat(fixture.loadTable().properties())
+        .containsEntry(MetadataCleaner.RETENTION_KEY, "3600000");
+  }
+
+  @Test
+  void readsOneLargeFileOnceForASinkWhoseHistoryIsGone() throws Exception {
+    setProperty("padding", "x".repeat(5 << 20));
+    try (SinkDriver dropped = openOtherSink()) {
+      commitRows(dropped, Duration.ZERO, 1);
+    }
+    fixture.loadTable().newFastAppend().commit();
+    fixture.loadTable().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+    setProperty("other", "value");
+    TableMetadata base = loadMetadata();
+    AtomicInteger searchCount = new AtomicInteger();
+    MetadataCleaner cleaner =
+        new MetadataCleaner(
+            new LocalFileIo(), new PropertyKeys(fixture.getSinkId()), searchCount::incrementAndGet);
+    PropertyKeys otherKeys = new PropertyKeys(new SinkId(new UUID(1, 1)));
+    TableMetadata withoutBatches =
+        TableMetadata.buildFrom(
+                TableMetadata.buildFrom(base)
+                    .removeProperties(
+                        Sets.filter(
+                            base.properties().keySet(),
+                            key -> key.startsWith(MetadataCleaner.BATCH_PREFIX)))
+                    .discardChanges()
+                    .build())
+            .withMetadataLocation(base.metadataFileLocation())
+            .build();
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      TableMetadata.Builder commit = TableMetadata.buildFrom(withoutBatches);
+      cleaner.recordCommit(withoutBatches, commit, Duration.ZERO);
+      assertThat(commit.build().properties().keySet())
+          .doesNotContain(otherKeys.confirmedProgress());
+    }
+
+    assertThat(searchCount).hasValue(1);
   }
 
   @Test
