@@ -179,17 +179,22 @@ final class WorkerFaults {
     }
   }
 
-  /** A second crash starts a probation of 90 s, but the other worker falls behind its input. */
-  private void runShortage() {
-    SteadyLoad load = new SteadyLoad(world, admin, /* hasHotSplit= */ false);
-    WorkerHost worker = cluster.workers.getFirst();
+  /** Starts the longest probation, and returns its first seconds. */
+  static SteadyLoad.Period crashTwice(WorkerHost worker, SteadyLoad load) {
     for (int crash = 0; crash < 2; crash++) {
       load.runFor(SETTLING_TIME.multipliedBy(2));
       worker.getProcess().close();
       load.runFor(Duration.ofSeconds(2));
       worker.startIfStopped();
     }
-    SteadyLoad.Period spared = load.runFor(SETTLING_TIME);
+    return load.runFor(SETTLING_TIME);
+  }
+
+  /** A second crash starts a probation of 90 s, but the other worker falls behind its input. */
+  private void runShortage() {
+    SteadyLoad load = new SteadyLoad(world, admin, /* hasHotSplit= */ false);
+    WorkerHost worker = cluster.workers.getFirst();
+    SteadyLoad.Period spared = crashTwice(worker, load);
     require("CrashingWorkerStaysOut", !load.isInUse(worker.getName()), spared);
     throttleLink(cluster.workers.getLast(), draws.drawInt(130, 160));
     SteadyLoad.Period shortage =

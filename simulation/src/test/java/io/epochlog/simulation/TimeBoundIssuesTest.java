@@ -14,6 +14,8 @@ import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Scripted faults against the bounds of docs/guarantees.md, some as expected failures. */
 class TimeBoundIssuesTest {
@@ -66,6 +68,35 @@ class TimeBoundIssuesTest {
                     Duration.ofMinutes(minute).plusSeconds(2), worker::startIfStopped);
               }
               assertThat(load.runFor(ROLLBACK_WINDOW).rollbackCount()).isLessThanOrEqualTo(2);
+            });
+
+    assertThat(result.violation()).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"blob nodes, 1", "blob nodes, 2", "sink, 1", "source, 1"})
+  void usesAWorkerOnProbationIfAllOthersLose(String peer, int otherCount) {
+    SeedResult result =
+        Simulation.runScript(
+            SEED,
+            (cluster, faults, load) -> {
+              for (WorkerHost spare :
+                  cluster.workers.subList(1 + otherCount, cluster.workers.size())) {
+                spare.getProcess().close();
+                faults.addEnd(spare::startIfStopped);
+              }
+              WorkerFaults.crashTwice(cluster.workers.getFirst(), load);
+              for (WorkerHost other : cluster.workers.subList(1, 1 + otherCount)) {
+                switch (peer) {
+                  case "sink" -> faults.addEnd(other.getConnectors().failSinks());
+                  case "source" -> faults.addEnd(other.getConnectors().failSources());
+                  default -> faults.cutOneWay(other, cluster.blobNodes);
+                }
+              }
+              load.runFor(Duration.ofSeconds(30));
+
+              assertThat(load.runFor(Duration.ofSeconds(5)).maxSaveDelayMillis()).isLessThan(4000);
+              assertThat(load.areSinksCurrent()).isTrue();
             });
 
     assertThat(result.violation()).isNull();

@@ -155,6 +155,12 @@ public final class ConnectorHealth {
         : Maps.filterValues(owner.exclusions, exclusion -> exclusion.probation != null).keySet();
   }
 
+  /** Returns whether some source or sink is kept off every worker of {@code nodeIds}. */
+  boolean failsOnAll(List<String> nodeIds) {
+    return !nodeIds.isEmpty()
+        && owners.keySet().stream().anyMatch(id -> getExcludedNodeIds(id).containsAll(nodeIds));
+  }
+
   /** Forgets the exclusions of removed workers, jobs or sinks. */
   public void removeExclusions(Predicate<ConnectorUse> isObsolete) {
     for (Exclusion exclusion : listActiveExclusions()) {

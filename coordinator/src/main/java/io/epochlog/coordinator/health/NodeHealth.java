@@ -232,13 +232,27 @@ public final class NodeHealth {
       if (entry == null || !entry.excluded) {
         continue;
       }
-      if (requireNonNull(entry.probation).isPassing()) {
+      if (isPassingProbes(nodeId)) {
         readmitNode(nodeId, "it passes probes, and the other workers cannot keep up");
       } else if (entry.weightPercent > 0) {
         entry.evidence += "; the other workers cannot keep up without it";
         degradeWorker(nodeId, entry);
       }
     }
+  }
+
+  /** Ends the probation of every worker that passes its probes. */
+  void readmitPassingWorkers(String reason) {
+    listPassingWorkerIds().forEach(id -> readmitNode(id, "it passes probes, and " + reason));
+  }
+
+  /** Returns the excluded workers that pass their probes, and so can serve for a comparison. */
+  List<String> listPassingWorkerIds() {
+    return upWorkerIds.stream().filter(this::isPassingProbes).toList();
+  }
+
+  private boolean isPassingProbes(String nodeId) {
+    return isExcluded(nodeId) && requireNonNull(findProbation(nodeId)).isPassing();
   }
 
   /** Returns whether a node should get no work. */
@@ -297,6 +311,10 @@ public final class NodeHealth {
   public void advanceState() {
     detectMassLoss();
     connectors.advanceState();
+    if (!entries.isEmpty()
+        && connectors.failsOnAll(upWorkerIds.stream().filter(id -> !isExcluded(id)).toList())) {
+      readmitPassingWorkers("a connector fails on all other workers");
+    }
     if (entries
         .values()
         .removeIf(

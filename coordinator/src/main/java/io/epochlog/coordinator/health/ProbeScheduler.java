@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,7 +95,11 @@ public final class ProbeScheduler {
     }
     health
         .getConnectors()
-        .listDueProbes(this::listHealthyWorkerIds)
+        .listDueProbes(
+            () ->
+                Stream.concat(
+                        listHealthyWorkerIds().stream(), health.listPassingWorkerIds().stream())
+                    .toList())
         .forEach(probe -> startProbe(probe.nodeId(), new Subject.Connector(probe.use())));
     health
         .getSuspects()

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Examines workers whose writer or lane is stuck while no peer shows whose fault that is. A worker
@@ -110,6 +111,9 @@ final class SuspectWorkers {
         healthyIds.stream()
             .filter(id -> !suspicionNanos.containsKey(id) && !examinations.containsKey(id))
             .toList();
-    return unsuspectedIds.isEmpty() ? healthyIds : unsuspectedIds;
+    return Stream.of(unsuspectedIds, health.listPassingWorkerIds())
+        .filter(ids -> !ids.isEmpty())
+        .findFirst()
+        .orElse(healthyIds);
   }
 }

@@ -131,6 +131,9 @@ public final class WriterMonitor {
     if (uploadNanos > 2 * MIN_DEADLINE_NANOS && peers.isEmpty() && !health.isLeaderCutOff()) {
       missingIds.forEach(
           id -> health.getSuspects().recordSuspicion(id, "its writer does not report"));
+      if (!health.hasAlternativeTo(missingIds.getFirst())) {
+        health.readmitPassingWorkers("the only other worker's writer does not report");
+      }
       if (missingIds.stream()
           .allMatch(id -> health.isExcluded(id) && health.hasAlternativeTo(id))) {
         return Optional.of(missingIds + " did not report, and are excluded");
