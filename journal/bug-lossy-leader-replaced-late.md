@@ -8,6 +8,8 @@
 
 **Failed attempt.** The further round trips alone left 13 of 300 seeds late: a fast one replaced the slow sample before the next tick saw it. The leader now looks at the longest of the last second or two.
 
+On real processes, at a load average of 110, a leader that dropped large packets was replaced after 0.6 s (outbound) and 1.2 s (inbound), and one with 3% loss after 4.4 and 4.5 s.
+
 **Cost.** Four times the reports, and about 130 kB/s on each link of the leader. A link between the leader and a worker that drops only large packets is not examined.
 
 **Tests.** `DegradationDeadlineTest.replacesALeaderThatLosesThreePercentOfItsPacketsWithinNineSeconds`, `replacesALeaderThatDropsOnlyLargePackets`; `DegradedLeadership`.
