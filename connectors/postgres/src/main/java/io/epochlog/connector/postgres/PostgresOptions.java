@@ -47,7 +47,7 @@ record PostgresOptions(
   private static final int MAX_IDENTIFIER_BYTES = 63;
   private static final Pattern SECRET_PATTERN =
       Pattern.compile(
-          "(?i)(pass(wd|word)?|pwd|secret|token)\\s*=|^[^?]*@|//[^/?]*%40|[?&][^=&]*@|//[^/?]*:[^/]*[?][^=]*@");
+          "(?i)(password|[?&;](pass|passwd|pwd|secret|token))\\s*=|^[^?]*@|//[^/?]*%40|[?&][^=&]*@|//[^/?]*:[^/]*[?][^=]*@");
   private static final String PASSWORD_ADVICE =
       "job options are replicated and shown; put the user in \"user\", and the name of an"
           + " environment variable that holds the password in \"password_env\"";
