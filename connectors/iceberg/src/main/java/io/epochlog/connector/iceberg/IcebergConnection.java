@@ -245,6 +245,7 @@ final class IcebergConnection implements CoordinatedConnection {
       committer =
           new SnapshotCommitter(
               commitClient.getTable(),
+              options.table().toString(),
               keys,
               Runtime.getRuntime().maxMemory(),
               () -> progressListener.run());

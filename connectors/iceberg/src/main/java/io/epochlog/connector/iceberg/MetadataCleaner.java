@@ -42,6 +42,12 @@ final class MetadataCleaner {
 
   static final String BATCH_PREFIX = "epochlog.metadata-batch.";
 
+  /** The name of the table that has recorded the batches. A registered copy shares its UUID. */
+  private static final String OWNER_KEY = "epochlog.metadata-owner";
+
+  /** The last file that a table of another name may refer to. */
+  private static final String SHARED_FILE_KEY = "epochlog.metadata-shared-file";
+
   /** The next catalog call waits for the deletion, which continues after the next commit. */
   private static final long DELETION_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -60,6 +66,7 @@ final class MetadataCleaner {
   }
 
   private final FileIO files;
+  private final String tableName;
   private final PropertyKeys keys;
   private final Runnable progressListener;
   private final Set<String> deletedBatchKeys = new HashSet<>();
@@ -72,7 +79,8 @@ final class MetadataCleaner {
   /** The other sinks' progress that could not be confirmed, and is not searched for again. */
   private final Set<Map.Entry<String, String>> unconfirmedProgress = new HashSet<>();
 
-  MetadataCleaner(FileIO files, PropertyKeys keys, Runnable progressListener) {
+  MetadataCleaner(FileIO files, String tableName, PropertyKeys keys, Runnable progressListener) {
+    this.tableName = tableName;
     this.progressListener = progressListener;
     this.files = files;
     this.keys = keys;
@@ -108,10 +116,19 @@ final class MetadataCleaner {
     }
     deletedBatchKeys.retainAll(base.properties().keySet());
     List<Batch> batches = listBatches(base);
+    properties.put(OWNER_KEY, tableName);
+    if (!base.property(OWNER_KEY, tableName).equalsIgnoreCase(tableName)) {
+      properties.put(SHARED_FILE_KEY, base.metadataFileLocation());
+      commit
+          .setProperties(properties)
+          .removeProperties(batches.stream().map(Batch::getKey).collect(Collectors.toSet()));
+      return;
+    }
     batches.stream()
         .filter(batch -> !deletedBatchKeys.contains(batch.getKey()))
         .forEach(batch -> properties.put(batch.getKey(), batch.formatValue()));
-    if (isBatchDue(base, batches)) {
+    if (isBatchDue(base, batches)
+        && !isAmongLatest(base.property(SHARED_FILE_KEY, ""), base, Integer.MAX_VALUE)) {
       Batch added = new Batch(base.lastSequenceNumber(), 0, base.metadataFileLocation());
       properties.put(added.getKey(), added.formatValue());
       confirmOtherSinks(base, properties);
@@ -150,7 +167,7 @@ final class MetadataCleaner {
     long startNanos = System.nanoTime();
     for (Batch batch : listBatches(current)) {
       if (batch.ageMillis < retentionMillis
-          || isAmongLatest(batch, current, Integer.MAX_VALUE)
+          || isAmongLatest(batch.location, current, Integer.MAX_VALUE)
           || deletedBatchKeys.contains(batch.getKey())) {
         continue;
       }
@@ -211,14 +228,14 @@ final class MetadataCleaner {
         base.propertyAsInt(
             METADATA_PREVIOUS_VERSIONS_MAX, TableProperties.METADATA_PREVIOUS_VERSIONS_MAX_DEFAULT);
     return batches.isEmpty()
-        || !isAmongLatest(batches.getLast(), base, Math.max(0, logSize / 2 - 1));
+        || !isAmongLatest(batches.getLast().location, base, Math.max(0, logSize / 2 - 1));
   }
 
-  private static boolean isAmongLatest(Batch batch, TableMetadata metadata, int fileCount) {
+  private static boolean isAmongLatest(String location, TableMetadata metadata, int fileCount) {
     return metadata.previousFiles().reversed().stream()
         .limit(fileCount)
         .map(MetadataLogEntry::file)
-        .anyMatch(batch.location::equals);
+        .anyMatch(location::equals);
   }
 
   /** Returns the batches from the oldest to the newest, with their present ages. */

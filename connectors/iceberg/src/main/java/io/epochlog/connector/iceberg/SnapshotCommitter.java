@@ -47,9 +47,10 @@ final class SnapshotCommitter {
 
   private boolean hasDeletionFailed;
 
-  SnapshotCommitter(Table table, PropertyKeys keys, long heapBytes, Runnable progressListener) {
+  SnapshotCommitter(
+      Table table, String tableName, PropertyKeys keys, long heapBytes, Runnable progressListener) {
     this.heapBytes = heapBytes;
-    this.cleaner = new MetadataCleaner(table.io(), keys, progressListener);
+    this.cleaner = new MetadataCleaner(table.io(), tableName, keys, progressListener);
     this.progressListener = progressListener;
     this.table = table;
     this.operations = ((HasTableOperations) table).operations();

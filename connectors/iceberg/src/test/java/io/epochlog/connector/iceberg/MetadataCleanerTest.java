@@ -115,7 +115,10 @@ class MetadataCleanerTest {
     AtomicInteger searchCount = new AtomicInteger();
     MetadataCleaner cleaner =
         new MetadataCleaner(
-            new LocalFileIo(), new PropertyKeys(fixture.getSinkId()), searchCount::incrementAndGet);
+            new LocalFileIo(),
+            "lake.events",
+            new PropertyKeys(fixture.getSinkId()),
+            searchCount::incrementAndGet);
     PropertyKeys otherKeys = new PropertyKeys(new SinkId(new UUID(1, 1)));
     TableMetadata withoutBatches =
         TableMetadata.buildFrom(
@@ -208,6 +211,23 @@ class MetadataCleanerTest {
     commitRows(fixture.openDriver(SCHEMA), Duration.ZERO, COMMIT_COUNT);
 
     assertThat(listMetadataFiles()).containsAll(originalFiles);
+  }
+
+  @Test
+  void deletesOnlyItsOwnFilesInARegisteredCopyOfATable() throws Exception {
+    commitRows(driver, Duration.ZERO, 2);
+    List<String> originalFiles = listMetadataFiles();
+    fixture
+        .getCatalog()
+        .registerTable(TableIdentifier.of("lake", "copy"), loadMetadata().metadataFileLocation());
+    fixture.setOption("table", "lake.copy");
+
+    commitRows(fixture.openDriver(SCHEMA), Duration.ZERO, COMMIT_COUNT);
+
+    assertThat(listMetadataFiles())
+        .containsAll(originalFiles)
+        .hasSizeLessThan(originalFiles.size() + COMMIT_COUNT);
+    assertThat(fixture.readColumn("id")).hasSize(2);
   }
 
   @Test

@@ -194,7 +194,11 @@ class TableHistoryTest {
   void addsNoSnapshotBeyondWhatTheHeapHoldsUntilSomeExpire() throws Exception {
     SnapshotCommitter committer =
         new SnapshotCommitter(
-            fixture.loadTable(), new PropertyKeys(fixture.getSinkId()), 24 << 10, () -> {});
+            fixture.loadTable(),
+            "lake.events",
+            new PropertyKeys(fixture.getSinkId()),
+            24 << 10,
+            () -> {});
     TableProgress expected = committer.readProgress();
     TableProgress next = new TableProgress(new Epoch(9), 4);
     assertThatThrownBy(() -> committer.commitFiles(expected, next, List.of()))
