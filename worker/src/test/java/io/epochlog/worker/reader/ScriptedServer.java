@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -42,6 +43,11 @@ final class ScriptedServer {
       ReportLaneResponse.newBuilder().setMaxHistoricalReadBytes(4 << 20);
   String replicaAddress = ADDRESS;
   long orderBarrierEpoch = Long.MAX_VALUE;
+  long minSequenceSum;
+
+  /** If present, the next claim is told to skip to these points. */
+  Optional<TruncationPoints> acceptedGapEnd = Optional.empty();
+
   long firstTailEpoch;
   long firstCurrentEpoch;
   long remainingBudgetBytes = Long.MAX_VALUE;
@@ -129,6 +135,11 @@ final class ScriptedServer {
     TruncationPoints start =
         startPoints.get(report.getLane().getSinkId() + report.getLane().getFirstVnode());
     ClaimReport claim = report.getClaim();
+    if (acceptedGapEnd.isPresent()) {
+      TruncationPoints end = acceptedGapEnd.get();
+      acceptedGapEnd = Optional.empty();
+      return ClaimVerdict.newBuilder().setSkipTo(end);
+    }
     if (claim.getProgressMissing()) {
       return ClaimVerdict.newBuilder().setStopReason("progress is missing");
     }
@@ -166,6 +177,7 @@ final class ScriptedServer {
             .setHeadEpoch(log.headEpoch)
             .setLastReadableEpoch(lastReadableEpoch)
             .setThroughEpoch(Math.min(lastReadableEpoch, afterEpoch + maxEpochsPerPoll))
+            .setMinSequenceSum(minSequenceSum)
             .setFirstTailEpoch(firstTailEpoch)
             .setFirstCurrentEpoch(firstCurrentEpoch);
     startPoints

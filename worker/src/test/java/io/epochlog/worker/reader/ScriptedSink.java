@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -60,6 +61,11 @@ final class ScriptedSink implements Sink {
   long writtenChangeCount;
   boolean canReadProgress = true;
   boolean isFailoverSuspected;
+  boolean canReadSequenceSum;
+
+  /** Whether a commit without rows may move the progress. */
+  boolean acceptsGap;
+
   int claimCount;
   int commitCount;
   int openConnectionCount;
@@ -151,6 +157,13 @@ final class ScriptedSink implements Sink {
     }
 
     @Override
+    public OptionalLong readSequenceSum() {
+      return canReadSequenceSum
+          ? OptionalLong.of(progress.values().stream().mapToLong(VnodeProgress::nextSequence).sum())
+          : OptionalLong.empty();
+    }
+
+    @Override
     public void setMemoryLimit(long newLimitBytes) {
       totalLimitBytes += newLimitBytes - limitBytes;
       limitBytes = newLimitBytes;
@@ -227,7 +240,9 @@ final class ScriptedSink implements Sink {
         updatedSequences.put(next.vnode(), next.nextSequence());
         writtenSum -= LongStream.range(update.expectedSequence(), next.nextSequence()).sum();
       }
-      if (!updatedSequences.equals(writtenSequences) || writtenSum != 0) {
+      if (acceptsGap && writtenSequences.isEmpty()) {
+        writtenSum = 0;
+      } else if (!updatedSequences.equals(writtenSequences) || writtenSum != 0) {
         violations.add("wrote " + writtenSequences + " and committed " + updatedSequences);
       }
       commitCount++;
