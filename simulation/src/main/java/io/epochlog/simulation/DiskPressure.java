@@ -1,7 +1,7 @@
 package io.epochlog.simulation;
 
+import io.epochlog.coordinator.state.BlobTable;
 import io.epochlog.coordinator.state.LogState;
-import io.epochlog.coordinator.state.VnodeCounters;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.simulation.model.Coverage;
@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DiskPressure {
   private static final Duration OFFER_INTERVAL = Duration.ofMillis(100);
+  private static final Duration OPERATOR_INTERVAL = Duration.ofSeconds(2);
   private static final int MAX_UNSAVED_ROWS = 400;
 
   /** More than the minimum limit of a job, so that space has to be reclaimed in between. */
@@ -37,6 +37,7 @@ final class DiskPressure {
   private @Nullable SimulatedJob stalledJob;
   private GetStatusResponse status = GetStatusResponse.getDefaultInstance();
   private boolean active = true;
+  private boolean hasAddedLargeNodes;
 
   /** Limits the capacity of each blob node, which must not have started. */
   DiskPressure(World world, SimulatedCluster cluster, Administrator admin, RecoveryCheck recovery) {
@@ -51,7 +52,7 @@ final class DiskPressure {
         host -> host.setCapacityBytes(nodeBytes + draws.drawInt(0, maxExtraBytes)));
   }
 
-  /** No budget helps if the rows ahead of a barrier exceed the job's commit reserve. */
+  /** The rows ahead of such an engine's barrier fit the commit reserve, so it needs no operator. */
   static void limitCheckpointSize(EngineHost engine) {
     engine.hasBoundedBuffers = true;
     engine.job.getSource().setMaxPaddingBytes(200);
@@ -60,13 +61,14 @@ final class DiskPressure {
   void startLoad() {
     stalledJob = draws.drawChance(0.75) ? world.getJobs().getFirst() : null;
     offerRows();
+    world.getCluster().schedule(OPERATOR_INTERVAL, this::followAdvice);
   }
 
   /** Runs the progress checks, and then ends the load. */
   void checkProgress(Runnable submitJob) {
     SimulatedJob stalled = stalledJob;
     if (stalled != null) {
-      waitWhileJobGrows("StatusNamesTheDiskLimit", stalled, () -> describeUnlimitedJob(stalled));
+      recovery.waitUntil("StatusNamesTheDiskLimit", () -> describeUnlimitedJob(stalled));
       world.recordCoverage(Coverage.JOB_REACHED_DISK_LIMIT);
       if (draws.drawChance(0.3)) {
         stopSpareBlobNode();
@@ -96,22 +98,6 @@ final class DiskPressure {
     if (stalledJob != null) {
       stalledJob.getSinks().forEach(sink -> sink.setMode(SimulatedSink.Mode.REFUSING));
     }
-  }
-
-  /** Some settings allow only a few rows in each epoch, so the deadline restarts with ingest. */
-  private void waitWhileJobGrows(String name, SimulatedJob job, Supplier<String> unmetCondition) {
-    VnodeCounters saved = job.getLog().getSaved();
-    long previousBytes;
-    do {
-      long startBytes = saved.getTotalBytes();
-      recovery.waitUntil(
-          name,
-          () ->
-              saved.getTotalBytes() >= startBytes + EXPECTED_INGEST_BYTES
-                  ? ""
-                  : unmetCondition.get());
-      previousBytes = startBytes;
-    } while (saved.getTotalBytes() >= previousBytes + EXPECTED_INGEST_BYTES);
   }
 
   private String describeUnlimitedJob(SimulatedJob stalled) {
@@ -158,11 +144,55 @@ final class DiskPressure {
             return listAcceptedJobs().stream()
                 .filter(job -> !job.equals(stalledJob) || job.getLog().getSpec().hasSource())
                 .filter(job -> measureProgress(job) < expected.getOrDefault(job, 0L))
+                .filter(job -> !lacksSpaceForCheckpoint(job))
                 .map(job -> job.getName() + " is stuck")
                 .findFirst()
                 .orElse("");
           });
     }
+  }
+
+  /** Follows the advice of the error for a checkpoint that exceeds its job's share. */
+  private void followAdvice() {
+    world.getCluster().schedule(OPERATOR_INTERVAL, this::followAdvice);
+    admin
+        .fetchStatus()
+        .thenAccept(
+            fetched ->
+                listAcceptedJobs().stream()
+                    .filter(job -> reportsOversizedCheckpoint(fetched, job))
+                    .forEach(this::addSpace));
+  }
+
+  /** Nodes are added only after the progress checks, which need short disks. */
+  private void addSpace(SimulatedJob job) {
+    if (!hasUnreachableCap(job)) {
+      admin.updateJob(job, update -> update.setBacklogCapBytes(SimulatedJob.UNREACHABLE_CAP_BYTES));
+    }
+    if (!active && !hasAddedLargeNodes) {
+      hasAddedLargeNodes = true;
+      for (int index = 0; index < BlobTable.REPLICA_COUNT; index++) {
+        cluster.addBlobNode(world, "large-domain-" + index).startIfStopped();
+      }
+    }
+  }
+
+  private static boolean hasUnreachableCap(SimulatedJob job) {
+    return job.getLog().getSpec().getBacklogCapBytes() >= SimulatedJob.UNREACHABLE_CAP_BYTES;
+  }
+
+  /** Returns whether a barrier waits behind all input, and status shows that this does not fit. */
+  private boolean reportsOversizedCheckpoint(GetStatusResponse fetched, SimulatedJob job) {
+    return cluster.engines.stream()
+            .anyMatch(engine -> engine.job.equals(job) && !engine.hasBoundedBuffers)
+        && fetched.getJobsList().stream()
+            .filter(reported -> reported.getName().equals(job.getName()))
+            .anyMatch(reported -> reported.getLastError().startsWith("uncommitted rows fill"));
+  }
+
+  /** Returns whether one checkpoint exceeds the share that {@code job} gets with any cap. */
+  private boolean lacksSpaceForCheckpoint(SimulatedJob job) {
+    return hasUnreachableCap(job) && reportsOversizedCheckpoint(status, job);
   }
 
   /** The stalled job takes no rows, and its checkpoints go on. */
@@ -178,9 +208,8 @@ final class DiskPressure {
     BlobHost added = cluster.addBlobNode(world, "added-domain");
     added.setCapacityBytes(nodeBytes);
     added.startIfStopped();
-    waitWhileJobGrows(
+    recovery.waitUntil(
         "AnAddedNodeAddsSpace",
-        stalled,
         () -> {
           String unlimited = describeUnlimitedJob(stalled);
           double fullestFraction =
@@ -212,10 +241,8 @@ final class DiskPressure {
               ? SimulatedJob.UNREACHABLE_CAP_BYTES
               : RecoveryCheck.MIN_CAP_BYTES);
     }
-    cluster.blobNodes.stream()
-        .filter(host -> world.getMetadata().isDraining(host.getName()))
-        .forEach(host -> admin.setDraining(host, false));
-    cluster.engines.forEach(engine -> engine.completesEveryCheckpoint = true);
+    recovery.endDrains();
+    cluster.engines.forEach(engine -> engine.completesEveryCheckpoint = engine.hasBoundedBuffers);
     admin.fetchStatus().thenAccept(fetched -> status = fetched);
     if (!status.getRepairError().isEmpty()) {
       world.recordCoverage(Coverage.REPAIR_BLOCKED_BY_FULL_DISKS);

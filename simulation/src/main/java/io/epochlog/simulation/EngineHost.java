@@ -20,12 +20,16 @@ final class EngineHost extends SimulatedHost {
   /** Whether the engine has stopped declining and aborting checkpoints. */
   boolean completesEveryCheckpoint;
 
+  /** False for a client of an earlier release, which stores a checkpoint without a request. */
+  final boolean preparesCheckpoints;
+
   private @Nullable EngineRun currentRun;
 
   EngineHost(World world, NodeConfig config, WorkerOptions options, SimulatedJob job) {
     super(world, config);
     this.options = options;
     this.job = job;
+    preparesCheckpoints = world.getDraws().drawChance(0.75);
     store = new EngineStore(job);
   }
 

@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.SourceReader;
 import io.epochlog.client.connector.Split;
+import io.epochlog.client.embedded.Checkpoint;
 import io.epochlog.client.embedded.StagedCut;
 import io.epochlog.client.writer.StagingWriter;
 import io.epochlog.client.writer.WriterContext;
@@ -21,9 +22,11 @@ import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.CheckpointSender;
 import io.epochlog.rpc.proto.DescribeLogRequest;
 import io.epochlog.rpc.proto.DescribeLogResponse;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.ExternalCheckpoint;
 import io.epochlog.rpc.proto.OpenWriterRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
@@ -31,6 +34,7 @@ import io.epochlog.rpc.proto.StagedCutMessage;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.simulation.model.Draws;
 import io.epochlog.simulation.model.EngineStore;
+import io.epochlog.simulation.model.SimulatedSource;
 import io.epochlog.simulation.model.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,14 +47,18 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run of an outside engine, from a restore to a failure. Like Flink it declines and aborts
- * checkpoints, loses completion notices, and starts its writers before it repeats its last commits.
+ * One run of an outside engine, from a restore to a failure. Like Flink it declines, prepares and
+ * aborts checkpoints, loses completion notices, and starts its writers before it repeats its last
+ * commits.
  */
 final class EngineRun implements StagingWriter.Listener {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(40);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final int MAX_ROWS_PER_TICK = 30;
+
+  /** A run of Flink keeps its id through failovers. */
+  private static final long RUN_ID = 1;
 
   private record Subtask(
       StagingWriter writer, VnodeRange vnodes, SourceReader source, RowBatch rows) {}
@@ -76,6 +84,7 @@ final class EngineRun implements StagingWriter.Listener {
   private @Nullable Barrier barrier;
   private long notifiedEpoch;
   private long committedEpoch;
+  private boolean preparing;
   private boolean committing;
 
   EngineRun(EngineHost host, FakeNode node) {
@@ -112,10 +121,30 @@ final class EngineRun implements StagingWriter.Listener {
           DescribeLogResponse log = response.getDescribeLog();
           committedEpoch = Math.max(0, log.getHead().getEpoch() - draws.drawInt(0, 3));
           loop.schedule(draws.drawMillis(1, 1000), this::commitNextCheckpoint);
+          Schema schema = Schemas.fromMessage(log.getJob().getSchema());
+          ExternalCheckpoint restored =
+              createMessage(lastSnapshot.checkpoint(), /* isStored= */ true);
           callCoordinator(
-              Request.newBuilder().setVerifyRestore(lastSnapshot.checkpoint().toMessage()),
-              _ -> openWriter(Schemas.fromMessage(log.getJob().getSchema())));
+              Request.newBuilder().setVerifyRestore(restored),
+              _ -> prepareCheckpoint(restored, () -> openWriter(schema)));
         });
+  }
+
+  private void prepareCheckpoint(ExternalCheckpoint checkpoint, Runnable onPrepared) {
+    if (host.preparesCheckpoints && checkpoint.getCutsCount() > 0) {
+      callCoordinator(Request.newBuilder().setPrepareCheckpoint(checkpoint), _ -> onPrepared.run());
+    } else {
+      onPrepared.run();
+    }
+  }
+
+  private ExternalCheckpoint createMessage(Checkpoint checkpoint, boolean isStored) {
+    return host.preparesCheckpoints
+        ? checkpoint.toMessage().toBuilder()
+            .setRunId(RUN_ID)
+            .setSender(CheckpointSender.newBuilder().setRunId(RUN_ID).setIsStored(isStored))
+            .build()
+        : checkpoint.toMessage();
   }
 
   private void openWriter(Schema schema) {
@@ -130,6 +159,7 @@ final class EngineRun implements StagingWriter.Listener {
         OpenWriterRequest.newBuilder()
             .setLogId(host.job.getLogId())
             .setWorker(identity)
+            .setPreparesCheckpoints(host.preparesCheckpoints)
             .setVnodes(VnodeRanges.toMessage(vnodes));
     callCoordinator(
         Request.newBuilder().setOpenWriter(request),
@@ -182,7 +212,7 @@ final class EngineRun implements StagingWriter.Listener {
     if (mustStop || !subtasks.stream().allMatch(this::writeRows)) {
       failRun();
     } else if (barrier != null) {
-      completeCheckpointIfStaged(barrier);
+      prepareCheckpointIfStaged(barrier);
     } else if (subtasks.size() == parallelism && barriersWaitAtCap && host.hasBoundedBuffers) {
       advanceQueuedBarrier();
     } else if (subtasks.size() == parallelism
@@ -221,7 +251,7 @@ final class EngineRun implements StagingWriter.Listener {
                 rows,
                 host.hasBoundedBuffers ? 2 : MAX_ROWS_PER_TICK - rowCount,
                 subtask.writer().getBatchBytes());
-      } catch (IllegalStateException injected) {
+      } catch (SimulatedSource.InjectedPollException _) {
         return false;
       }
       subtask.writer().writeRows(rows, MoreExecutors.directExecutor()).join();
@@ -253,19 +283,29 @@ final class EngineRun implements StagingWriter.Listener {
     barrier = next;
   }
 
-  private void completeCheckpointIfStaged(Barrier open) {
-    if (IntStream.range(0, parallelism)
-        .anyMatch(
-            i -> subtasks.get(i).writer().getLastStagedCut() < open.cuts().get(i).getCutNumber())) {
+  private void prepareCheckpointIfStaged(Barrier open) {
+    if (preparing
+        || IntStream.range(0, parallelism)
+            .anyMatch(
+                i ->
+                    subtasks.get(i).writer().getLastStagedCut()
+                        < open.cuts().get(i).getCutNumber())) {
       return;
     }
-    barrier = null;
+    preparing = true;
     lastSnapshot =
         new EngineStore.Snapshot(
             lastSnapshot
                 .checkpoint()
                 .createNext(Lists.transform(open.cuts(), StagedCut::new), host.job.getVnodeCount()),
             open.offsets());
+    prepareCheckpoint(
+        createMessage(lastSnapshot.checkpoint(), /* isStored= */ false), this::completeCheckpoint);
+  }
+
+  private void completeCheckpoint() {
+    preparing = false;
+    barrier = null;
     abortedSnapshots.add(lastSnapshot);
     if (host.isCurrent(this) && (host.completesEveryCheckpoint || draws.drawChance(0.8))) {
       abortedSnapshots.forEach(host.store::addSnapshot);
@@ -282,7 +322,9 @@ final class EngineRun implements StagingWriter.Listener {
       committing = true;
       callCoordinator(
           Request.newBuilder()
-              .setCommitCuts(host.store.getCheckpoint(committedEpoch + 1).toMessage()),
+              .setCommitCuts(
+                  createMessage(
+                      host.store.getCheckpoint(committedEpoch + 1), /* isStored= */ true)),
           _ -> {
             committing = false;
             committedEpoch++;
@@ -306,7 +348,7 @@ final class EngineRun implements StagingWriter.Listener {
     }
   }
 
-  /** Only the restore of a run that was replaced meanwhile may be refused. */
+  /** Only the restore or the prepare of a run that was replaced meanwhile may be refused. */
   private void callCoordinator(Request.Builder request, Consumer<Response> onResponse) {
     loop.handleOutcome(
         coordinator.call(request.build(), CALL_TIMEOUT),
@@ -314,7 +356,8 @@ final class EngineRun implements StagingWriter.Listener {
         failure -> {
           if (RpcException.convertFailure(failure).getCode() != ErrorCode.FAILED_PRECONDITION) {
             loop.schedule(RETRY_DELAY, () -> callCoordinator(request, onResponse));
-          } else if (host.isCurrent(this) || !request.hasVerifyRestore()) {
+          } else if (host.isCurrent(this)
+              || !(request.hasVerifyRestore() || request.hasPrepareCheckpoint())) {
             recordFailure(failure);
           }
         });

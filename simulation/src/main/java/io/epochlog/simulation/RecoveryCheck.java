@@ -50,6 +50,7 @@ final class RecoveryCheck {
     waitUntil("EveryOfferedRowIsSaved", this::describeUnsavedRows);
     if (sinksStayDown) {
       waitUntil("ReplicasAreRepaired", this::describeDamagedReplicas);
+      waitUntil("BlobsSpanThreeDomains", this::describeReducedSpread);
       setSinkModes(SimulatedSink.Mode.UP);
     }
     waitUntil("EverySavedRowIsDelivered", () -> describeUnsavedRows() + describeUndeliveredRows());
@@ -107,6 +108,13 @@ final class RecoveryCheck {
     }
   }
 
+  /** Repeated on each poll, because a command can time out. */
+  void endDrains() {
+    cluster.blobNodes.stream()
+        .filter(host -> world.getMetadata().isDraining(host.getName()))
+        .forEach(host -> admin.setDraining(host, false));
+  }
+
   private String describeUnsavedRows() {
     for (SimulatedJob job : world.getJobs()) {
       removeLimits(job, minCapBytes);
@@ -137,6 +145,18 @@ final class RecoveryCheck {
       }
     }
     return "";
+  }
+
+  /** The faults leave three failure domains running. */
+  private String describeReducedSpread() {
+    endDrains();
+    return listBlobsWithRows().stream()
+        .filter(
+            blob ->
+                !cluster.hasReplicaDomains(host -> blob.getNodeIdsList().contains(host.getName())))
+        .findFirst()
+        .map(blob -> "blob " + blob.getBlobId() + " is on " + blob.getNodeIdsList())
+        .orElse("");
   }
 
   private String describeUndeliveredRows() {

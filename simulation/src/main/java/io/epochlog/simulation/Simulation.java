@@ -238,7 +238,7 @@ final class Simulation {
     offerRows(job.getSource(), draws.drawMagnitude(2, 100) / 100.0, draws.drawInt(1, 10));
     if (hasExternalCheckpoints) {
       cluster.startEngine(world, job);
-      if (diskPressure != null) {
+      if (diskPressure != null && draws.drawChance(0.5)) {
         DiskPressure.limitCheckpointSize(cluster.engines.getLast());
       }
     } else if (diskPressure == null && draws.drawChance(0.3)) {
@@ -271,6 +271,11 @@ final class Simulation {
     List<Fault> faults = new ArrayList<>(jobFaults.listFaults());
     DelayedCommands delayedCommands = new DelayedCommands(world, admin);
     faults.add(delayedCommands.createFault());
+    DelayedRemovals delayedRemovals = new DelayedRemovals(world, admin);
+    if (diskPressure == null) {
+      world.addObserver(delayedRemovals);
+      faults.add(delayedRemovals.createFault());
+    }
     jobFaults.startBackgroundFaults();
     if (hasInfrastructureFaults) {
       faults.addAll(infrastructure.listFaults());
@@ -286,11 +291,12 @@ final class Simulation {
         .setInterceptor(
             message -> {
               injector.observeMessage(message);
-              return delayedCommands.drawDelay(message);
+              return delayedCommands.drawDelay(message).plus(delayedRemovals.drawDelay(message));
             });
     injector.scheduleNextFault();
     world.getCluster().runUntil(() -> world.getViolation() != null, draws.drawMillis(5000, 30_000));
     injector.stopFaults();
+    delayedRemovals.stopCommands();
     jobFaults.endBackgroundFaults();
     infrastructure.endBackgroundFaults();
     if (hasInfrastructureFaults) {

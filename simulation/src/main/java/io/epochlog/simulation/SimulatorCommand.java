@@ -79,7 +79,8 @@ public final class SimulatorCommand implements Callable<Integer> {
     System.out.printf(
         "%d seeds, %d failed, %d events, %d s of simulated time%n",
         finishedCount, failureCount, eventCount, simulatedTime.toSeconds());
-    return failureCount == 0 ? 0 : 1;
+    // A seed that throws outside its simulation has no result.
+    return failureCount == 0 && (replayedSeed != null || finishedCount == seedCount) ? 0 : 1;
   }
 
   private void runSeeds() {

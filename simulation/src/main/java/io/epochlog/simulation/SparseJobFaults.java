@@ -10,6 +10,7 @@ import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.simulation.model.Draws;
 import io.epochlog.simulation.model.SimulatedJob;
+import io.epochlog.simulation.model.SimulatedSink;
 import io.epochlog.simulation.model.World;
 import io.epochlog.worker.SourceOptions;
 import io.epochlog.worker.reader.stream.ReaderOptions;
@@ -36,13 +37,15 @@ final class SparseJobFaults {
     WRITERS_CUT_FROM_BLOB_NODES,
     LANE_CUT_FROM_BLOB_NODES,
     WRITER_CUT_FROM_ONE_OF_THREE_BLOB_NODES,
-    BLOB_OUTAGE
+    BLOB_OUTAGE,
+    QUIET_VNODES_UNDER_LONG_RETENTION
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(SparseJobFaults.class);
   private static final int WORKER_COUNT = 6;
   private static final int VNODE_COUNT = 256;
   private static final Duration OFFER_INTERVAL = Duration.ofMillis(500);
+  private static final Duration LONG_RETENTION = Duration.ofMinutes(3);
 
   private final World world;
   private final Draws draws;
@@ -105,6 +108,9 @@ final class SparseJobFaults {
         .setBacklogCapBytes(SimulatedJob.UNREACHABLE_CAP_BYTES)
         .getSourceBuilder()
         .clearRowsPerSecond();
+    if (kind == Kind.QUIET_VNODES_UNDER_LONG_RETENTION) {
+      submission.getJobBuilder().setRetentionMs(LONG_RETENTION.toMillis());
+    }
     // A worker that joins later would cause a rescale.
     world.getCluster().runFor(Duration.ofSeconds(2));
     admin.sendRequest(Request.newBuilder().setSubmitJob(submission));
@@ -121,6 +127,7 @@ final class SparseJobFaults {
               listWorkers(job.getLog().getSinks().iterator().next().getReaders()).subList(0, 1));
       case WRITER_CUT_FROM_ONE_OF_THREE_BLOB_NODES -> cutFromOneBlobNode();
       case BLOB_OUTAGE -> freezeBlobNodes();
+      case QUIET_VNODES_UNDER_LONG_RETENTION -> checkLongRetention();
     }
     faults.endFaults();
     recovery.checkRecovery(false);
@@ -193,6 +200,38 @@ final class SparseJobFaults {
       requireUnhealthyWorkers(List.of());
       runLoad(Duration.ofSeconds(20));
     }
+  }
+
+  /**
+   * A vnode gets a row every two minutes on average, so many have one released and one retained
+   * row. Each sink then fails over to a standby that lags by less than the retention.
+   */
+  private void checkLongRetention() {
+    runLoad(Duration.ofSeconds(40));
+    long epoch = job.getLog().getCommittedEpoch().value();
+    List<Long> closedBlobIds =
+        world.getMetadata().getBlobs().getBlobsAfter(0).stream()
+            .filter(blob -> blob.getClosed() && blob.getCommittedLength() > 0)
+            .map(BlobRecord::getBlobId)
+            .toList();
+    require("BlobsRotate", !closedBlobIds.isEmpty(), "no blob is closed at epoch " + epoch);
+    runLoad(LONG_RETENTION.minusSeconds(50));
+    require(
+        "RetentionKeepsBlobs",
+        closedBlobIds.stream().noneMatch(world.getMetadata().getBlobs()::isDeleted),
+        "one of the blobs " + closedBlobIds + " is deleted");
+    runLoad(Duration.ofSeconds(100));
+    require(
+        "QuietVnodesKeepNoBlob",
+        closedBlobIds.stream().allMatch(world.getMetadata().getBlobs()::isDeleted),
+        "one of the blobs " + closedBlobIds + " is not deleted");
+    for (SimulatedSink sink : job.getSinks()) {
+      sink.getReplicas().promoteStandby();
+      sink.getReplicas().stopFormerPrimary();
+    }
+    runLoad(LONG_RETENTION.dividedBy(6));
+    // The deadline of the recovery is shorter than the retention.
+    world.getCluster().runFor(LONG_RETENTION);
   }
 
   private void requireUnhealthyWorkers(List<WorkerHost> expected) {

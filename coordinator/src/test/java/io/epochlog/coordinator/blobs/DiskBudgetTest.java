@@ -142,6 +142,21 @@ class DiskBudgetTest {
                 .isPositive());
   }
 
+  /** The other job is idle, so nearly all of its share is free. */
+  @Test
+  void admitsAnExternalCheckpointAboveItsShareOnEmptyDisks() {
+    Usage staging = new Usage(800, 1000, /* undeliveredBytes= */ 1000, 0, 0, 0, 0, true);
+    DiskBudget.Allocation allocation =
+        divideDisks(createUsage(Long.MAX_VALUE, 0, 0), staging).getAllocation(1);
+
+    ExpectedFailure.assertFailsWith(
+        "space for the checkpoint",
+        () ->
+            assertThat(allocation.availableBytes() + allocation.overdraftBytes())
+                .as("space for the checkpoint")
+                .isGreaterThanOrEqualTo(staging.usedBytes()));
+  }
+
   @Test
   void keepsTheRetentionOfAJobWhoseInputHasJustEnded() {
     Usage ended = new Usage(0, 100, 0, 100, 0, 0, /* expectedBytes= */ 100, false);

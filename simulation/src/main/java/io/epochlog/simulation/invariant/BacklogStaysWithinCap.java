@@ -12,7 +12,7 @@ import java.util.Map;
 /**
  * No checkpoint raises the backlog above the cap by more than a bounded overshoot. Credit outlives
  * a lowered cap, so the limit is the highest cap of the writers' generation. It also outlives a
- * rewind, which returns retained rows to the backlog.
+ * rewind, which returns retained rows to the backlog until they are delivered again.
  */
 public final class BacklogStaysWithinCap extends Invariant {
   /** Any positive credit admits one row for each actor, and a block adds its header. */
@@ -20,7 +20,7 @@ public final class BacklogStaysWithinCap extends Invariant {
       SimulatedJob.MAX_PARALLELISM * (SimulatedSource.MAX_PADDING_BYTES + 200L);
 
   private final Map<String, Long> highestCapsByLogId = new HashMap<>();
-  private final Map<String, Long> rewoundBytesByLogId = new HashMap<>();
+  private final Map<String, Long> deliveredBytesBeforeRewindByLogId = new HashMap<>();
   private long previousBacklogBytes;
 
   /** Creates the invariant. */
@@ -45,11 +45,14 @@ public final class BacklogStaysWithinCap extends Invariant {
               || job.getSink(command.getRecordClaim().getSinkId()).getReplicas().hasLostCommits(),
           "a claim changed the backlog by %d bytes, and its sink has lost no commit",
           rewoundBytes);
-      rewoundBytesByLogId.merge(logId, rewoundBytes, Long::sum);
+      if (rewoundBytes > 0) {
+        deliveredBytesBeforeRewindByLogId.merge(
+            logId, getDeliveredBytes(job.getLog()) + rewoundBytes, Math::max);
+      }
     }
     if (command.hasStartGeneration() && command.getStartGeneration().getSinkId().isEmpty()) {
       highestCapsByLogId.remove(command.getStartGeneration().getLogId());
-      rewoundBytesByLogId.remove(command.getStartGeneration().getLogId());
+      deliveredBytesBeforeRewindByLogId.remove(command.getStartGeneration().getLogId());
     }
     for (LogState log : world.getMetadata().getLogs()) {
       highestCapsByLogId.merge(
@@ -58,17 +61,22 @@ public final class BacklogStaysWithinCap extends Invariant {
     CommitCheckpoint commit = command.getCommitCheckpoint();
     if (commit.getReportsList().stream()
         .anyMatch(report -> report.getCut().getExtentsCount() > 0)) {
-      long backlogBytes = world.getJob(commit.getPhase().getLogId()).getLog().getBacklogBytes();
-      long capBytes = highestCapsByLogId.getOrDefault(commit.getPhase().getLogId(), 0L);
+      String logId = commit.getPhase().getLogId();
+      LogState log = world.getJob(logId).getLog();
+      long backlogBytes = log.getBacklogBytes();
+      long capBytes = highestCapsByLogId.getOrDefault(logId, 0L);
+      long rewoundBytes =
+          deliveredBytesBeforeRewindByLogId.getOrDefault(logId, 0L) - getDeliveredBytes(log);
       require(
-          backlogBytes
-              <= capBytes
-                  + MAX_OVERSHOOT_BYTES
-                  + rewoundBytesByLogId.getOrDefault(commit.getPhase().getLogId(), 0L),
+          backlogBytes <= capBytes + MAX_OVERSHOOT_BYTES + Math.max(0, rewoundBytes),
           "epoch %d raised the backlog to %d bytes; the cap is %d",
           commit.getPhase().getEpoch(),
           backlogBytes,
           capBytes);
     }
+  }
+
+  private static long getDeliveredBytes(LogState log) {
+    return log.getSaved().getTotalBytes() - log.getBacklogBytes();
   }
 }

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 
 /**
  * Epochs only increase, and a transaction ends a vnode's epoch only after all its rows. It may
- * divide its last epoch at a vnode.
+ * divide its last epoch at a vnode, and the stored epoch of each vnode then has all its rows.
  */
 public final class BarriersFollowTheirRows extends Invariant {
   private final RowsCommitOnceInOrder output;
@@ -47,6 +47,9 @@ public final class BarriersFollowTheirRows extends Invariant {
   @Override
   public void observeSinkCommit(
       SimulatedSink sink, SinkClaim claim, List<SourceRow> rows, Epoch barrier) {
+    if (!sink.isCoordinated()) {
+      checkStoredEpochs(sink, claim.vnodes());
+    }
     if (!sink.combinesRows()) {
       checkCommit(sink, claim.vnodes(), rows, barrier);
       return;
@@ -57,6 +60,18 @@ public final class BarriersFollowTheirRows extends Invariant {
             (vnode, vnodeRows) ->
                 checkCommit(
                     sink, new VnodeRange(vnode, vnode + 1), vnodeRows, sink.getStoredEpoch(vnode)));
+  }
+
+  private void checkStoredEpochs(SimulatedSink sink, VnodeRange vnodes) {
+    for (int vnode = vnodes.start(); vnode < vnodes.end(); vnode++) {
+      long epoch = sink.getStoredEpoch(vnode).value();
+      require(
+          output.hasCommitted(sink, vnode, epoch),
+          "%s stores epoch %d for vnode %d, and lacks rows of it",
+          sink.getName(),
+          epoch,
+          vnode);
+    }
   }
 
   private void checkCommit(
@@ -85,7 +100,8 @@ public final class BarriersFollowTheirRows extends Invariant {
       require(
           updatedVnodes.contains(vnode)
               ? output.hasCommitted(sink, vnode, barrierEpoch)
-              : output.hasEverCommitted(sink, vnode, barrierEpoch - (vnode > lastVnode ? 1 : 0)),
+              : output.hasCommittedSinceRewind(
+                  sink, vnode, barrierEpoch - (vnode > lastVnode ? 1 : 0)),
           "%s committed epoch %d without all its rows of vnode %d",
           sink.getName(),
           barrierEpoch,

@@ -16,7 +16,7 @@ import java.util.Map;
  * checkpoint interval, so that never falls.
  */
 public final class CommandsKeepTheirOrder extends Invariant {
-  private final Map<String, Long> intervalsByJobName = new HashMap<>();
+  private final Map<String, Long> intervalsByLogId = new HashMap<>();
 
   /** Creates the invariant. */
   public CommandsKeepTheirOrder(World world) {
@@ -28,7 +28,7 @@ public final class CommandsKeepTheirOrder extends Invariant {
     if (command.hasUpdateJob()) {
       for (LogState log : world.getMetadata().getLogs()) {
         long interval = log.getSpec().getCheckpointIntervalMs();
-        Long previous = intervalsByJobName.put(log.getSpec().getName(), interval);
+        Long previous = intervalsByLogId.put(log.getId().toString(), interval);
         require(
             previous == null || previous <= interval,
             "a delayed command has set the checkpoint interval back from %d to %d ms",
@@ -43,7 +43,7 @@ public final class CommandsKeepTheirOrder extends Invariant {
     UpdateJobRequest update = request.getUpdateJob();
     if (update.hasCheckpointIntervalMs()
         && update.getCheckpointIntervalMs()
-            < intervalsByJobName.getOrDefault(update.getJobName(), 0L)) {
+            < intervalsByLogId.getOrDefault(world.getJobs().getFirst().getLogId(), 0L)) {
       world.recordCoverage(Coverage.OVERTAKEN_COMMAND_ARRIVED);
     }
   }

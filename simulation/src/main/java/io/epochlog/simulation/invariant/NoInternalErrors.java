@@ -46,7 +46,7 @@ public final class NoInternalErrors extends Invariant {
     require(
         !writerError.contains("Exception")
             || writerError.contains(SimulatedSource.INJECTED_FAULT)
-            || writerError.contains("IllegalStateException at " + SimulatedSource.class.getName()),
+            || writerError.contains(SimulatedSource.InjectedPollException.class.getSimpleName()),
         "a writer failed: %s",
         writerError);
   }

@@ -51,7 +51,7 @@ public final class ReclamationFollowsCommit extends Invariant {
       int vnode = points.getVnodes().getStart() + index;
       long epoch = points.getEpochs(index);
       require(
-          output.hasEverCommitted(sink, vnode, epoch),
+          output.hasCommittedSinceRewind(sink, vnode, epoch),
           "vnode %d was truncated at epoch %d, which %s has not committed",
           vnode,
           epoch,
@@ -73,7 +73,7 @@ public final class ReclamationFollowsCommit extends Invariant {
       for (int vnode = blob.getVnodes().getStart(); vnode < blob.getVnodes().getEnd(); vnode++) {
         require(
             sink.getReplicas().mayHaveGap()
-                ? output.hasEverCommitted(sink, vnode, blob.getLastEpoch())
+                ? output.hasCommittedSinceRewind(sink, vnode, blob.getLastEpoch())
                 : output.hasCommitted(sink, vnode, blob.getLastEpoch()),
             "blob %d was deleted before %s committed epoch %d of vnode %d",
             blob.getBlobId(),

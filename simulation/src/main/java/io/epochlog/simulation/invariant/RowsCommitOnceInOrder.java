@@ -3,6 +3,7 @@ package io.epochlog.simulation.invariant;
 import com.google.common.primitives.Longs;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.RecordClaim;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.SinkState;
 import io.epochlog.core.id.Epoch;
@@ -18,6 +19,7 @@ import java.util.Objects;
 /** In each vnode, a sink's committed output is the saved rows in order, with no gap or repeat. */
 public final class RowsCommitOnceInOrder extends Invariant {
   private final Map<String, long[]> startingSequencesBySinkId = new HashMap<>();
+  private List<Long> sequencesBeforeClaim = List.of();
 
   /** Creates the invariant. */
   public RowsCommitOnceInOrder(World world) {
@@ -25,7 +27,22 @@ public final class RowsCommitOnceInOrder extends Invariant {
   }
 
   @Override
+  public void observeBeforeCommand(Command command) {
+    sequencesBeforeClaim = listTruncatedSequences(command.getRecordClaim());
+  }
+
+  @Override
   public void observeAppliedCommand(Command command) {
+    RecordClaim claim = command.getRecordClaim();
+    List<Long> sequences = listTruncatedSequences(claim);
+    for (int vnode = 0; vnode < sequences.size(); vnode++) {
+      if (sequences.get(vnode) < sequencesBeforeClaim.get(vnode)) {
+        world
+            .getJob(claim.getLogId())
+            .getSink(claim.getSinkId())
+            .recordRewind(vnode, sequences.get(vnode));
+      }
+    }
     if (command.hasSubmitJob() || command.hasAddSink()) {
       for (LogState log : world.getMetadata().getLogs()) {
         for (SinkState sink : log.getSinks()) {
@@ -78,11 +95,19 @@ public final class RowsCommitOnceInOrder extends Invariant {
         >= sink.getJob().getSavedRows().countRowsThrough(vnode, epoch);
   }
 
-  /** Like {@link #hasCommitted}, but counts the commits that the sink has lost too. */
-  public boolean hasEverCommitted(SimulatedSink sink, int vnode, long epoch) {
+  /** Like {@link #hasCommitted}, but counts the lost commits that the log has not rewound yet. */
+  public boolean hasCommittedSinceRewind(SimulatedSink sink, int vnode, long epoch) {
     return hasCommitted(sink, vnode, epoch)
-        || sink.getHighestRowEnd(vnode)
+        || sink.getHighestRowEndSinceRewind(vnode)
             >= sink.getJob().getSavedRows().countRowsThrough(vnode, epoch);
+  }
+
+  private List<Long> listTruncatedSequences(RecordClaim claim) {
+    SinkState sink = world.findSink(claim.getLogId(), claim.getSinkId());
+    return sink == null
+        ? List.of()
+        : sink.getTruncationPoints(world.getJob(claim.getLogId()).getLog().getAllVnodes())
+            .getNextSequencesList();
   }
 
   private long getNextSequence(SimulatedSink sink, int vnode) {

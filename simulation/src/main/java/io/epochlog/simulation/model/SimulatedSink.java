@@ -60,6 +60,7 @@ public final class SimulatedSink {
   private final boolean comparesCommitCounts;
 
   private final Map<Integer, Long> highestRowEndsByVnode = new HashMap<>();
+  private final Map<Integer, Long> highestRowEndsSinceRewindByVnode = new HashMap<>();
   private final List<Transaction> commitsInFlight = new ArrayList<>();
 
   /**
@@ -179,6 +180,16 @@ public final class SimulatedSink {
   /** Like {@link #getRowEnd}, but counts the commits that were lost too. */
   public long getHighestRowEnd(int vnode) {
     return highestRowEndsByVnode.getOrDefault(vnode, 0L);
+  }
+
+  /** Like {@link #getHighestRowEnd}, without the lost commits that the log has rewound. */
+  public long getHighestRowEndSinceRewind(int vnode) {
+    return highestRowEndsSinceRewindByVnode.getOrDefault(vnode, 0L);
+  }
+
+  /** Records that the log has lowered the truncation point of {@code vnode} to {@code sequence}. */
+  public void recordRewind(int vnode, long sequence) {
+    highestRowEndsSinceRewindByVnode.put(vnode, Math.max(sequence, getRowEnd(vnode)));
   }
 
   public StoreReplicas getReplicas() {
@@ -309,6 +320,7 @@ public final class SimulatedSink {
   void setRowEnd(SimulatedStore server, int vnode, long sequence) {
     server.rowEndsByVnode.put(vnode, sequence);
     highestRowEndsByVnode.merge(vnode, sequence, Math::max);
+    highestRowEndsSinceRewindByVnode.merge(vnode, sequence, Math::max);
   }
 
   void scheduleLateCommit(Transaction transaction) {

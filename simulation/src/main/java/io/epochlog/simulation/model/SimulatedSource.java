@@ -1,5 +1,7 @@
 package io.epochlog.simulation.model;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.Source;
@@ -21,6 +23,15 @@ public final class SimulatedSource {
 
   public static final int MAX_PADDING_BYTES = 3000;
 
+  /** A worker reports the class of a source's exception, and not its message. */
+  public static final class InjectedPollException extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    InjectedPollException() {
+      super(INJECTED_FAULT);
+    }
+  }
+
   private static final double LARGE_ROW_PROBABILITY = 0.02;
 
   private final World world;
@@ -28,6 +39,8 @@ public final class SimulatedSource {
   private final boolean canAddSplits;
   private final List<SourceRow> rows = new ArrayList<>();
   private final List<Integer> offeredRowCounts = new ArrayList<>();
+  private final Table<Integer, Integer, SourceRow> lastRowsBySplitAndPosition =
+      HashBasedTable.create();
   private double failureProbability;
   private int maxPaddingBytes = MAX_PADDING_BYTES;
   private int fixedPaddingBytes;
@@ -160,8 +173,13 @@ public final class SimulatedSource {
               : draws.drawInt(1, draws.drawChance(LARGE_ROW_PROBABILITY) ? maxPaddingBytes : 40);
       rows.add(
           new SourceRow(rows.size(), lastRowId, getPosition(), vnode, paddingBytes, columnCount));
-      lastRowId = rows.getLast().id();
-      return rows.getLast();
+      SourceRow row = rows.getLast();
+      SourceRow replaced = lastRowsBySplitAndPosition.put(splitIndex, row.position(), row);
+      if (replaced != null && replaced.getKey() != row.getKey() && replaced.vnode() != vnode) {
+        world.recordCoverage(Coverage.REPLAY_CHANGED_KEY);
+      }
+      lastRowId = row.id();
+      return row;
     }
   }
 
@@ -178,7 +196,7 @@ public final class SimulatedSource {
     @Override
     public void pollRows(RowBatch output, int maxRowCount, long maxBytes) {
       if (isUnreachable.getAsBoolean()) {
-        throw new IllegalStateException(INJECTED_FAULT);
+        throw new InjectedPollException();
       }
       int rowCount = 0;
       long byteCount = 0;
@@ -193,7 +211,7 @@ public final class SimulatedSource {
       }
       if (rowCount > 0 && draws.drawChance(failureProbability)) {
         world.recordCoverage(Coverage.SOURCE_POLL_FAILED);
-        throw new IllegalStateException(INJECTED_FAULT);
+        throw new InjectedPollException();
       }
     }
 

@@ -24,6 +24,7 @@ public final class World {
   private final Multiset<Coverage> coverage = EnumMultiset.create(Coverage.class);
   private final List<Observer> observers = new ArrayList<>();
   private final Map<String, SimulatedJob> jobsByLogId = new LinkedHashMap<>();
+  private final Map<String, SimulatedJob> temporaryJobsByLogId = new LinkedHashMap<>();
   private final Map<String, SimulatedDisk> disksByNodeId = new LinkedHashMap<>();
   private @Nullable String violation;
 
@@ -61,9 +62,14 @@ public final class World {
     jobsByLogId.put(job.getLogId(), job);
   }
 
+  /** Registers a job without rows that may be dropped, which {@link #getJobs} does not list. */
+  public void addTemporaryJob(SimulatedJob job) {
+    temporaryJobsByLogId.put(job.getLogId(), job);
+  }
+
   /** Returns the job of {@code logId}, which must have been added. */
   public SimulatedJob getJob(String logId) {
-    return Objects.requireNonNull(jobsByLogId.get(logId));
+    return Objects.requireNonNull(jobsByLogId.getOrDefault(logId, temporaryJobsByLogId.get(logId)));
   }
 
   public List<SimulatedJob> getJobs() {

@@ -64,7 +64,7 @@ final class VotingFaults {
             Duration.ofMillis(MAX_MESSAGE_DELAY_MILLIS)));
     network.setInterceptor(message -> drawDelay(message, delayProbability));
     int maxGapMillis = draws.drawMagnitude(300, 2000);
-    for (int count = draws.drawInt(10, 60); count > 0; count--) {
+    for (int count = draws.drawInt(30, 100); count > 0; count--) {
       startFault(draws.drawElement(kinds));
       cluster.runUntil(
           () -> group.world.getViolation() != null,
