@@ -76,6 +76,8 @@ class FileToPostgresIT {
 
     cluster.runCommand("job", "wait", TestCluster.JOB_NAME, "--timeout", "10m");
     assertExactTable();
+    // SeededFaultsIT waits for the default retention to pass.
+    cluster.runCommand("job", "set", TestCluster.JOB_NAME, "--retention", "2s");
     cluster.waitForEmptyBlobDisks();
   }
 
@@ -132,7 +134,6 @@ class FileToPostgresIT {
             name: events
             parallelism: 8
             backlog_cap: 10GiB
-            retention: 2s
             schema:
               key: [card_id]
               columns:

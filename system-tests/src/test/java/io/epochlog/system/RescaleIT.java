@@ -23,6 +23,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Vnodes move between actors and workers while the sink is down or holds a frozen reader. */
 class RescaleIT {
+  private static final long MAX_INGEST_DELAY_MILLIS = 1_000;
+
   @RegisterExtension final TestCluster cluster = new TestCluster();
   @AutoClose private final PostgresServer postgres = PostgresServer.startNew();
 
@@ -38,7 +40,14 @@ class RescaleIT {
             CardEventJob.ROWS_PER_SECOND,
             CardEventJob.TestSink.createOnPostgres("digest", postgres));
     postgres.stopImmediately();
-    JobStatus before = cluster.waitForCheckpoints(4);
+    cluster.waitForCheckpoints(4);
+    // Cold JVMs start behind the source, which is no effect of a rescale.
+    JobStatus before =
+        cluster.waitForJob(
+            "ingest to catch up with the source",
+            status ->
+                System.currentTimeMillis() - computeOfferMillis(job, status.getSavedRows())
+                    <= MAX_INGEST_DELAY_MILLIS);
     long readBefore = cluster.sumBlobCounters(RescaleIT::getReadBytes);
     long appendedBefore = cluster.sumBlobCounters(BlobNodeCounters::getAppendedBytes);
 
@@ -65,7 +74,7 @@ class RescaleIT {
     assertThat(cluster.sumBlobCounters(RescaleIT::getReadBytes)).isEqualTo(readBefore);
     assertThat((double) appendedBytes).isLessThan(3 * 1.1 * savedBytes);
     assertThat(computeLongestIngestDelayMillis(job, before.getCommittedEpoch()))
-        .isLessThanOrEqualTo(1_000);
+        .isLessThanOrEqualTo(MAX_INGEST_DELAY_MILLIS);
 
     cluster.getCluster().getNode("worker-0").killProcess();
     cluster.waitForCheckpoints(3);
@@ -136,15 +145,26 @@ class RescaleIT {
     long longestMillis = 0;
     for (CheckpointRecord checkpoint : cluster.getAdmin().getHistory(TestCluster.JOB_NAME, 0)) {
       savedRows += checkpoint.getRowCount();
+      long delayMillis = checkpoint.getCompletedAtMs() - computeOfferMillis(job, savedRows);
+      System.out.printf(
+          "epoch %d of generation %d: %d rows, completed %d ms after it was due, ingest %d ms behind%n",
+          checkpoint.getEpoch(),
+          checkpoint.getGeneration(),
+          checkpoint.getRowCount(),
+          checkpoint.getCompletedAtMs() - checkpoint.getDueAtMs(),
+          delayMillis);
       if (checkpoint.getEpoch() > afterEpoch) {
-        long lastOfferMillis =
-            job.getStartMillis() + savedRows * 1_000 / CardEventJob.ROWS_PER_SECOND;
-        longestMillis = Math.max(longestMillis, checkpoint.getCompletedAtMs() - lastOfferMillis);
+        longestMillis = Math.max(longestMillis, delayMillis);
       }
     }
     System.out.println(
         "ingest was at most " + longestMillis + " ms behind at a checkpoint's completion");
     return longestMillis;
+  }
+
+  /** Returns when the source had offered {@code rowCount} rows. */
+  private static long computeOfferMillis(CardEventJob job, long rowCount) {
+    return job.getStartMillis() + rowCount * 1_000 / CardEventJob.ROWS_PER_SECOND;
   }
 
   private static long getReadBytes(BlobNodeCounters counters) {

@@ -13,6 +13,7 @@ import io.epochlog.cli.verify.TemporaryCluster;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.BlobNodeCounters;
+import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.NodeStatus;
@@ -186,8 +187,14 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
 
   /** Returns the latencies of the barriers that were due in a period of wall-clock time. */
   public Latencies.Summary getCheckpointLatencies(long fromMillis, long toMillis) {
+    return computeLatencies(admin.getHistory(JOB_NAME, 0), fromMillis, toMillis);
+  }
+
+  /** Like {@link #getCheckpointLatencies}, for any job with an interval of 1 s. */
+  public static Latencies.Summary computeLatencies(
+      List<CheckpointRecord> checkpoints, long fromMillis, long toMillis) {
     CheckpointHistory history = new CheckpointHistory();
-    history.addCheckpoints(admin.getHistory(JOB_NAME, 0));
+    history.addCheckpoints(checkpoints);
     Latencies latencies = history.computeLatencies(fromMillis, toMillis, Duration.ofSeconds(1));
     assertThat(latencies.isEmpty()).as("no barrier was due in the period").isFalse();
     return latencies.computeSummary();
@@ -197,7 +204,11 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
   public void assertCheckpointsWithinBound(String period, long fromMillis) {
     long toMillis = System.currentTimeMillis();
     waitForCheckpoints(1);
-    Latencies.Summary latencies = getCheckpointLatencies(fromMillis, toMillis);
+    assertCheckpointsWithinBound(period, getCheckpointLatencies(fromMillis, toMillis));
+  }
+
+  /** Checks that none of {@code latencies} is longer than promised. */
+  public static void assertCheckpointsWithinBound(String period, Latencies.Summary latencies) {
     System.out.println("checkpoint milliseconds " + period + ": " + latencies);
     assertThat(latencies.max())
         .as("longest checkpoint %s", period)

@@ -8,6 +8,7 @@ import io.epochlog.rpc.tls.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,7 +82,7 @@ final class DegradedCommand implements Callable<Integer> {
       run.endWarmUp();
       Polling.sleepFor(Duration.ofSeconds(healthySeconds));
       HealthPeriod healthy = run.readPeriods().getFirst();
-      boolean holds = printPeriod(healthy, findFalseAlarms(healthy));
+      boolean holds = printPeriod(healthy, findMissesOfHealthyNodes(healthy));
       for (Target target : targets) {
         holds &= measureTarget(run, target, healthy);
       }
@@ -111,10 +112,7 @@ final class DegradedCommand implements Callable<Integer> {
                 .toList();
         HealthPeriod period =
             run.degradeNodes("every disk slow", nodes, Degradation.SLOW_DISK, duration);
-        yield printPeriod(
-            period,
-            Stream.concat(findFalseAlarms(period).stream(), findMissedDeadlines(period).stream())
-                .toList());
+        yield printPeriod(period, findMissesOfHealthyNodes(period));
       }
       case NONE -> true;
     };
@@ -140,10 +138,13 @@ final class DegradedCommand implements Callable<Integer> {
     return holds;
   }
 
-  private static List<String> findFalseAlarms(HealthPeriod period) {
-    return period.unhealthyNodes().isEmpty() && period.rollbacks() == 0
-        ? List.of()
-        : List.of("false alarm");
+  /** Checks a period in which no node is worse than its peers. */
+  private static List<String> findMissesOfHealthyNodes(HealthPeriod period) {
+    List<String> misses = new ArrayList<>(findMissedDeadlines(period));
+    if (!period.unhealthyNodes().isEmpty() || period.rollbacks() > 0) {
+      misses.add("false alarm");
+    }
+    return misses;
   }
 
   private static List<String> findMissedDeadlines(HealthPeriod period) {

@@ -7,6 +7,7 @@ import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.SinkStatus;
 import io.epochlog.rpc.proto.UpdateJobRequest;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
+import io.epochlog.system.TestCluster;
 import java.time.Duration;
 import java.util.function.Predicate;
 
@@ -53,6 +54,16 @@ record JobControl(AdminClient admin, String jobName) {
   JobStatus waitForSavedRows() {
     long savedRows = getStatus().getSavedRows();
     return waitForJob("more than " + savedRows + " rows", job -> job.getSavedRows() > savedRows);
+  }
+
+  /** Requires that each barrier that was due since {@code fromMillis} took less than promised. */
+  void assertCheckpointsWithinBound(String period, long fromMillis) {
+    long toMillis = System.currentTimeMillis();
+    // A completion time is recorded with the next checkpoint.
+    waitForSavedRows();
+    waitForSavedRows();
+    TestCluster.assertCheckpointsWithinBound(
+        period, TestCluster.computeLatencies(admin.getHistory(jobName, 0), fromMillis, toMillis));
   }
 
   void waitForFullReplication() {

@@ -2,6 +2,7 @@ package io.epochlog.system.faults;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import io.epochlog.cli.common.Polling;
 import io.epochlog.cli.jobfile.JobFileParser;
@@ -34,6 +35,9 @@ final class RecordedJob implements AutoCloseable {
   static final long BACKLOG_CAP_BYTES = 1L << 30;
   static final int VNODE_COUNT = 1024;
 
+  /** Short disks may shorten a longer retention to this. */
+  static final Duration DEFAULT_RETENTION = Duration.ofSeconds(60);
+
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
 
   private final Workload workload;
@@ -46,6 +50,8 @@ final class RecordedJob implements AutoCloseable {
   private final Duration retention;
   private final List<SinkHistory> histories = new ArrayList<>();
   private final ExecutorService recorder = Executors.newSingleThreadExecutor();
+  private final boolean expectsRetainedDeletion;
+  private volatile boolean hasSeenDeletedRows;
   private Future<?> recording = completedFuture(null);
 
   /** Deletions are observed only in {@code blobDirectories}, which is all of them or none. */
@@ -61,11 +67,13 @@ final class RecordedJob implements AutoCloseable {
     List<Path> watchedDirectories =
         workload.getSource() == SourceKind.EXTERNAL ? List.of() : blobDirectories;
     this.blobWatcher = new BlobWatcher(watchedDirectories);
-    // A retention would hide a deletion that is premature by less than its duration.
+    // With a short retention, deletions happen during the faults of a short run too.
     this.retention =
         workload
             .findRetention()
             .orElse(watchedDirectories.isEmpty() ? Duration.ofSeconds(2) : Duration.ZERO);
+    this.expectsRetainedDeletion =
+        !watchedDirectories.isEmpty() && retention.equals(DEFAULT_RETENTION);
     this.directory = directory;
   }
 
@@ -125,6 +133,9 @@ final class RecordedJob implements AutoCloseable {
   void finishAndCheck() throws Exception {
     control.waitForFullReplication();
     JobStatus last = source.finishInput(control);
+    if (expectsRetainedDeletion) {
+      control.waitForStatus("a deletion after the retention", _ -> hasSeenDeletedRows);
+    }
     recorder.shutdown();
     recording.get();
     recordStatus(admin);
@@ -164,8 +175,11 @@ final class RecordedJob implements AutoCloseable {
         // Without a leader nothing is acknowledged.
       }
       List<Observation.Deletion> deletions = blobWatcher.scanDisks();
+      if (deletions.stream().anyMatch(deletion -> !deletion.vnodesByEpoch().isEmpty())) {
+        hasSeenDeletedRows = true;
+      }
       for (SinkHistory history : histories) {
-        history.recordDeletions(deletions);
+        history.recordDeletions(deletions, Comparators.min(retention, DEFAULT_RETENTION));
         try {
           history.recordProgress();
         } catch (SQLException | IOException _) {

@@ -11,4 +11,12 @@ class SeededFaultsIT {
       new FaultRun(cluster, 1).runAndCheck(Duration.ofSeconds(60));
     }
   }
+
+  @Test
+  void keepsEveryPromiseWithTheDefaultRetention() throws Exception {
+    Workload workload = new Workload(RecordedJob.DEFAULT_RETENTION);
+    try (FaultCluster cluster = new FaultCluster(null, 3, null, workload)) {
+      new FaultRun(cluster, 3).runAndCheck(Duration.ofSeconds(60));
+    }
+  }
 }

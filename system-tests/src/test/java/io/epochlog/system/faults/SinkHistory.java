@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -20,6 +22,9 @@ final class SinkHistory {
   private final String sinkName;
   private final RecordedSink sink;
   private final List<Observation> observations = new ArrayList<>();
+
+  /** For each observation its time, which for a progress is the start of the query. */
+  private final List<Long> observationNanos = new ArrayList<>();
 
   SinkHistory(String sinkName, RecordedSink sink) {
     this.sinkName = sinkName;
@@ -34,22 +39,39 @@ final class SinkHistory {
     TruncationPoints points =
         Iterables.find(job.getSinksList(), status -> status.getName().equals(sinkName))
             .getTruncation();
-    observations.add(
+    addObservation(
         new Observation.Status(
             job.getGeneration(),
             saved,
             IntStream.range(0, saved.size())
                 .mapToObj(
                     vnode -> new Position(points.getEpochs(vnode), points.getNextSequences(vnode)))
-                .toList()));
+                .toList()),
+        System.nanoTime());
   }
 
-  void recordDeletions(List<Observation.Deletion> deletions) {
-    observations.addAll(deletions);
+  /**
+   * The sink must have committed the rows {@code retention} before their deletion. A deletion is
+   * therefore placed that much earlier, where the checker compares it with the next progress.
+   */
+  void recordDeletions(List<Observation.Deletion> deletions, Duration retention) {
+    long releaseNanos = System.nanoTime() - retention.toNanos();
+    int index = observations.size();
+    while (index > 0 && observationNanos.get(index - 1) - releaseNanos > 0) {
+      index--;
+    }
+    observations.addAll(index, deletions);
+    observationNanos.addAll(index, Collections.nCopies(deletions.size(), releaseNanos));
   }
 
   void recordProgress() throws SQLException, IOException {
-    observations.add(sink.readProgress());
+    long startNanos = System.nanoTime();
+    addObservation(sink.readProgress(), startNanos);
+  }
+
+  private void addObservation(Observation observation, long startNanos) {
+    observations.add(observation);
+    observationNanos.add(startNanos);
   }
 
   /** Throws {@link AssertionError} if a promise is broken, and writes the history to a file. */

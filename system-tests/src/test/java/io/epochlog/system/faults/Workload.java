@@ -20,7 +20,7 @@ final class Workload {
 
   @Option(
       names = "--retention",
-      description = "As in a job file. By default it is short, so that an early deletion shows.")
+      description = "As in a job file. By default it is short, so that deletions begin at once.")
   private @Nullable String retention;
 
   @Option(names = "--source", description = "One of ${COMPLETION-CANDIDATES}.")
@@ -33,6 +33,10 @@ final class Workload {
   private List<SinkKind> addedSinks = new ArrayList<>();
 
   Workload() {}
+
+  Workload(Duration retention) {
+    this.retention = retention.toMillis() + "ms";
+  }
 
   Workload(SourceKind source, List<SinkKind> addedSinks) {
     this.source = source;

@@ -38,10 +38,14 @@ class ZoneLossIT {
             DigestJob.submitJob(admin, temporary.getDirectory(), Map.of("rows_per_second", 20_000));
         job.control().updateSink(UpdateSinkRequest.newBuilder().setPaused(true));
         job.control().waitForJob("a backlog", status -> status.getBacklogRows() > 40_000);
+        // The first checkpoints of cold JVMs can take seconds without any fault.
+        job.control().waitForJob("the warm-up", status -> status.getCommittedEpoch() >= 10);
         String lostZone = getZone(cluster.cluster().getNode(admin.getStatus().getLeader()));
 
+        long lossMillis = System.currentTimeMillis();
         try (FaultProxy.Removal _ = cutOffZone(cluster, lostZone)) {
           checkTwoZones(job.control(), lostZone);
+          job.control().assertCheckpointsWithinBound("without the leader's zone", lossMillis);
         }
 
         job.control().waitForFullReplication();
