@@ -2,6 +2,7 @@ package io.epochlog.simulation;
 
 import io.epochlog.coordinator.state.BlobTable;
 import io.epochlog.coordinator.state.LogState;
+import io.epochlog.fake.FakeCluster;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.simulation.model.Coverage;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class DiskPressure {
   private static final Duration OFFER_INTERVAL = Duration.ofMillis(100);
   private static final Duration OPERATOR_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration UNTHROTTLED_TIME = Duration.ofSeconds(30);
   private static final int MAX_UNSAVED_ROWS = 400;
 
   /** More than the minimum limit of a job, so that space has to be reclaimed in between. */
@@ -36,6 +39,7 @@ final class DiskPressure {
   private final int nodeBytes;
   private @Nullable SimulatedJob stalledJob;
   private GetStatusResponse status = GetStatusResponse.getDefaultInstance();
+  private long lastBackpressureNanos;
   private boolean active = true;
   private boolean hasAddedLargeNodes;
 
@@ -68,7 +72,8 @@ final class DiskPressure {
   void checkProgress(Runnable submitJob) {
     SimulatedJob stalled = stalledJob;
     if (stalled != null) {
-      recovery.waitUntil("StatusNamesTheDiskLimit", () -> describeUnlimitedJob(stalled));
+      waitUntilJobIsLimited(
+          "StatusNamesTheDiskLimit", stalled, () -> describeUnlimitedJob(stalled));
       world.recordCoverage(Coverage.JOB_REACHED_DISK_LIMIT);
       if (draws.drawChance(0.3)) {
         stopSpareBlobNode();
@@ -100,14 +105,37 @@ final class DiskPressure {
     }
   }
 
+  /**
+   * Some settings allow so few rows in each epoch that the job cannot fill its space in time. The
+   * deadline restarts only for a job that grows and that the cluster does not throttle.
+   */
+  private void waitUntilJobIsLimited(
+      String name, SimulatedJob job, Supplier<String> unmetCondition) {
+    FakeCluster clock = world.getCluster();
+    long deadlineNanos = clock.getNanoTime() + RecoveryCheck.STEP_DEADLINE.toNanos();
+    long expectedBytes = job.getLog().getSaved().getTotalBytes() + EXPECTED_INGEST_BYTES;
+    recovery.waitUntil(
+        name,
+        () ->
+            clock.getNanoTime() >= deadlineNanos
+                    && clock.getNanoTime() - lastBackpressureNanos >= UNTHROTTLED_TIME.toNanos()
+                    && job.getLog().getSaved().getTotalBytes() >= expectedBytes
+                ? ""
+                : unmetCondition.get());
+    if (world.getViolation() == null && !unmetCondition.get().isEmpty()) {
+      waitUntilJobIsLimited(name, job, unmetCondition);
+    }
+  }
+
   private String describeUnlimitedJob(SimulatedJob stalled) {
     pollCluster();
     for (JobStatus job : status.getJobsList()) {
-      if (job.getName().equals(stalled.getName())
-          && job.getBackpressured()
-          && !job.getDiskHolder().isEmpty()
-          && job.getBacklogBytes() + job.getStagedBytes() >= 0.95 * job.getEffectiveCapBytes()) {
-        return "";
+      if (job.getName().equals(stalled.getName()) && job.getBackpressured()) {
+        lastBackpressureNanos = world.getCluster().getNanoTime();
+        if (!job.getDiskHolder().isEmpty()
+            && job.getBacklogBytes() + job.getStagedBytes() >= 0.95 * job.getEffectiveCapBytes()) {
+          return "";
+        }
       }
     }
     return stalled.getName() + " is not throttled at an effective cap below its backlog_cap";
@@ -208,8 +236,9 @@ final class DiskPressure {
     BlobHost added = cluster.addBlobNode(world, "added-domain");
     added.setCapacityBytes(nodeBytes);
     added.startIfStopped();
-    recovery.waitUntil(
+    waitUntilJobIsLimited(
         "AnAddedNodeAddsSpace",
+        stalled,
         () -> {
           String unlimited = describeUnlimitedJob(stalled);
           double fullestFraction =

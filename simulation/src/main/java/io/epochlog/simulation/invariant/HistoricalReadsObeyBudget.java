@@ -20,9 +20,35 @@ public final class HistoricalReadsObeyBudget extends Invariant {
   /**
    * The grants since a job's settings last changed, and the largest at the time of the last one.
    */
-  private record Window(long startNanos, long grantedBytes, long lastNanos, long largestBytes) {}
+  private record Window(long startNanos, long grantedBytes, long lastNanos, long largestBytes) {
+    static Window createEmpty(long nowNanos) {
+      return new Window(nowNanos, 0, nowNanos, 0);
+    }
 
-  private final Map<String, Window> windowsByLogId = new HashMap<>();
+    Window addGrant(long byteCount, long nowNanos) {
+      return new Window(
+          startNanos,
+          grantedBytes + byteCount,
+          nowNanos,
+          Math.max(byteCount, lastNanos == nowNanos ? largestBytes : 0));
+    }
+
+    double getSeconds() {
+      return (lastNanos - startNanos) / 1e9;
+    }
+
+    /**
+     * A grant is never split, so the limit applies to the bytes before the last one. Grants of one
+     * instant are answered in any order, so the largest of them counts as the last.
+     */
+    boolean obeysLimit(long bytesPerSecond) {
+      return grantedBytes - largestBytes <= bytesPerSecond * (getSeconds() + BURST_SECONDS);
+    }
+  }
+
+  private Map<String, Window> windowsByLogId = new HashMap<>();
+  private Map<String, Window> previousWindowsByLogId = new HashMap<>();
+  private final Map<String, Long> previousLimitsByLogId = new HashMap<>();
   private final Map<String, Long> unspentBytesByLogId = new HashMap<>();
 
   /** A grant that is answered at this instant may have been decided before the update. */
@@ -34,9 +60,22 @@ public final class HistoricalReadsObeyBudget extends Invariant {
   }
 
   @Override
+  public void observeBeforeCommand(Command command) {
+    if (command.hasUpdateJob() && world.getCluster().getNanoTime() != lastUpdateNanos) {
+      previousLimitsByLogId.clear();
+      for (LogState log : world.getMetadata().getLogs()) {
+        if (log.getSpec().hasHistoricalReadLimit()) {
+          previousLimitsByLogId.put(log.getId().toString(), log.getSpec().getHistoricalReadLimit());
+        }
+      }
+    }
+  }
+
+  @Override
   public void observeAppliedCommand(Command command) {
     if (command.hasUpdateJob()) {
-      windowsByLogId.clear();
+      previousWindowsByLogId = windowsByLogId;
+      windowsByLogId = new HashMap<>();
       lastUpdateNanos = world.getCluster().getNanoTime();
     }
   }
@@ -66,28 +105,39 @@ public final class HistoricalReadsObeyBudget extends Invariant {
     }
   }
 
-  /**
-   * A grant is never split, so the limit applies to the bytes before the last one. Grants of one
-   * instant are answered in any order, so the largest of them counts as the last.
-   */
   private void checkCeiling(String logId, long grantedBytes) {
     LogState log = world.getMetadata().findLog(logId);
     long nowNanos = world.getCluster().getNanoTime();
-    if (log == null || !log.getSpec().hasHistoricalReadLimit() || nowNanos == lastUpdateNanos) {
+    if (log == null
+        || !log.getSpec().hasHistoricalReadLimit()
+        || (nowNanos == lastUpdateNanos && tryChargePreviousCeiling(logId, grantedBytes))) {
       return;
     }
-    Window window = windowsByLogId.getOrDefault(logId, new Window(nowNanos, 0, nowNanos, 0));
-    long totalBytes = window.grantedBytes + grantedBytes;
-    long largestBytes =
-        Math.max(grantedBytes, window.lastNanos == nowNanos ? window.largestBytes : 0);
-    double seconds = (nowNanos - window.startNanos) / 1e9;
+    Window window =
+        windowsByLogId
+            .getOrDefault(logId, Window.createEmpty(nowNanos))
+            .addGrant(grantedBytes, nowNanos);
     long limit = log.getSpec().getHistoricalReadLimit();
     require(
-        totalBytes - largestBytes <= (double) limit * (seconds + BURST_SECONDS),
+        window.obeysLimit(limit),
         "%d bytes were granted in %.3f s; the ceiling is %d bytes per second",
-        totalBytes - largestBytes,
-        seconds,
+        window.grantedBytes - window.largestBytes,
+        window.getSeconds(),
         limit);
-    windowsByLogId.put(logId, new Window(window.startNanos, totalBytes, nowNanos, largestBytes));
+    windowsByLogId.put(logId, window);
+  }
+
+  /** Returns whether the settings from before the last update allow the grant. */
+  private boolean tryChargePreviousCeiling(String logId, long grantedBytes) {
+    Window window =
+        previousWindowsByLogId
+            .getOrDefault(logId, Window.createEmpty(lastUpdateNanos))
+            .addGrant(grantedBytes, lastUpdateNanos);
+    boolean isAllowed =
+        window.obeysLimit(previousLimitsByLogId.getOrDefault(logId, Long.MAX_VALUE));
+    if (isAllowed) {
+      previousWindowsByLogId.put(logId, window);
+    }
+    return isAllowed;
   }
 }
