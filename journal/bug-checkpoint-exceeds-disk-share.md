@@ -1,0 +1,13 @@
+# An engine's checkpoint that exceeds its disk share stops the job
+
+**Found by** the simulator, once its small-disk seeds had their original engine again (`weakened-tests.md`). 12 of 100 seeds stalled.
+
+**Symptom.** The job saves nothing, and status shows `uncommitted rows fill the job's disk space` after 30 s. In one seed the job had a cap of 20,000 bytes and 29,060 staged bytes, while two idle jobs each had an effective cap of 203,684 bytes. No row was wrong.
+
+**Cause.** Staged rows leave only after a commit, and the barrier waits behind rows without credit. If the caps exceed the disks, every byte is some job's share, and a job gets at most its own share and one commit reserve.
+
+**Not fixed.** The leader cannot know how many rows precede the barrier. Space that it lends from an idle job's share cannot be taken back if the barrier does not come, and that job would then be throttled inside its share. One of the two promises must fail; this was reasoned, and lending was not built.
+
+**Way on.** The simulator now follows the error's advice. In one run of 1,000 seeds, 61 showed the error. A higher cap was enough for all but 5, and those passed with more blob nodes.
+
+**Test.** The expected failure is `DiskBudgetTest.admitsAnExternalCheckpointAboveItsShareOnEmptyDisks`.
