@@ -37,10 +37,16 @@ public final class RowsCommitOnceInOrder extends Invariant {
     List<Long> sequences = listTruncatedSequences(claim);
     for (int vnode = 0; vnode < sequences.size(); vnode++) {
       if (sequences.get(vnode) < sequencesBeforeClaim.get(vnode)) {
+        // The claim may come from a server that a second failover has replaced already.
+        int index = vnode - claim.getVnodes().getStart();
+        long claimedSequence =
+            index >= 0 && index < claim.getClaim().getNextSequencesCount()
+                ? claim.getClaim().getNextSequences(index)
+                : 0;
         world
             .getJob(claim.getLogId())
             .getSink(claim.getSinkId())
-            .recordRewind(vnode, sequences.get(vnode));
+            .recordRewind(vnode, Math.max(sequences.get(vnode), claimedSequence));
       }
     }
     if (command.hasSubmitJob() || command.hasAddSink()) {

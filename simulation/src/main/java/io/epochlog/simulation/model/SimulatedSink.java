@@ -187,9 +187,10 @@ public final class SimulatedSink {
     return highestRowEndsSinceRewindByVnode.getOrDefault(vnode, 0L);
   }
 
-  /** Records that the log has lowered the truncation point of {@code vnode} to {@code sequence}. */
+  /** Records that the log has rewound {@code vnode} for a store that held {@code sequence} rows. */
   public void recordRewind(int vnode, long sequence) {
-    highestRowEndsSinceRewindByVnode.put(vnode, Math.max(sequence, getRowEnd(vnode)));
+    highestRowEndsSinceRewindByVnode.put(
+        vnode, Math.max(Math.min(sequence, getHighestRowEnd(vnode)), getRowEnd(vnode)));
   }
 
   public StoreReplicas getReplicas() {
