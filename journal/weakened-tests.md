@@ -14,9 +14,9 @@ A model read each change that had relaxed a test, and restored the old form or r
 
 **`SavedRowsAreDurable`, two domains: the old test was wrong, and a check is added.** Three domains at each commit would stop all writes during the loss of one of three zones (`zones.md`). Seeds without node faults or small disks still require three. Nothing in the random seeds required the third domain to return. In those that keep a backlog after the faults, `BlobsSpanThreeDomains` now does, and catches `never-restore-spread`. Whether each single placement in two domains was needed is still checked only by `BlobNodeFaults`.
 
-**`DiskPressure`, the deadline: restored, with one exception.** The deadline restarted after every 30,000 bytes, which a wrongly throttled job would have passed. With one deadline of 75 s, 1 of about 5,700 seeds failed. Its job saved 32 rows/s, was not backpressured, and had reached 60% of its limit, so the old test measured the seed's buffer sizes. The deadline now restarts only for a growing job without backpressure in the last 30 s. The 32 s of `CommitReservePacerTest` are the old 30 s and the new start delay of 2 s; its expected bytes are unchanged.
+**`DiskPressure`, the deadline: restored, with one exception.** The deadline restarted after every 30,000 bytes, which a wrongly throttled job would have passed. With one deadline of 75 s, 1 of about 4,700 seeds failed. Its job saved 32 rows/s, was not backpressured, and had reached 60% of its limit, so the old test measured the seed's buffer sizes. The deadline now restarts only for a growing job without backpressure in the last 30 s. The 32 s of `CommitReservePacerTest` are the old 30 s and the new start delay of 2 s; its expected bytes are unchanged.
 
-**`DiskPressure`, the engine: restored for half of the engines.** Rows of 3 KB, 30 rows a poll and continuing aborts each passed 100 seeds alone. With a barrier that waits behind all input too, 12 of 100 stalled. Half of the engines now have that original form. One may stall only while status names the cause and its cap is at the maximum, and it must save every row after the simulator has followed the error's advice. The others keep the bounded form, which allows no stall. Their aborts end with the other faults: with aborts, 1 of 1,000 seeds saved too slowly within a limit of 4 KB.
+**`DiskPressure`, the engine: restored for half of the engines.** Rows of 3 KB, 30 rows a poll and continuing aborts each passed 100 seeds alone. With a barrier that waits behind all input too, 12 of 100 stalled. Half of the engines now have that original form. One may stall only while status names the cause and its cap is at the maximum, and it must save every row after the simulator has followed the error's advice. The others keep the bounded form, which allows no stall. Their aborts end with the other faults: with aborts, 1 of 2,000 seeds saved too slowly within a limit of 4 KB.
 
 **`VotingFaults`: restored** to 30 to 100 faults. 999 of 1,000 seeds passed. The other failed after these faults, at the deadline for a leader that loses few packets.
 
@@ -25,6 +25,18 @@ A model read each change that had relaxed a test, and restored the old form or r
 **`EngineRun`, several batches in a tick: the old model was wrong.** `LogWriter.waitForAdmission` waits only for capacity, and has no tick. The deadline was not changed.
 
 **The tools.** `check-planted-faults` replays the catching seed without the patch. `simulation/run` exited with 0 if its seeds threw outside the simulation, as after a broken build; it now exits with 1.
+
+**Faults that the simulator lacked.** It now delays drops and sink removals, prepares an engine's checkpoints, and has quiet vnodes under a retention of three minutes. It already replayed other keys, which `REPLAY_CHANGED_KEY` now requires. The random seeds missed `answer-poll-of-removed-sink` in a run of two minutes, so a scripted seed removes sinks while assignments are late. Each seed below passes without its patch.
+
+| Planted fault | Caught by |
+|---|---|
+| `commit-without-replicas` | `EverySavedRowIsDelivered` |
+| `start-writer-twice`, `answer-without-confirmation` | `CheckpointsMatchSource`, `StaleAnswersChangeNothing` |
+| `answer-poll-of-removed-sink` | `RemovedSinksGetNoLaterRows` |
+| `keep-empty-epochs` | `ReleaseFollowsRetention`, and without it `QuietVnodesKeepNoBlob` |
+| `apply-delayed-command` | `CommandsKeepTheirOrder` |
+| `apply-delayed-drop`, `apply-delayed-removal` | `RemovalsSpareSuccessors` |
+| `ignore-suspect-workers`, `probe-two-blob-nodes` | `WorkLeavesAHalfConnectedWorker`, `StatusNamesOnlyTheDegradedWorker` |
 
 ## Process tests
 
@@ -38,7 +50,7 @@ A model read each change that had relaxed a test, and restored the old form or r
 
 **`StaleReportsIT`: as strict.** A rescale keeps a coordinated sink's open range, so the exact count changed from 0 to all actors. An unfinished start phase would show 1. Its long timeouts remove a recovery that would end the phase under test; no assertion concerned TLS or followers.
 
-**`RescaleIT`, the missed bound: CPU shortage, and a fault of the test.** The 1,000 ms of ingest delay failed in 4 of 4 loaded runs. In one, ingest was 15 s behind before any rescale, and the measurement began before it had caught up. The test now waits for that, with the same bound. The other three had that wait, and reached 1,481, 1,676 and 5,261 ms; checkpoints without any rescale took up to 3.6 s in one of them. On 8 quiet cores the delay was 509 ms. The test still needs spare CPU.
+**`RescaleIT`, the missed bound: CPU shortage, and a fault of the test.** The 1,000 ms of ingest delay failed in 4 of 4 loaded runs. In one, ingest was 15 s behind before any rescale, and the measurement began before it had caught up. The test now waits for that, with the same bound. The other three had that wait, and reached 1,481, 1,676 and 5,261 ms; checkpoints before the first rescale took up to 3.6 s in one of them. On 8 quiet cores the delay was 509 ms. The test still needs spare CPU.
 
 **`KafkaToPostgresIT`, the missed bound: not reproduced.** Its only tight bound is 3 s for a checkpoint while the brokers are down. Four loaded runs had 13 to 96 ms. The original log was not kept, so the cause is unknown.
 

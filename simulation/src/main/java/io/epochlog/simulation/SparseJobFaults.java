@@ -4,6 +4,7 @@ import io.epochlog.client.writer.BufferOptions;
 import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.state.PlanState;
+import io.epochlog.fake.FakeNetwork;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.Request;
@@ -38,7 +39,8 @@ final class SparseJobFaults {
     LANE_CUT_FROM_BLOB_NODES,
     WRITER_CUT_FROM_ONE_OF_THREE_BLOB_NODES,
     BLOB_OUTAGE,
-    QUIET_VNODES_UNDER_LONG_RETENTION
+    QUIET_VNODES_UNDER_LONG_RETENTION,
+    SINK_REMOVED_UNDER_LATE_ASSIGNMENTS
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(SparseJobFaults.class);
@@ -128,6 +130,7 @@ final class SparseJobFaults {
       case WRITER_CUT_FROM_ONE_OF_THREE_BLOB_NODES -> cutFromOneBlobNode();
       case BLOB_OUTAGE -> freezeBlobNodes();
       case QUIET_VNODES_UNDER_LONG_RETENTION -> checkLongRetention();
+      case SINK_REMOVED_UNDER_LATE_ASSIGNMENTS -> replaceSinks();
     }
     faults.endFaults();
     recovery.checkRecovery(false);
@@ -232,6 +235,32 @@ final class SparseJobFaults {
     runLoad(LONG_RETENTION.dividedBy(6));
     // The deadline of the recovery is shorter than the retention.
     world.getCluster().runFor(LONG_RETENTION);
+  }
+
+  /** The lanes of each removed sink run on, with a held poll, until after the next checkpoint. */
+  private void replaceSinks() {
+    FakeNetwork network = world.getCluster().getNetwork();
+    network.setInterceptor(
+        message ->
+            message.isReply() && message.request().hasPollAssignments()
+                ? Duration.ofMillis(800)
+                : Duration.ZERO);
+    faults.addEnd(() -> network.setInterceptor(_ -> Duration.ZERO));
+    for (int count = 0; count < 8; count++) {
+      Request.Builder addition = Request.newBuilder();
+      addition.getAddSinkBuilder().setJobName(job.getName()).setSink(job.drawSink());
+      Request.Builder removal = Request.newBuilder();
+      removal
+          .getRemoveSinkBuilder()
+          .setJobName(job.getName())
+          .setSinkName(draws.drawElement(job.getActiveSinks()).getName())
+          .setDiscardUndelivered(true);
+      admin.sendRequest(addition);
+      world
+          .getCluster()
+          .schedule(Duration.ofMillis(draws.drawInt(1000, 2000)), () -> admin.sendRequest(removal));
+      runLoad(Duration.ofSeconds(6));
+    }
   }
 
   private void requireUnhealthyWorkers(List<WorkerHost> expected) {
