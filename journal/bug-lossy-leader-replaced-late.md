@@ -12,4 +12,6 @@ On real processes, at a load average of 110, a leader that dropped large packets
 
 **Cost.** Four times the reports, and about 130 kB/s on each link of the leader. A link between the leader and a worker that drops only large packets is not examined.
 
+**Regression, not fixed.** If all links between coordinators drop large packets, every member counts the others as cut. An independent model tester saw six elections in 25 s and checkpoints of 4.3 s, where `f5ba216e` ran a small job undisturbed. The padding stays, because such a group cannot replicate a larger entry either, and one bad link is the likelier fault. Sending it on a connection of its own, and comparing the members' results, was not tried. Expected failure: `TimeBoundIssuesTest.keepsTheLeaderIfEveryLinkDropsLargePackets`.
+
 **Tests.** `DegradationDeadlineTest.replacesALeaderThatLosesThreePercentOfItsPacketsWithinNineSeconds`, `replacesALeaderThatDropsOnlyLargePackets`; `DegradedLeadership`.

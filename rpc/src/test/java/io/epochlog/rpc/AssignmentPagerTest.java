@@ -64,7 +64,9 @@ class AssignmentPagerTest {
   /** Returns the assembled assignments without their ids. */
   private PollAssignmentsResponse sendAllPages(PollAssignmentsResponse assignments, long termId) {
     PollAssignmentsResponse.Builder result;
+    int pageCount = 0;
     do {
+      assertThat(++pageCount).isLessThanOrEqualTo(100);
       PollAssignmentsResponse page = createPage(assignments, termId);
       assertThat(page.getSerializedSize()).isLessThan(2 * AssignmentPager.PAGE_BYTES);
       assertThat(page.getWritersCount() + page.getReadersCount()).isPositive();

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class DegradationDeadlineTest {
   @Test
   void excludesAWorkerWithASlowProcessorWithinTenSeconds() {
-    assertNoViolation(WorkerFaults.streamSlowProcessorSeeds().limit(34), Simulation::runSeed);
+    assertNoViolation(WorkerFaults.streamSlowProcessorSeeds().limit(100), Simulation::runSeed);
   }
 
   @Test
@@ -24,7 +24,7 @@ class DegradationDeadlineTest {
   @Test
   void replacesALeaderThatLosesThreePercentOfItsPacketsWithinNineSeconds() {
     assertNoViolation(
-        LongStream.range(0, 300),
+        LongStream.range(0, 1000),
         seed -> Simulation.runWorld(seed, world -> RaftSimulation.runLossyLeader(world, 0.03)));
   }
 

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochlog.rpc.proto.ProbeResult;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -42,6 +44,7 @@ public final class ProbeScheduler {
   public record Probe(long id, Subject subject, long startNanos) {}
 
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
+  private static final String TIMEOUT_ERROR = "no result";
   private static final long BASELINE_EXPIRY_NANOS = Duration.ofSeconds(30).toNanos();
   private static final int BASELINE_FACTOR = 3;
   private static final long MARGIN_MICROS = 40_000;
@@ -56,6 +59,7 @@ public final class ProbeScheduler {
   private final SortedMap<String, Probe> probesByNodeId = new TreeMap<>();
   private final Set<String> newProcessIds = new HashSet<>();
   private final Set<String> stalledNodeIds = new HashSet<>();
+  private final Map<String, Long> failedBaselineNanos = new HashMap<>();
   private long lastProbeId;
   private long baselineMicros;
   private long nextBaselineNanos;
@@ -85,7 +89,8 @@ public final class ProbeScheduler {
       Probe probe = requireNonNull(probesByNodeId.get(nodeId));
       if (health.getNanoTime() - probe.startNanos() > TIMEOUT_NANOS) {
         recordResult(
-            nodeId, ProbeResult.newBuilder().setProbeId(probe.id()).setError("no result").build());
+            nodeId,
+            ProbeResult.newBuilder().setProbeId(probe.id()).setError(TIMEOUT_ERROR).build());
       }
     }
     for (String nodeId : health.getTrackedNodeIds()) {
@@ -124,11 +129,21 @@ public final class ProbeScheduler {
           health
               .getSuspects()
               .recordResult(new SuspectWorkers.Step(suspectId, nodeId), result.getError());
-      case Subject.Baseline _ -> baselineMicros = Quantiles.findMedian(streamRounds(result));
+      case Subject.Baseline _ -> recordBaseline(nodeId, result);
       case Subject.Load _ -> {
         newProcessIds.remove(nodeId);
         judgeLoadProbe(nodeId, result);
       }
+    }
+  }
+
+  /** A worker that fails the probe itself sets no limit for others, and another one is asked. */
+  private void recordBaseline(String nodeId, ProbeResult result) {
+    if (result.getError().isEmpty()) {
+      baselineMicros = Quantiles.findMedian(streamRounds(result));
+    } else if (!result.getError().equals(TIMEOUT_ERROR)) {
+      failedBaselineNanos.put(nodeId, health.getNanoTime());
+      nextBaselineNanos = health.getNanoTime();
     }
   }
 
@@ -137,7 +152,11 @@ public final class ProbeScheduler {
       health.recordProbeOutcome(nodeId, ProbeOutcome.FAILED, result.getError());
       return;
     }
-    List<String> peerIds = listHealthyWorkerIds();
+    failedBaselineNanos
+        .values()
+        .removeIf(nanos -> health.getNanoTime() - nanos > BASELINE_EXPIRY_NANOS);
+    List<String> peerIds =
+        listHealthyWorkerIds().stream().filter(id -> !failedBaselineNanos.containsKey(id)).toList();
     long limitMicros =
         peerIds.isEmpty()
             ? SEVERE_EXCESS_MICROS

@@ -31,6 +31,28 @@ class NodeHealthTest {
   }
 
   @Test
+  void admitsANewWorkerIfEveryBaselineProbeFails() {
+    health.recordNewProcess(SUSPECT, true);
+    for (int second = 0; second < 20; second++) {
+      fixture.advanceTime(1000);
+      probes.advanceState();
+      for (String nodeId : fixture.workerIds) {
+        ProbeScheduler.Probe probe = probes.findProbe(nodeId);
+        if (probe != null) {
+          ProbeResult.Builder result = ProbeResult.newBuilder().setProbeId(probe.id());
+          probes.recordResult(
+              nodeId,
+              nodeId.equals(SUSPECT)
+                  ? result.addRoundMicros(80_000).build()
+                  : result.setError("no blob node answers").build());
+        }
+      }
+    }
+
+    assertThat(health.isExcluded(SUSPECT)).isFalse();
+  }
+
+  @Test
   void failsAWorkerWithOneStalledRoundInEachProbe() {
     health.recordFailedWorker(SUSPECT, "late");
     for (int second = 0; second < 600; second++) {

@@ -122,6 +122,16 @@ final class DegradedLeadership {
     }
   }
 
+  void checkGroupThatDropsLargePackets() {
+    int electionCount = group.getElectionCount();
+    cluster
+        .getNetwork()
+        .setInterceptor(message -> message.byteCount() > MTU_BYTES ? null : Duration.ZERO);
+    if (cluster.runUntil(() -> group.getElectionCount() > electionCount, MOVE_DEADLINE)) {
+      group.world.recordViolation("LeadershipIsStable: every link drops large packets");
+    }
+  }
+
   /** Returns the time since which the leader has committed an entry and answered every node. */
   private long getLastServiceNanos(Kind kind) {
     return clients.stream()

@@ -37,6 +37,11 @@ public final class RaftSimulation {
     new RaftSimulation(world).startHealthyGroup().checkLeaderThatDropsLargePackets();
   }
 
+  /** Requires that the leader stays if every link drops large packets. */
+  public static void runGroupThatDropsLargePackets(World world) {
+    new RaftSimulation(world).startHealthyGroup().checkGroupThatDropsLargePackets();
+  }
+
   /** Requires that a bare majority commits again after one of its members has crashed. */
   public static void runCrashInBareMajority(World world) {
     RaftSimulation simulation = new RaftSimulation(world);
