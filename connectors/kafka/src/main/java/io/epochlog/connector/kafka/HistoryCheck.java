@@ -137,7 +137,6 @@ final class HistoryCheck {
       // An update that may make a rejected record valid checks again, but a correction does not.
       if (!hasher.addKeys(keys, firstIndex, ordersAllKeys, partition, chunk, index)
           && entry.keyLength() > 0
-          && !options.deadLetters().isEnabled()
           && rejectedKeyHashes.size() < MAX_REJECTED_KEY_COUNT) {
         rejectedKeyHashes.add(RecordKeySample.hashRecordKey(chunk, index));
       }

@@ -24,10 +24,17 @@ final class KeyMoveWatch {
   /** The slowest of the common clients refreshes its metadata every 10 minutes by default. */
   static final Duration DURATION = Duration.ofMinutes(11);
 
-  /** These bound each worker's additional reads, and its table at 16 MiB. */
+  /**
+   * These bound each worker's additional reads, and its table, which has record keys too, at 32
+   * MiB.
+   */
   private static final long MAX_RECORD_COUNT = 10_000_000;
 
-  private static final int MAX_KEY_COUNT = 750_000;
+  private static final int MAX_KEY_COUNT = 1_500_000;
+
+  /** A correction file may remove a conflict, and restarts no reader. */
+  private static final Duration CONFLICT_DELAY = Duration.ofSeconds(30);
+
   private static final Duration SCAN_DELAY = Duration.ofMillis(200);
 
   private final TopicGuard guard;
@@ -81,11 +88,29 @@ final class KeyMoveWatch {
               () -> {
                 RecordKeys hasher = new RecordKeys(options, schema);
                 return (partition, chunk, index) -> {
-                  var _ = hasher.addKeys(keys, 0, options.ordersAllKeys(), partition, chunk, index);
+                  addRecord(options, hasher, keys, partition, chunk, index);
                   return !keys.hasConflict();
                 };
               });
       return keys.findConflict().isPresent();
+    }
+  }
+
+  /**
+   * A rejected record that stops its partition may become a row later, so its record key counts.
+   */
+  private static void addRecord(
+      KafkaOptions options,
+      RecordKeys hasher,
+      KeyLocations keys,
+      int partition,
+      RecordChunk chunk,
+      int index) {
+    boolean isStopped = !hasher.addKeys(keys, 0, options.ordersAllKeys(), partition, chunk, index);
+    RecordChunk.Entry entry = chunk.getEntry(index);
+    if (entry.keyLength() > 0) {
+      keys.addRecord(
+          RecordKeySample.hashRecordKey(chunk, index), partition, entry.offset(), isStopped);
     }
   }
 
@@ -112,8 +137,7 @@ final class KeyMoveWatch {
 
   /** Starts a scan unless one runs, and runs {@code listener} after it. It does not block. */
   synchronized void requestScan(Runnable listener) {
-    SplitError current = error;
-    if (isFinished || (current != null && current.inputRejected())) {
+    if (isFinished) {
       return;
     }
     listeners.add(listener);
@@ -134,7 +158,9 @@ final class KeyMoveWatch {
               failure instanceof TopicChangeException);
     }
     runListeners();
-    Uninterruptibles.sleepUninterruptibly(SCAN_DELAY);
+    SplitError current = error;
+    Uninterruptibles.sleepUninterruptibly(
+        current != null && current.inputRejected() ? CONFLICT_DELAY : SCAN_DELAY);
     synchronized (this) {
       isScanning = false;
     }
@@ -181,7 +207,7 @@ final class KeyMoveWatch {
         TopicScan.createPositions(scannedOffsets),
         ends,
         (partition, chunk, index) -> {
-          var _ = recordKeys.addKeys(table, 0, options.ordersAllKeys(), partition, chunk, index);
+          addRecord(options, recordKeys, table, partition, chunk, index);
           return !table.hasConflict() && ++totalCount[0] < MAX_RECORD_COUNT;
         });
     recordCount = totalCount[0];
@@ -192,6 +218,8 @@ final class KeyMoveWatch {
       isFinished = conflict.isEmpty();
     }
     if (conflict.isPresent()) {
+      scannedOffsets = options.stage().watchOffsets();
+      recordCount = 0;
       KeyLocations.Location moved = conflict.orElseThrow().second();
       throw new TopicChangeException(
           options.describePosition(moved.partition(), moved.offset())

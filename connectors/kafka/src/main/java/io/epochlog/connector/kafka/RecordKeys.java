@@ -1,6 +1,7 @@
 package io.epochlog.connector.kafka;
 
 import io.epochlog.connector.kafka.format.DecoderUnavailableException;
+import io.epochlog.connector.kafka.format.RecordFormat;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.KeyHasher;
@@ -16,9 +17,11 @@ final class RecordKeys {
   private final RecordHandler handler;
   private final KeyHasher hasher;
   private final RowBatch row;
+  private final boolean hasDeadLetters;
 
   RecordKeys(KafkaOptions options, Schema schema) {
     handler = new RecordHandler(schema, options);
+    hasDeadLetters = options.deadLetters().isEnabled();
     hasher = new KeyHasher(schema);
     row = new RowBatch(schema);
   }
@@ -44,7 +47,7 @@ final class RecordKeys {
 
   /**
    * Adds the keys of a record to {@code keys}, in which partitions count from {@code firstIndex}.
-   * Returns false if the record is rejected.
+   * Returns false if the record is rejected and stops its partition.
    *
    * @param ordersAllKeys if false, only a key that has a delete must stay in one partition
    */
@@ -65,9 +68,14 @@ final class RecordKeys {
             ordersAllKeys || isDelete(rowIndex));
       }
       return true;
-    } catch (InputException _) {
-      return false;
+    } catch (InputException e) {
+      return becomesDeadLetter(e);
     }
+  }
+
+  /** Returns whether the job passes a record that has {@code rejection}. */
+  boolean becomesDeadLetter(InputException rejection) {
+    return hasDeadLetters && !RecordFormat.needsOption(rejection);
   }
 
   /** Returns whether row {@code rowIndex} of the last record is a delete. */

@@ -1,7 +1,6 @@
 package io.epochlog.connector.kafka;
 
 import io.epochlog.client.connector.InvalidOptionException;
-import io.epochlog.connector.kafka.format.RecordFormat;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
@@ -202,7 +201,7 @@ final class StagePlanner {
     try {
       return keys.hashKeys(partition, chunk, index);
     } catch (InputException e) {
-      if (options.deadLetters().isEnabled() && !RecordFormat.needsOption(e)) {
+      if (keys.becomesDeadLetter(e)) {
         return new long[0];
       }
       long offset = chunk.getEntry(index).offset();

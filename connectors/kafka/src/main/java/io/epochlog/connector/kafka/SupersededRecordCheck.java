@@ -91,7 +91,7 @@ final class SupersededRecordCheck {
       UnreadRecord unread = earliestByKeyHash.get(hashes[row]);
       if (unread != null
           && unread.partition() != partition
-          && unread.timestampMillis() <= entry.timestampMillis()
+          && precedesRecord(unread, partition, entry)
           && (options.ordersAllKeys() || unread.isDelete() || keys.isDelete(row))) {
         throw new InvalidOptionException(
             KafkaOptions.PARTITIONS,
@@ -104,6 +104,12 @@ final class SupersededRecordCheck {
       }
     }
     return true;
+  }
+
+  private boolean precedesRecord(UnreadRecord unread, int partition, RecordChunk.Entry saved) {
+    return unread.timestampMillis() == saved.timestampMillis()
+        ? !options.trustsTimestamps() || unread.partition() < partition
+        : unread.timestampMillis() < saved.timestampMillis();
   }
 
   private long[] hashKeys(int partition, RecordChunk chunk, int index) {

@@ -59,14 +59,15 @@ final class UpdateResolver {
     KafkaOptions options = KafkaOptions.parse(updated);
     boolean addsHistory = !options.topicId().equals(stored.topicId()) || options.endsAfter(stored);
     int declaredCount = options.declaredPartitionCount();
-    boolean hasOvertakenRecords = checkOvertakenRecords(options);
+    boolean isStoppedByWatch = declaredCount > 0 && isStoppedByWatch(options);
+    boolean hasOvertakenRecords = checkOvertakenRecords(options, isStoppedByWatch);
     SourceUpdate update;
     if (declaredCount > 0
         && (declaredCount != stored.declaredPartitionCount()
             || stored.stage().isOpen()
             || discardsPlan()
             || (addsHistory && hasHistory(options))
-            || isStoppedByWatch(options))) {
+            || isStoppedByWatch)) {
       update = advanceStage(options);
     } else {
       if (addsHistory || stored.stage().isOpen()) {
@@ -103,20 +104,24 @@ final class UpdateResolver {
                             < options.stage().watchEndMillis()
                         && options.getPosition(split).offset()
                             < options.getEndOffset(Integer.parseInt(split.id())));
+    // After a further growth, keys have moved in any case.
     return isWatched
+        && options.declaredPartitionCount() == stored.declaredPartitionCount()
         && !current.schema().key().isEmpty()
         && KeyMoveWatch.hasMovedKey(options, current.schema());
   }
 
   /**
    * Checks the unread records that other partitions may have overtaken: tombstones that did not
-   * delete, records beyond an end that the user chose, records that the plan omitted, and a history
-   * that was read as if no key had moved. Returns whether there are any.
+   * delete, records beyond an end that the user chose, records that the plan or the watch omitted,
+   * and a history that was read as if no key had moved. Returns whether there are any.
    */
-  private boolean checkOvertakenRecords(KafkaOptions options) throws IOException {
+  private boolean checkOvertakenRecords(KafkaOptions options, boolean isStoppedByWatch)
+      throws IOException {
     boolean isDeclared = options.declaredPartitionCount() > 0;
     boolean raisesEnd = options.endsAfter(stored) && stored.end() != KafkaOptions.End.LATEST;
-    boolean checksAllRows = isDeclared && (raisesEnd || discardsPlan() || hasPassedGrowth());
+    boolean checksAllRows =
+        isDeclared && (raisesEnd || isStoppedByWatch || discardsPlan() || hasPassedGrowth());
     boolean checksDeletes = isDeclared && options.hasDeletes() && !stored.hasDeletes();
     boolean checksHistory =
         options.checksHistory()

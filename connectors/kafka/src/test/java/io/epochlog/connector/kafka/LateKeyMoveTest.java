@@ -93,6 +93,29 @@ class LateKeyMoveTest {
   }
 
   @Test
+  void watchCountsARejectedRecordByItsRecordKey() throws Exception {
+    SourceJob job = submitAndGrow();
+    sendRecord(2, 1, "1", "{\"id\": 1, \"v\": 1, \"extra\": 1}");
+    sendRecord(0, 2, "1", formatRow(1, 2));
+
+    assertThat(job.resumeJob().pollUntilError().message()).contains("old partition count");
+    assertThat(
+            job.updateJob(setup.setOption("ignore_fields", "extra")).options().getList(STAGE_ENDS))
+        .containsExactly("0", "0", "1");
+  }
+
+  @Test
+  void refusesToReleaseARejectedRecordWithoutAKeyThatWasOvertakenInTheWatch() throws Exception {
+    SourceJob job = submitAndGrow();
+    sendRecord(2, 1, null, "{\"id\": 1, \"v\": 1, \"extra\": 1}");
+    sendRow(0, 1, 2);
+    job.resumeJob().pollRows(1);
+
+    assertThatThrownBy(() -> job.updateJob(setup.setOption("ignore_fields", "extra")))
+        .hasMessageContaining(SUPERSEDED);
+  }
+
+  @Test
   void expectedFailureProducerMovesAKeyAfterTheWatch() throws Exception {
     ConnectorOptions watched = getState(submitAndGrow()).options();
     SourceJob job = new SourceJob(watched.withOption("stage.watch_end_ms", "1"), KEY_ORDER);
