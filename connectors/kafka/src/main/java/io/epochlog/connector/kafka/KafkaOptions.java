@@ -81,6 +81,8 @@ record KafkaOptions(
    * @param endOffsets by partition, exclusive; empty if there is no limit
    * @param previousPartitionCount the count before the growth, or 0 if it is unknown
    * @param columnCount that of the schema under which the stages were planned, or 0
+   * @param largeColumns the indexes in any partition's {@code FieldHistory} at the last stage,
+   *     because a key's large value may be in its former partition
    * @param watchOffsets by partition, the end of the last stage, where the {@link KeyMoveWatch}
    *     starts; empty if there is none
    * @param watchEndMillis when that watch ends, or 0
@@ -89,9 +91,11 @@ record KafkaOptions(
       List<Long> endOffsets,
       int previousPartitionCount,
       int columnCount,
+      List<Long> largeColumns,
       List<Long> watchOffsets,
       long watchEndMillis) {
     static final String COLUMN_COUNT = "stage.column_count";
+    static final String LARGE_COLUMNS = "stage.large_columns";
     static final String WATCH_OFFSETS = "stage.watch_offsets";
     static final String WATCH_END_MILLIS = "stage.watch_end_ms";
     static final String END_OFFSETS = "stage.end_offsets";
@@ -157,6 +161,7 @@ record KafkaOptions(
             parseResolvedNumbers(options, Stage.END_OFFSETS),
             (int) options.getLong(Stage.PREVIOUS_PARTITION_COUNT, 0, 0, Integer.MAX_VALUE),
             (int) options.getLong(Stage.COLUMN_COUNT, 0, 0, Integer.MAX_VALUE),
+            parseResolvedNumbers(options, Stage.LARGE_COLUMNS),
             parseResolvedNumbers(options, Stage.WATCH_OFFSETS),
             options.getLong(Stage.WATCH_END_MILLIS, 0)),
         parseResolvedNumbers(options, SourceFactory.ORDER_BARRIER_KEY),

@@ -79,6 +79,9 @@ final class PartitionReader {
     this.watch = watch;
     this.keySample = keySample;
     history = new PartitionHistory(split.offset());
+    for (long column : options.stage().largeColumns()) {
+      history.getFields().getLargeColumns().set((int) column);
+    }
     handler.setFieldHistory(partition, history.getFields());
     endOffset = guard.getEndOffset(partition);
     encodedOffset = split.offset();

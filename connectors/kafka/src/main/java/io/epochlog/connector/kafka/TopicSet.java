@@ -38,6 +38,7 @@ record TopicSet(List<String> names) {
                   KafkaOptions.Stage.END_OFFSETS,
                   KafkaOptions.Stage.PREVIOUS_PARTITION_COUNT,
                   KafkaOptions.Stage.COLUMN_COUNT,
+                  KafkaOptions.Stage.LARGE_COLUMNS,
                   KafkaOptions.Stage.WATCH_OFFSETS,
                   KafkaOptions.Stage.WATCH_END_MILLIS,
                   TopicBaseline.ACCEPT_LOSS,

@@ -8,6 +8,7 @@ import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.SourceUpdate;
 import io.epochlog.client.connector.Split;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -21,6 +22,7 @@ final class UpdateResolver {
           KafkaOptions.START_OFFSETS,
           KafkaOptions.START_EPOCHS,
           KafkaOptions.Stage.COLUMN_COUNT,
+          KafkaOptions.Stage.LARGE_COLUMNS,
           KafkaOptions.Stage.WATCH_OFFSETS,
           KafkaOptions.Stage.WATCH_END_MILLIS,
           SkippedRecords.KEY,
@@ -319,6 +321,7 @@ final class UpdateResolver {
       KafkaSourceFactory.checkDeclaredPartitions(options, fetchPartitionCount());
     }
     saveColumnCount();
+    saveLargeColumns();
     KafkaOptions.Stage stage = stored.stage();
     List<PartitionPosition> positions = options.getPositions(current.splits(), partitionCount);
     boolean isReading =
@@ -368,6 +371,18 @@ final class UpdateResolver {
         splitIds,
         "the job must save each key's records from its old partition first, so it must be running and below its backlog cap",
         /* orderBarrier= */ true);
+  }
+
+  private void saveLargeColumns() {
+    BitSet columns = new BitSet();
+    stored.stage().largeColumns().forEach(index -> columns.set(index.intValue()));
+    for (Split split : current.splits()) {
+      columns.or(new PartitionHistory(split.offset()).getFields().getLargeColumns());
+    }
+    updated =
+        updated.withOption(
+            KafkaOptions.Stage.LARGE_COLUMNS,
+            KafkaOptions.formatNumbers(columns.stream().boxed().toList()));
   }
 
   private void saveColumnCount() {

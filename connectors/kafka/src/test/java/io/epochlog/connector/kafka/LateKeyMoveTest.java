@@ -116,6 +116,37 @@ class LateKeyMoveTest {
   }
 
   @Test
+  void newPartitionKnowsTheLargeColumnsOfTheOldOnes() throws Exception {
+    Schema schema =
+        new Schema(
+            List.of(new Column("id", ColumnType.INT64), new Column("v", ColumnType.JSON)),
+            List.of("id"));
+    String event = "{\"op\": \"u\", \"after\": {\"id\": 1, \"v\": %s}}";
+    ConnectorOptions options = setup.setOption("envelope", "debezium").resolveOptions();
+    sendRecord(0, 1, null, event.formatted("[1" + ",1".repeat(1000) + "]"));
+    Split saved;
+    try (SourceDriver driver =
+        new SourceDriver(
+            factory.createSource(options, schema, 16), schema, List.of("0"), Map.of())) {
+      saved =
+          new Split("0", SourceDriver.VNODES, driver.pollRows(1).getReader().getOffsets().get("0"));
+    }
+    topic.addPartitions(3);
+    sendRecord(2, 2, null, event.formatted("null"));
+    ConnectorOptions grown =
+        factory
+            .resolveUpdate(
+                new SourceState(options, List.of(saved), true, schema, true),
+                setup.setOption("partitions", "3").getOptions())
+            .options();
+
+    try (SourceDriver driver =
+        new SourceDriver(factory.createSource(grown, schema, 16), schema, List.of("2"), Map.of())) {
+      assertThat(driver.pollUntilError().message()).contains("debezium.real_nulls");
+    }
+  }
+
+  @Test
   void expectedFailureProducerMovesAKeyAfterTheWatch() throws Exception {
     ConnectorOptions watched = getState(submitAndGrow()).options();
     SourceJob job = new SourceJob(watched.withOption("stage.watch_end_ms", "1"), KEY_ORDER);

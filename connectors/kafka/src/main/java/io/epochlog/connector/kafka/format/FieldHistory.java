@@ -39,7 +39,7 @@ public final class FieldHistory {
   }
 
   /** Returns the columns that have had a value which PostgreSQL may store as TOAST. */
-  BitSet getLargeColumns() {
+  public BitSet getLargeColumns() {
     return largeColumns;
   }
 
