@@ -7,10 +7,15 @@
 **Cause.** Only the first job's key table had that version. Its histories also hold epochs and vnodes, which would
 misorder the rows of another log.
 
-**Fix.** The new sink renames the key table of the dropped job, unless the target is empty. An empty column's name tags
+**Fix.** With `deleted_keys: keep`, the new sink renames the key table of the previous job. An empty column's name tags
 the present job, and so do the histories that it writes. Of any other history only a versioned delete counts
-(`AdoptedKeyTable`). The replay guard refuses the two cases in which there is nothing to take over: the other job
-still has its sink, or it had another key, version column or schema.
+(`AdoptedKeyTable`). If no single key table certainly is that job's, the sink stops until one is chosen. The replay guard
+demands `keep` or `forget` for a table with rows that another job has written, and `forget` while that job has its sink.
+
+**Failed first attempt.** It took the key table over by itself, unless the target was empty. An independent model tester broke
+that in both directions. After a restore, or `TRUNCATE` and a reload, it ignored valid rows because of undone deletes; the
+table does not show such a reload. And it silently took none, or an outdated one, after a rename, another search path or
+user, an older removed sink, or a job that had failed before its first row.
 
 | Option | Why not |
 |---|---|
@@ -18,8 +23,8 @@ still has its sink, or it had another key, version column or schema.
 | Look new keys up in the earlier jobs' key tables | One more lookup for each earlier job, and no record that the table was emptied in between |
 | A log id in every history | Those of the previous release have none, and would be ambiguous |
 
-**Cost.** Nine bytes for each key of a table that was taken over. Its user must own the key table. Two running jobs on one
-such table need `--allow-replay`.
+**Cost.** Nine bytes for each key of a table that was taken over. Its user must own the key table. A second job on such a table needs the option.
 
-**Tests.** `SqlSuccessionContract.keepsTheVersionsOfKeysThatAReplacedSinkHasDeleted`, `usesOnlyTheDeletedVersionsOfEarlierJobs`;
+**Tests.** `SqlSuccessionContract.keepsTheVersionsOfKeysThatAReplacedSinkHasDeleted`, `usesOnlyTheDeletedVersionsOfEarlierJobs`,
+`stopsUntilAnUncertainKeyTableIsChosen`;
 `SinkSuccessionIT.keepsTheDeletedVersionsOfADroppedJobAndRefusesASecondRunningOne`.

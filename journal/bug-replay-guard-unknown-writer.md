@@ -12,7 +12,9 @@ A table without `_vnode`, or one that the role may not read, has no such evidenc
 does not name its table. That doubled the rows of a job that was repeated on a new cluster. Such a table is now refused if it
 has rows and its store has the progress of an unknown sink. This also costs one `--allow-replay` for each prefilled table of a schema that two clusters share.
 
-The catalog also records each table's id, so a renamed table is compared with the input that it really has.
+The catalog also records each table's id, so a renamed table is compared with the input that it really has. An independent model tester showed
+that the first version also needed that sink's progress beside the table, and so doubled the sums of a table in another schema.
+The id now includes the system's, and suffices.
 
 **Not fixable.** The input of an unknown sink is stored nowhere. Once a recorded sink has written the table too, refusing
 would refuse every later job there, whatever its input, and the flag would lose its meaning. A store that the command line cannot reach

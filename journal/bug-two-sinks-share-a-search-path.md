@@ -8,6 +8,7 @@
 
 **Fix.** For two sinks with tables of one name, `job submit` and `sink add` ask each server which schema, database and
 server the options lead to. That also covers two addresses of one server. A server that the command line cannot reach passes.
+Another tester showed the same for two jobs before the first one's first commit, so such a sink is asked too.
 
 **Cost.** One connection to each shard of such sinks, also with `--dry-run`.
 

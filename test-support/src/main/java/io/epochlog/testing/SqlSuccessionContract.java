@@ -10,6 +10,7 @@ import io.epochlog.client.connector.FormerSink.Succession;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.client.connector.TargetHistory;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.id.Generation;
@@ -27,10 +28,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Adds the tests of a sink that takes over the table of a removed or replaced one. */
 public abstract class SqlSuccessionContract extends SqlUpsertContract {
   private static final SinkId FORMER_ID = new SinkId(new UUID(1, 1));
+  private static final Map<String, String> KEEPING =
+      Map.of("mode", "upsert", "version_column", "version", "deleted_keys", "keep");
 
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "OTHER_SCHEMA")
@@ -43,7 +47,11 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
           .commitRows();
     }
 
-    try (SinkDriver successor = openSuccessor(VERSIONED_SCHEMA, VERSIONED, succession)) {
+    try (SinkDriver successor =
+        openSuccessor(
+            VERSIONED_SCHEMA,
+            succession == Succession.OTHER_JOB ? KEEPING : VERSIONED,
+            succession)) {
       successor.addRow(0, 1, 2, "late").addRow(0, 2, 2, "new").commitRows();
     }
 
@@ -57,7 +65,7 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
     for (int index = 0; index < 3; index++) {
       SinkId id = new SinkId(new UUID(5, index));
       try (SinkDriver job =
-          claimVnodes(createDriver(VERSIONED_SCHEMA, VERSIONED, id, List.copyOf(dropped)))) {
+          claimVnodes(createDriver(VERSIONED_SCHEMA, KEEPING, id, List.copyOf(dropped)))) {
         int vnode = 2 - index;
         job.addRow(vnode, 1, 5, "job " + index).addRow(vnode, 2, 1, "late");
         job.addRow(vnode, 3, 4 + 2 * index, "inserted again").commitRows();
@@ -75,17 +83,43 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
   }
 
   @Test
-  void ignoresTheVersionsOfAJobWithAnotherSchema() throws Exception {
+  void ignoresTheVersionsOfAnotherJobUnlessItIsToKeepThem() throws Exception {
     try (SinkDriver former = openFormerSink(VERSIONED_SCHEMA, VERSIONED)) {
       former.addRow(0, 2, 1, "old").addChange(DELETE, 0, 1, 3, "").commitRows();
     }
 
-    try (SinkDriver successor =
-        openSuccessor(VERSIONED_SCHEMA, VERSIONED, Succession.OTHER_SCHEMA)) {
+    try (SinkDriver successor = openSuccessor(VERSIONED_SCHEMA, VERSIONED, Succession.OTHER_JOB)) {
       successor.addRow(0, 1, 1, "new").commitRows();
     }
 
     assertThat(readIds()).containsExactly(1L, 2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void stopsUntilAnUncertainKeyTableIsChosen(boolean isFormerRecorded) throws Exception {
+    try (SinkDriver former = openFormerSink(VERSIONED_SCHEMA, VERSIONED)) {
+      former.addRow(0, 2, 1, "old").addChange(DELETE, 0, 1, 3, "").commitRows();
+    }
+    SinkId id = new SinkId(new UUID(2, 2));
+    List<FormerSink> formers =
+        isFormerRecorded
+            ? List.of(
+                new FormerSink(FORMER_ID, createFormerOptions(VERSIONED), Succession.OTHER_SCHEMA))
+            : List.of();
+    String chosenName = "epochlog_keys_" + id.toString().replace("-", "") + "_previous";
+    assertFailure(
+            SinkException.Kind.REJECTED,
+            () -> claimVnodes(createDriver(VERSIONED_SCHEMA, KEEPING, id, formers)))
+        .contains(chosenName);
+
+    executeSql(
+        "ALTER TABLE epochlog_keys_%s RENAME TO %s"
+            .formatted(FORMER_ID.toString().replace("-", ""), chosenName));
+    try (SinkDriver successor = claimVnodes(createDriver(VERSIONED_SCHEMA, KEEPING, id, formers))) {
+      successor.addRow(0, 1, 2, "late").commitRows();
+    }
+    assertThat(readIds()).containsExactly(2L);
   }
 
   @ParameterizedTest
@@ -137,7 +171,8 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
   void recognizesARenamedTableByItsId() throws Exception {
     String tableId;
     try (SinkDriver former = openFormerSink(SCHEMA, Map.of())) {
-      tableId = former.getConnection().identifyStore().tableId();
+      StoreIdentity store = former.getConnection().identifyStore();
+      tableId = store.systemId() + "/" + store.tableId();
       former.addRow(0, 1, "a").commitRows();
     }
     executeSql("ALTER TABLE events RENAME TO renamed");

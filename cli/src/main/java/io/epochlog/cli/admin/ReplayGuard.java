@@ -98,57 +98,37 @@ final class ReplayGuard {
                 sink);
           }
         }
-        checkDeletedVersions(search.findTargets(false), request.getJob(), sink, isEmpty);
+        checkDeletedVersions(search.findTargets(false), sink, isEmpty);
       }
     }
   }
 
   /**
-   * Only one sink can have the versions of a table's deleted keys. It takes them over from the job
-   * that was dropped last.
+   * Only one sink can have the versions of a table's deleted keys. Whether those of an ended one
+   * still apply is the operator's statement, because a reloaded table does not show it.
    *
-   * @param targets those of other jobs, with the dropped ones newest first
+   * @param targets those of other jobs
    */
   private static void checkDeletedVersions(
-      List<SharedTarget> targets, JobSpec job, SinkSpec sink, Supplier<Boolean> isEmpty) {
-    if (!KeyVersions.hasVersions(sink)) {
+      List<SharedTarget> targets, SinkSpec sink, Supplier<Boolean> isEmpty) {
+    Optional<String> choice = new ConnectorOptions(sink.getConnector()).findString("deleted_keys");
+    if (!KeyVersions.hasVersions(sink) || choice.filter("forget"::equalsIgnoreCase).isPresent()) {
       return;
     }
-    List<SharedTarget> versioned =
-        targets.stream()
-            .filter(shared -> KeyVersions.hasVersions(shared.target().getSpec()))
-            .toList();
-    Optional<SharedTarget> running =
-        versioned.stream()
-            .filter(shared -> !shared.job().getDropped() && !shared.target().hasLastEpoch())
-            .findFirst();
-    Optional<SharedTarget> incompatible =
-        versioned.stream()
-            .filter(shared -> shared.job().getDropped())
-            .limit(1)
-            .flatMap(
-                last ->
-                    versioned.reversed().stream()
-                        .filter(shared -> shared.job().equals(last.job()))
-                        .limit(1))
-            .filter(
-                last ->
-                    !KeyVersions.areCompatible(
-                            job, sink, last.job().getSpec(), last.target().getSpec())
-                        && !isEmpty.get())
-            .findFirst();
-    Optional<SharedTarget> owner = running.or(() -> incompatible);
-    if (owner.isPresent()) {
-      throw new CommandException(
-          "sink %s would not know the versions of the keys that job %s deletes from %s, and could bring them back at an older version. %s. Pass %s only if the jobs have no key in common, or no row of this job is older than a delete of that one"
-              .formatted(
-                  sink.getName(),
-                  owner.get().job().getSpec().getName(),
-                  owner.get().id(),
-                  running.isPresent()
-                      ? "Drop that job first, or add the input to it with job update"
-                      : "Use that job's key, version_column and column_names, and start with its columns",
-                  OPTION));
+    for (SharedTarget shared : targets) {
+      boolean isRunning = !shared.target().hasLastEpoch();
+      if (KeyVersions.hasVersions(shared.target().getSpec())
+          && (isRunning || (choice.isEmpty() && !isEmpty.get()))) {
+        throw new CommandException(
+            "sink %s would not know the versions of the keys that job %s has deleted from %s, and could bring them back at an older version. %s"
+                .formatted(
+                    sink.getName(),
+                    shared.job().getSpec().getName(),
+                    shared.id(),
+                    isRunning
+                        ? "Drop that job first, or add the input to it with job update. Set deleted_keys: forget only if the jobs have no key in common"
+                        : "Set the sink option deleted_keys: keep if the table is as that job left it, or forget if it was restored or loaded again since"));
+      }
     }
   }
 
@@ -333,9 +313,12 @@ final class ReplayGuard {
     if (predecessor.isEmpty()) {
       // The search has missed a sink that spells the table in another way and has no progress yet.
       checkDistinctTarget(connectors, job.getSpec(), sink, job.getSinks());
+    }
+    if (KeyVersions.hasVersions(sink) && !(keepsName && needsOwnProgress)) {
       checkDeletedVersions(
-          search.findTargets(false).stream().filter(shared -> !belongsTo(shared, job)).toList(),
-          job.getSpec(),
+          search.findTargets(false).stream()
+              .filter(shared -> !belongsTo(shared, job) && targets.contains(shared))
+              .toList(),
           sink,
           () -> isTargetEmpty(job.getSpec(), sink));
     }

@@ -86,6 +86,10 @@ final class TargetSearch {
     for (SharedTarget other : sameName) {
       if (hasProgress(other.target().getSinkId())) {
         targets.add(describeCopy(other, "found at the new location with that sink's progress"));
+      } else if (hasSameId(other.target())) {
+        targets.add(describeCopy(other, "in another schema or at another address"));
+      } else if (isAboutToWrite(other)) {
+        targets.add(describeCopy(other, "through another search path or address"));
       } else if (readFailure.isPresent() && includesPossibleCopies) {
         targets.add(
             describeCopy(
@@ -95,10 +99,7 @@ final class TargetSearch {
       }
     }
     for (SharedTarget other : otherName) {
-      List<String> tableIds = other.target().getTableIdsList();
-      if (!tableIds.isEmpty()
-          && hasProgress(other.target().getSinkId())
-          && !Collections.disjoint(tableIds, fetchHistory().tableIds())) {
+      if (hasSameId(other.target())) {
         targets.add(
             new SharedTarget(
                 other.job(),
@@ -121,6 +122,27 @@ final class TargetSearch {
     return (found.hasLoggedRows()
             || (found.mayHaveLoggedRows() && !knownSinkIds.containsAll(found.committedSinkIds())))
         && findTargets(false).isEmpty();
+  }
+
+  /** A present sink that has not committed yet has left no evidence in the store. */
+  private boolean isAboutToWrite(SharedTarget other) {
+    TargetRecord target = other.target();
+    return !target.hasLastEpoch()
+        && readFailure.isEmpty()
+        && (target.getTableIdsCount() == 0
+            || !Collections.disjoint(target.getTableIdsList(), fetchHistory().tableIds()))
+        && SinkTargets.createSink(connectors, other.job().getSpec(), target.getSpec())
+            .flatMap(otherSink -> SinkTargets.findResolvedTarget(sink.orElseThrow(), otherSink))
+            .isPresent();
+  }
+
+  /** Servers from one image share their ids, so the id of an empty table is no evidence. */
+  private boolean hasSameId(TargetRecord target) {
+    return target.getTableIdsCount() > 0
+        && !Collections.disjoint(target.getTableIdsList(), fetchHistory().tableIds())
+        && (fetchHistory().hasLoggedRows()
+            || fetchHistory().mayHaveLoggedRows()
+            || hasProgress(target.getSinkId()));
   }
 
   boolean hasProgress(String sinkId) {

@@ -69,10 +69,13 @@ public final class SinkTargets {
         || !tableName.equals(secondSink.flatMap(Sink::getTableName))) {
       return ids.stream().findFirst();
     }
+    return findResolvedTarget(firstSink.orElseThrow(), secondSink.orElseThrow());
+  }
+
+  /** Asks the stores of two sinks of one type for a table that both write. */
+  public static Optional<String> findResolvedTarget(Sink first, Sink second) {
     try {
-      return Sets.intersection(
-              firstSink.orElseThrow().resolveTargets(), secondSink.orElseThrow().resolveTargets())
-          .stream()
+      return Sets.intersection(first.resolveTargets(), second.resolveTargets()).stream()
           .findFirst();
     } catch (SinkException _) {
       // Submitting a job while its sink is down is ordinary use.

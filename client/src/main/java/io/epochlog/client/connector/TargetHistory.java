@@ -10,8 +10,8 @@ import java.util.Set;
  *     store
  * @param hasLoggedRows whether the table certainly has rows from some log, of any cluster
  * @param mayHaveLoggedRows whether it has rows that do not show if they are from a log
- * @param tableIds each {@link StoreIdentity#tableId} that a sink may have reported for the table,
- *     under any name
+ * @param tableIds each {@link StoreIdentity#systemId}, a slash and the {@link
+ *     StoreIdentity#tableId} that a sink may have reported for the table, under any name
  */
 public record TargetHistory(
     Set<SinkId> committedSinkIds,

@@ -137,8 +137,8 @@ public final class SinkClaims {
 
   List<String> listTableIds() {
     return stores.stream()
-        .map(StoreIdentityMessage::getTableId)
-        .filter(id -> !id.isEmpty())
+        .filter(store -> !store.getTableId().isEmpty())
+        .map(store -> store.getSystemId() + "/" + store.getTableId())
         .toList();
   }
 

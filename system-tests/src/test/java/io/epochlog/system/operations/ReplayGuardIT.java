@@ -175,7 +175,7 @@ class ReplayGuardIT extends WarehouseFixture {
     cluster.dropDeliveredJob("events");
     executeSql(
         url,
-        "ALTER TABLE events RENAME TO renamed; UPDATE epochlog_progress SET sink_id = '%s'"
+        "CREATE TABLE renamed AS TABLE events; UPDATE epochlog_progress SET sink_id = '%s'"
             .formatted(new UUID(1, 1)));
     String unreadable =
         formatSink("warehouse", createDatabase(database + "_copy"), "table: events")
@@ -210,7 +210,8 @@ class ReplayGuardIT extends WarehouseFixture {
     assertThat(runRefusedCommand("job", "submit", replay))
         .contains("a.csv", "the dropped job events");
 
-    // The first job's progress becomes that of another cluster.
+    // The first job's progress and table id become those of another cluster.
+    executeSql(url, "ALTER TABLE renamed RENAME TO former; CREATE TABLE renamed AS TABLE former");
     executeSql(
         url,
         "UPDATE epochlog_progress SET sink_id = '%s' WHERE sink_id = '%s'"
@@ -250,6 +251,18 @@ class ReplayGuardIT extends WarehouseFixture {
   }
 
   @Test
+  void refusesTheInputOfATableThatWasMovedToAnotherSchema() throws Exception {
+    executeSql(url, "CREATE TABLE events (id bigint, day date); CREATE SCHEMA app");
+    submitJob(formatJob(SOURCE, formatWarehouse()));
+    waitForCompletion("events");
+    cluster.dropDeliveredJob("events");
+    executeSql(url, "ALTER TABLE events SET SCHEMA app");
+
+    String job = formatJob(SOURCE, formatSink("warehouse", url, "table: app.events"));
+    assertThat(runRefusedCommand("job", "submit", writeFile("job.yaml", job))).contains("a.csv");
+  }
+
+  @Test
   void refusesTwoSinksWhoseTablesMeetThroughTheSearchPath() throws Exception {
     executeSql(
         url, "CREATE SCHEMA app; ALTER DATABASE %s SET search_path = app".formatted(database));
@@ -260,6 +273,15 @@ class ReplayGuardIT extends WarehouseFixture {
 
     String other = same.replace("app.events", "archive.events");
     cluster.runCommand("job", "submit", writeFile("job.yaml", other), "--dry-run");
+
+    // The first job's sink stops at the missing column, before its first commit.
+    executeSql(url, "CREATE TABLE events (id bigint)");
+    submitJob(formatJob(SOURCE, formatWarehouse()));
+    String second =
+        formatJob(SOURCE, formatSink("warehouse", url, "table: app.events"))
+            .replace("name: events", "name: second");
+    assertThat(runRefusedCommand("job", "submit", writeFile("second.yaml", second)))
+        .contains("a.csv");
   }
 
   @Test

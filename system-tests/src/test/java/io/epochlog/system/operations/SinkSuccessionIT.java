@@ -132,10 +132,11 @@ class SinkSuccessionIT extends WarehouseFixture {
 
     assertThat(runRefusedCommand("job", "drop", "events")).contains("--discard-retained");
     cluster.dropDeliveredJob("events");
-    String otherKey = formatJob("path: input/c.csv", sink).replace("type: int64", "type: int32");
-    assertThat(runRefusedCommand("job", "submit", writeFile("job.yaml", otherKey)))
-        .contains("Use that job's key");
-    cluster.runCommand("job", "submit", next);
+    assertThat(runRefusedCommand("job", "submit", next)).contains("deleted_keys: keep");
+    String keeping =
+        formatJob("path: input/c.csv", sink.replace("upsert", "upsert, deleted_keys: keep"))
+            .replace("name: events", "name: next");
+    submitJob(keeping);
     waitForCompletion("next");
 
     assertThat(

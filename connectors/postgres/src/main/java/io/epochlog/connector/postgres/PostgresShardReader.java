@@ -41,10 +41,11 @@ record PostgresShardReader(PostgresOptions options) implements CommittedSinks.Sh
 
   @Override
   public List<String> listTableIds(Connection connection, TableName table) throws SQLException {
+    String systemId = ServerIdentity.readIdentity(connection).systemId();
     return Statements.queryRows(
         connection,
         "SELECT concat(to_regclass(?)::oid)",
-        row -> row.getString(1),
+        row -> systemId + "/" + row.getString(1),
         table.toString());
   }
 

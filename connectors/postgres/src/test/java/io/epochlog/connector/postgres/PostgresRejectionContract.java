@@ -250,9 +250,11 @@ abstract class PostgresRejectionContract extends PostgresLockContract {
     assertThat(queryText("SELECT timeout FROM events")).containsExactly("1min");
   }
 
-  @Test
-  void continuesFromAPredecessorWithAnotherSearchPath() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void continuesFromAPredecessorWithAnotherSearchPath(boolean showsSchema) throws Exception {
     executeSql("CREATE SCHEMA extensions");
+    openDriver(SCHEMA, Map.of("table", "unrelated")).close();
     SinkId formerId = new SinkId(new UUID(1, 1));
     String url = getServer().getUrl() + "?currentSchema=extensions";
     try (SinkDriver former = createDriver(SCHEMA, Map.of("url", url), formerId, List.of())) {
@@ -262,7 +264,11 @@ abstract class PostgresRejectionContract extends PostgresLockContract {
     FormerSink replaced =
         new FormerSink(
             formerId,
-            getConnectionOptions().withOption("table", "events").withOption("url", url),
+            // Only a setting of the role or the database would show the schema.
+            getConnectionOptions()
+                .withOption("table", "events")
+                .withOption("url", showsSchema ? url : getServer().getUrl())
+                .withOption("user", "former"),
             FormerSink.Succession.INHERITED);
 
     try (SinkDriver successor =

@@ -1,5 +1,6 @@
 package io.epochlog.connector.sql;
 
+import com.google.common.collect.Iterables;
 import io.epochlog.client.connector.FormerSink;
 import io.epochlog.client.connector.FormerSink.Succession;
 import io.epochlog.client.connector.SinkClaim;
@@ -8,8 +9,10 @@ import io.epochlog.client.connector.VnodeProgress;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Takes over a table from the sinks that wrote it before: fences them, and continues from their
@@ -121,13 +124,7 @@ final class FormerSinks {
   List<FormerSink> listSuperseded() throws SQLException {
     List<FormerSink> superseded = new ArrayList<>();
     for (FormerSink former : listInherited()) {
-      TableName table = resolveProgressTable(former);
-      String sql = "SELECT DISTINCT generation FROM %s WHERE sink_id = ?".formatted(table);
-      List<Long> generations =
-          catalog.hasTable(table)
-              ? Statements.queryRows(
-                  connection, sql, row -> row.getLong(1), former.sinkId().toString())
-              : List.of();
+      List<Long> generations = listGenerations(former, resolveProgressTable(former));
       if (generations.equals(List.of(SUPERSEDED_GENERATION))) {
         superseded.add(former);
       } else if (!generations.isEmpty()) {
@@ -174,44 +171,71 @@ final class FormerSinks {
 
   /**
    * Renames the key table of this table's previous sink to {@code keyTable}, because only that has
-   * the versions of deleted keys. A table that was emptied after a removal or a drop starts anew.
+   * the versions of deleted keys. A table that was emptied after a removal starts anew.
    */
   void adoptKeyTable(TableName keyTable) throws SQLException, SinkException {
     if (options.mode() == WriteMode.APPEND) {
       return;
     }
     for (FormerSink former : claim.formerSinks()) {
-      Optional<TableName> source = findKeyTable(former);
+      Optional<TableName> source = isOtherJob(former) ? Optional.empty() : findKeyTable(former);
       if (source.isEmpty()) {
         continue;
       }
       boolean replacesOwn = former.succession() == Succession.INHERITED && isRestoredCopy();
-      if (replacesOwn || (!catalog.hasTable(keyTable) && continuesKeys(former))) {
-        moveKeyTable(former, source.get(), keyTable, replacesOwn);
+      if (replacesOwn
+          || (!catalog.hasTable(keyTable)
+              && (former.succession() != Succession.REMOVED || mayHaveRows()))) {
+        moveKeyTable(source.get(), keyTable, replacesOwn, /* isOtherJob= */ false);
       }
       return;
     }
+    if (options.keyOrder().keepsDeletedKeys() && !catalog.hasTable(keyTable)) {
+      adoptOtherJobsKeyTable(keyTable);
+    }
   }
 
-  /** The key table of another job that this user cannot see belongs to another team's table. */
+  /** Stops unless the operator has chosen a key table, or only the last job's can be meant. */
+  private void adoptOtherJobsKeyTable(TableName keyTable) throws SQLException, SinkException {
+    TableName chosen = new TableName(keyTable.schema(), keyTable.name() + "_previous");
+    if (catalog.hasTable(chosen)) {
+      moveKeyTable(chosen, keyTable, /* replacesTarget= */ false, /* isOtherJob= */ true);
+      return;
+    }
+    List<FormerSink> formers = new ArrayList<>();
+    Set<TableName> found = new LinkedHashSet<>();
+    for (FormerSink former : claim.formerSinks()) {
+      if (isOtherJob(former) && hasSameTable(former)) {
+        formers.add(former);
+        findKeyTable(former).ifPresent(found::add);
+      }
+    }
+    if (found.size() == 1
+        && formers.getFirst().succession() == Succession.OTHER_JOB
+        && !mayHaveOtherSearchPath(formers.getFirst())
+        && findKeyTable(formers.getFirst()).isPresent()) {
+      moveKeyTable(
+          found.iterator().next(), keyTable, /* replacesTarget= */ false, /* isOtherJob= */ true);
+    } else if ((!found.isEmpty() || mayHaveRows()) && !catalog.hasTable(keyTable)) {
+      throw new SinkException(
+          SinkException.Kind.REJECTED,
+          "deleted_keys is keep, but no single key table certainly belongs to this table's last job (found: %s). Rename the table epochlog_keys_* that does to %s, if that job had the same key and version_column; or set deleted_keys: forget"
+              .formatted(found, chosen),
+          null);
+    }
+  }
+
   private Optional<TableName> findKeyTable(FormerSink former) throws SQLException {
-    boolean isOtherJob = isOtherJob(former);
-    if (isOtherJob && (!options.keyOrder().hasVersion() || mayHaveOtherSearchPath(former))) {
+    if (!hasSameTable(former)) {
       return Optional.empty();
     }
-    try {
-      if (!hasSameTable(former)) {
-        return Optional.empty();
+    TableName name = SinkTables.getKeyTable(former.sinkId(), getProgressName(former));
+    for (TableName candidate : listLocations(former, name)) {
+      if (catalog.hasTable(candidate)) {
+        return Optional.of(candidate);
       }
-      TableName table =
-          locateTable(former, SinkTables.getKeyTable(former.sinkId(), getProgressName(former)));
-      return catalog.hasTable(table) ? Optional.of(table) : Optional.empty();
-    } catch (SQLException e) {
-      if (isOtherJob && INSUFFICIENT_PRIVILEGE.equals(e.getSQLState())) {
-        return Optional.empty();
-      }
-      throw e;
     }
+    return Optional.empty();
   }
 
   private static boolean isOtherJob(FormerSink former) {
@@ -234,19 +258,15 @@ final class FormerSinks {
     return !rows.isEmpty() && rows.getLast().generation() != SUPERSEDED_GENERATION;
   }
 
-  private boolean continuesKeys(FormerSink former) throws SQLException {
-    return switch (former.succession()) {
-      case INHERITED, REPLACED -> true;
-      case REMOVED, OTHER_JOB -> session.mayHaveRows(catalog.resolveName(options.table()));
-      case OTHER_SCHEMA -> false;
-    };
+  private boolean mayHaveRows() throws SQLException {
+    return session.mayHaveRows(catalog.resolveName(options.table()));
   }
 
   private void moveKeyTable(
-      FormerSink former, TableName source, TableName target, boolean replacesTarget)
+      TableName source, TableName target, boolean replacesTarget, boolean isOtherJob)
       throws SQLException, SinkException {
     try {
-      if (isOtherJob(former)) {
+      if (isOtherJob) {
         AdoptedKeyTable.markTable(session, source, claim.sinkId());
       }
       session.renameKeyTable(source, target, replacesTarget);
@@ -262,9 +282,7 @@ final class FormerSinks {
                 .formatted(
                     source,
                     session.translateError(e).getMessage(),
-                    isDenied
-                        ? "; make this sink's user its owner, or drop it to continue without those versions"
-                        : ""),
+                    isDenied ? "; make this sink's user its owner" : ""),
             e);
       }
     }
@@ -284,28 +302,53 @@ final class FormerSinks {
   }
 
   private TableName resolveProgressTable(FormerSink former) throws SQLException {
-    return locateTable(former, getProgressName(former));
-  }
-
-  /** A predecessor in the same table may have found {@code table} through another search path. */
-  private TableName locateTable(FormerSink former, TableName table) throws SQLException {
-    if (table.schema() != null || former.succession() != Succession.INHERITED) {
-      return table;
-    }
-    List<String> schemas = new ArrayList<>(session.listSearchSchemas(former.options()));
-    if (!schemas.isEmpty()) {
-      schemas.add(
-          options.table().schema() != null
-              ? catalog.resolveName(options.table()).schema()
-              : session.findSchema(catalog.resolveName(options.table())));
-    }
-    for (String schema : schemas) {
-      TableName candidate = catalog.resolveName(new TableName(schema, table.name()));
-      if (catalog.hasTable(candidate)) {
+    List<TableName> locations = listLocations(former, getProgressName(former));
+    for (TableName candidate : locations.subList(0, locations.size() - 1)) {
+      if (hasReadableProgress(former, candidate)) {
         return candidate;
       }
     }
-    return table;
+    return locations.getLast();
+  }
+
+  /** Other schemas have progress tables of the same name, also those of other roles. */
+  private boolean hasReadableProgress(FormerSink former, TableName table) throws SQLException {
+    try {
+      return !listGenerations(former, table).isEmpty();
+    } catch (SQLException e) {
+      if (INSUFFICIENT_PRIVILEGE.equals(e.getSQLState())) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private List<Long> listGenerations(FormerSink former, TableName table) throws SQLException {
+    String sql = "SELECT DISTINCT generation FROM %s WHERE sink_id = ?".formatted(table);
+    return catalog.hasTable(table)
+        ? Statements.queryRows(connection, sql, row -> row.getLong(1), former.sinkId().toString())
+        : List.of();
+  }
+
+  /**
+   * A predecessor in the same table may have found {@code table} through another search path. This
+   * session's comes last.
+   */
+  private List<TableName> listLocations(FormerSink former, TableName table) throws SQLException {
+    List<String> schemas =
+        table.schema() == null && former.succession() == Succession.INHERITED
+            ? session.listSearchSchemas(former.options())
+            : List.of();
+    List<TableName> locations = new ArrayList<>();
+    if (!schemas.isEmpty()) {
+      TableName target = catalog.resolveName(options.table());
+      String targetSchema = target.schema() != null ? target.schema() : session.findSchema(target);
+      for (String schema : Iterables.concat(List.of(targetSchema), schemas)) {
+        locations.add(new TableName(schema, table.name()));
+      }
+    }
+    locations.add(table);
+    return locations;
   }
 
   private TableName getProgressName(FormerSink former) throws SQLException {

@@ -11,9 +11,18 @@ import io.epochlog.core.text.Suggestions;
  * @param versionIndex the schema index of the version column, or -1
  * @param hasNormalizedKeys the user's declaration that keys which the table treats as equal are
  *     identical in the log
+ * @param keepsDeletedKeys whether the deleted versions of the table's previous job still apply
  */
 public record KeyOrderOptions(
-    int versionIndex, boolean hasNormalizedKeys, UnorderedRows unorderedRows) {
+    int versionIndex,
+    boolean hasNormalizedKeys,
+    UnorderedRows unorderedRows,
+    boolean keepsDeletedKeys) {
+  private enum DeletedKeys {
+    KEEP,
+    FORGET
+  }
+
   /** What happens to a row whose order relative to its key's newest row is unknown. */
   public enum UnorderedRows {
     REJECT,
@@ -25,7 +34,8 @@ public record KeyOrderOptions(
     return new KeyOrderOptions(
         options.findValue("version_column", name -> findVersionIndex(schema, name)).orElse(-1),
         options.getBoolean("normalized_keys", false),
-        options.getEnum("unordered_rows", UnorderedRows.REJECT));
+        options.getEnum("unordered_rows", UnorderedRows.REJECT),
+        options.getEnum("deleted_keys", DeletedKeys.FORGET) == DeletedKeys.KEEP);
   }
 
   /** Returns whether the sink has a version column. */

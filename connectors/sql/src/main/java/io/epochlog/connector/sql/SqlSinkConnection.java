@@ -76,7 +76,7 @@ public final class SqlSinkConnection implements SinkConnection {
       names = resolveNames(catalog);
       FormerSinks formerSinks = new FormerSinks(session, connection, options, claim);
       List<VnodeProgress> start =
-          claim.formerSinks().isEmpty()
+          claim.formerSinks().isEmpty() && !options.keyOrder().keepsDeletedKeys()
               ? initial
               : takeOverTable(formerSinks, connection, catalog, names.progress(), initial);
       if (start.stream().anyMatch(VnodeProgress::isMissing)

@@ -161,6 +161,10 @@ public record SqlSinkOptions(
       throw new InvalidOptionException(
           "dead_letter_table", "dead_letter_table must differ from table " + table);
     }
+    if (keyOrder.keepsDeletedKeys() && !keyOrder.hasVersion()) {
+      throw new InvalidOptionException(
+          "deleted_keys", "deleted_keys: keep requires version_column");
+    }
     if (keyOrder.hasVersion() && mode != WriteMode.UPSERT) {
       throw new InvalidOptionException("version_column", "version_column requires mode upsert");
     }

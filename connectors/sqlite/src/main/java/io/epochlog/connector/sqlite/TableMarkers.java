@@ -60,7 +60,7 @@ final class TableMarkers {
     return Statements.queryRows(
         connection,
         "SELECT name FROM sqlite_schema WHERE name GLOB 'epochlog_marker_*_*_*_*' AND tbl_name = ? COLLATE NOCASE",
-        row -> Splitter.on('_').splitToList(row.getString(1)).get(3),
+        row -> SYSTEM_ID + "/" + Splitter.on('_').splitToList(row.getString(1)).get(3),
         table.name());
   }
 
