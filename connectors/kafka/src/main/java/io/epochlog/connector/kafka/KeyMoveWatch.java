@@ -1,6 +1,8 @@
 package io.epochlog.connector.kafka;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.SplitError;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
@@ -37,6 +39,7 @@ final class KeyMoveWatch {
 
   private static final Duration SCAN_DELAY = Duration.ofMillis(200);
 
+  private final ConnectorOptions selected;
   private final TopicGuard guard;
   private final KafkaOptions options;
   private final Schema schema;
@@ -44,21 +47,25 @@ final class KeyMoveWatch {
   private final Set<Runnable> listeners = new LinkedHashSet<>();
   private boolean isScanning;
 
-  /** These four are confined to the one scan that runs. */
+  /** These five are confined to the one scan that runs. */
   private @Nullable KeyLocations keys;
 
   private @Nullable RecordKeys hasher;
   private List<Long> scannedOffsets;
   private long recordCount;
+  private KafkaOptions scanOptions;
 
   private volatile List<Long> releasedOffsets;
   private volatile boolean isFinished;
   private volatile @Nullable SplitError error;
 
-  KeyMoveWatch(TopicGuard guard, Schema schema) {
-    this.guard = guard;
+  /** Creates a watch whose scans use the fetch sizes of {@code selected}. */
+  KeyMoveWatch(ConnectorOptions selected, Set<InputRequirement> requirements, Schema schema) {
+    this.selected = selected;
+    guard = new TopicGuard(KafkaOptions.parse(selected), requirements);
     this.schema = schema;
     options = guard.options();
+    scanOptions = options;
     scannedOffsets = options.stage().watchOffsets();
     releasedOffsets = scannedOffsets;
   }
@@ -152,6 +159,7 @@ final class KeyMoveWatch {
       scanNewRecords();
       error = null;
     } catch (Throwable failure) {
+      scanOptions = options;
       error =
           new SplitError(
               KafkaErrors.describeFailure(options, failure),
@@ -186,13 +194,14 @@ final class KeyMoveWatch {
     List<Long> ends = new ArrayList<>();
     int partitionCount =
         TopicAdmin.runQuery(
-            options,
+            scanOptions,
             admin -> {
               released.addAll(admin.fetchHighWatermarks(scannedOffsets.size()));
               for (long watermark : admin.fetchHighWatermarks(scannedOffsets.size())) {
                 ends.add(Math.min(watermark, options.getEndOffset(ends.size())));
               }
               scannedOffsets = admin.skipDeletedOffsets(scannedOffsets);
+              useServers(admin.fetchLeaderAddresses());
               return admin.fetchPartitionCount();
             });
     guard.checkPartitionCount(partitionCount);
@@ -202,7 +211,7 @@ final class KeyMoveWatch {
     hasher = recordKeys;
     long[] totalCount = {recordCount};
     TopicScan.scanRecords(
-        options,
+        scanOptions,
         IsolationLevel.READ_UNCOMMITTED,
         TopicScan.createPositions(scannedOffsets),
         ends,
@@ -227,5 +236,15 @@ final class KeyMoveWatch {
     }
     scannedOffsets = ends;
     releasedOffsets = released;
+  }
+
+  /** Each scan has new clients, and a silent bootstrap server would delay many of them. */
+  private void useServers(List<String> addresses) {
+    if (!addresses.isEmpty()
+        && !String.join(",", addresses).equals(scanOptions.client().servers())) {
+      scanOptions =
+          KafkaOptions.parse(
+              selected.withOption("bootstrap_servers", addresses.toArray(String[]::new)));
+    }
   }
 }

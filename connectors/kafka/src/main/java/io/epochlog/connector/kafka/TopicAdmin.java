@@ -26,9 +26,11 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +77,17 @@ final class TopicAdmin implements AutoCloseable {
     TopicDescription topic = describeTopic();
     TopicGuard.checkTopicId(options, topic.topicId());
     return topic.partitions().size();
+  }
+
+  /** Returns the sorted addresses of the brokers that lead the topic's partitions. */
+  List<String> fetchLeaderAddresses() {
+    return describeTopic().partitions().stream()
+        .map(TopicPartitionInfo::leader)
+        .filter(leader -> leader != null && !leader.isEmpty())
+        .map(leader -> Utils.formatAddress(leader.host(), leader.port()))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   CleanupConfig fetchCleanupConfig() {

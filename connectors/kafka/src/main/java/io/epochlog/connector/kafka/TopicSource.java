@@ -36,10 +36,10 @@ final class TopicSource {
     guard = new TopicGuard(options, requirements);
     fetchers = Stream.generate(() -> new Fetcher(guard)).limit(options.consumerCount()).toList();
     publishedOffsets = new PublishedOffsets(options);
-    deadLetters = new DeadLetterPublisher(limitFetches(selected, 1 << 20), schema);
-    watch =
-        new KeyMoveWatch(new TopicGuard(limitFetches(selected, 512 << 10), requirements), schema);
-    lagMeter = new LagMeter(limitFetches(selected, 16 << 10));
+    deadLetters =
+        new DeadLetterPublisher(KafkaOptions.parse(limitFetches(selected, 1 << 20)), schema);
+    watch = new KeyMoveWatch(limitFetches(selected, 512 << 10), requirements, schema);
+    lagMeter = new LagMeter(KafkaOptions.parse(limitFetches(selected, 16 << 10)));
   }
 
   static List<String> listSplitIds(int partitionCount) {
@@ -141,12 +141,10 @@ final class TopicSource {
   /**
    * The monitor's scans have no memory account, because a job at its cap may hold all of its share.
    */
-  private static KafkaOptions limitFetches(ConnectorOptions options, int bytesPerPartition) {
-    return KafkaOptions.parse(
-        options
-            .withOption("buffer_size", "1MiB")
-            .withOption("properties.fetch.max.bytes", "524288")
-            .withOption(
-                "properties.max.partition.fetch.bytes", Integer.toString(bytesPerPartition)));
+  private static ConnectorOptions limitFetches(ConnectorOptions options, int bytesPerPartition) {
+    return options
+        .withOption("buffer_size", "1MiB")
+        .withOption("properties.fetch.max.bytes", "524288")
+        .withOption("properties.max.partition.fetch.bytes", Integer.toString(bytesPerPartition));
   }
 }

@@ -128,7 +128,7 @@ final class FieldHistoryCheck {
             .toList();
     if (!absentNames.isEmpty()) {
       throw new InputException(
-          "the snapshot had values for the columns %s, but this event lacks their fields, as for a generated or dropped column; to store null, list them in %s, or submit a job without them and generate them in the target"
+          "the snapshot had values for the columns %s, but this event lacks their fields, as for a generated or dropped column; to store null, list them in %s, or submit a job without them and generate them in the target. A partition without a snapshot row may have stored null already"
               .formatted(absentNames, DebeziumOptions.ABSENT_COLUMNS));
     }
   }
@@ -192,7 +192,9 @@ final class FieldHistoryCheck {
     int start = values.getOffsets()[row];
     return switch (values.getDefinition().type().kind()) {
       case JSON -> values.getData()[start] == '[';
-      case STRING -> isBase64(new String(values.getData(), start, MIN_LARGE_BYTES, ISO_8859_1));
+      case STRING ->
+          values.getLength(row) % 4 == 0
+              && isBase64(new String(values.getData(), start, MIN_LARGE_BYTES, ISO_8859_1));
       default -> true;
     };
   }
