@@ -17,6 +17,9 @@ that in both directions. After a restore, or `TRUNCATE` and a reload, it ignored
 table does not show such a reload. And it silently took none, or an outdated one, after a rename, another search path or
 user, an older removed sink, or a job that had failed before its first row.
 
+**Left.** A table that its job's own deletes have emptied looks like one that was emptied for a reload, where demanding the option
+would refuse ordinary use. Without `keep`, it starts anew (`SqlSuccessionContract.keepsTheVersionsOfAJobThatHasDeletedEveryKey`).
+
 | Option | Why not |
 |---|---|
 | Copy or rewrite the histories at the first claim | One statement over the whole key table, which can exceed `timeout` at every attempt |

@@ -79,7 +79,26 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
         assertThat(readIds()).containsExactly(1L);
       }
       dropped.addFirst(new FormerSink(id, createFormerOptions(VERSIONED), Succession.OTHER_JOB));
+      SinkId otherDatabaseId = new SinkId(new UUID(6, index));
+      dropped.addFirst(
+          new FormerSink(otherDatabaseId, createFormerOptions(VERSIONED), Succession.OTHER_JOB));
     }
+  }
+
+  /** The replay guard does not demand {@code deleted_keys} for an empty table. */
+  @Test
+  void keepsTheVersionsOfAJobThatHasDeletedEveryKey() throws Exception {
+    try (SinkDriver former = openFormerSink(VERSIONED_SCHEMA, VERSIONED)) {
+      former.addChange(DELETE, 0, 1, 3, "").commitRows();
+    }
+    assertThat(createSink(VERSIONED_SCHEMA, VERSIONED).isTargetEmpty()).isTrue();
+
+    try (SinkDriver successor = openSuccessor(VERSIONED_SCHEMA, VERSIONED, Succession.OTHER_JOB)) {
+      successor.addRow(0, 1, 2, "late").commitRows();
+    }
+
+    List<String> names = queryText("SELECT name FROM events");
+    ExpectedFailure.assertFailsWith("late", () -> assertThat(names).isEmpty());
   }
 
   @Test

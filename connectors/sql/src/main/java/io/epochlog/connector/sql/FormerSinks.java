@@ -206,11 +206,15 @@ final class FormerSinks {
     Set<TableName> found = new LinkedHashSet<>();
     for (FormerSink former : claim.formerSinks()) {
       if (isOtherJob(former) && hasSameTable(former)) {
-        formers.add(former);
+        // A sink without progress here has written a table of this name in another database.
+        if (!listGenerations(former, resolveProgressTable(former)).isEmpty()) {
+          formers.add(former);
+        }
         findKeyTable(former).ifPresent(found::add);
       }
     }
     if (found.size() == 1
+        && !formers.isEmpty()
         && formers.getFirst().succession() == Succession.OTHER_JOB
         && !mayHaveOtherSearchPath(formers.getFirst())
         && findKeyTable(formers.getFirst()).isPresent()) {
