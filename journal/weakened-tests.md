@@ -18,11 +18,17 @@ A model read each change that had relaxed a test, and restored the old form or r
 
 **`DiskPressure`, the engine: restored for half of the engines.** Rows of 3 KB, 30 rows a poll and continuing aborts each passed 100 seeds alone. With a barrier that waits behind all input too, 12 of 100 stalled. Half of the engines now have that original form. One may stall only while status names the cause and its cap is at the maximum, and it must save every row after the simulator has followed the error's advice. The others keep the bounded form, which allows no stall. Their aborts end with the other faults: with aborts, 1 of 2,000 seeds saved too slowly within a limit of 4 KB.
 
-**`VotingFaults`: restored** to 30 to 100 faults. 999 of 1,000 seeds passed. The other failed after these faults, at the deadline for a leader that loses few packets.
+**`VotingFaults`: restored** to 30 to 100 faults. 999 of 1,000 seeds passed. The other, 9000000337, failed after these faults, at the deadline for a leader that loses few packets. After that fix (`bug-lossy-leader-replaced-late.md`), the same 1,000 seeds passed.
 
 **`HistoricalReadsObeyBudget`, a grant at the instant of an update: narrowed.** It may have been decided under the old ceiling, so the original was wrong. It was not checked at all, and must now obey the old ceiling or the new one.
 
 **`EngineRun`, several batches in a tick: the old model was wrong.** `LogWriter.waitForAdmission` waits only for capacity, and has no tick. The deadline was not changed.
+
+**`WorkerFaults`, the packet loss: restored** to a minimum of 10%. 150 such seeds passed.
+
+**The planted faults' first seeds: as strict.** A first seed only shortens the search. Each of the 83 patches was caught by a seed that passes without it; two needed more than 1,000 seeds. `ignore-generation` escaped the ordinary seeds for several minutes, and now starts at those with stale answers. A second model, which reviewed these verdicts, found that `ignore-saturation` was not caught: its seeds had up to four workers, and 2 of 100 failed without the patch. They now have exactly two, and a throttle of 170 to 195 in place of 130 to 160, at which the patch was not caught. 1,000 of them pass, and the patch fails the third.
+
+**Open.** Seed -3000002770 excluded a healthy blob node beside a slow writer (`NoBlobNodeIsBlamed`), the only failure in 1,600 seeds of `BlobNodeFaults`. Its cause is unknown.
 
 **The tools.** `check-planted-faults` replays the catching seed without the patch. `simulation/run` exited with 0 if its seeds threw outside the simulation, as after a broken build; it now exits with 1.
 

@@ -116,6 +116,10 @@ final class WorkerFaults {
             _ -> IntStream.range(0, 6).mapToObj(index -> "zone-" + index % 3).toList());
     int workerCount =
         seed >= FIRST_SHORTAGE_SEED ? 2 : world.getDraws().drawElement(List.of(2, 3, 6));
+    if (seed >= FIRST_SHORTAGE_SEED && cluster.workers.size() > workerCount) {
+      // Further healthy workers would take the load, and the excluded one would not be needed.
+      cluster.workers.subList(workerCount, cluster.workers.size()).clear();
+    }
     while (cluster.workers.size() < workerCount) {
       cluster.addWorker(world);
     }
@@ -196,7 +200,7 @@ final class WorkerFaults {
     WorkerHost worker = cluster.workers.getFirst();
     SteadyLoad.Period spared = crashTwice(worker, load);
     require("CrashingWorkerStaysOut", !load.isInUse(worker.getName()), spared);
-    throttleLink(cluster.workers.getLast(), draws.drawInt(130, 160));
+    throttleLink(cluster.workers.getLast(), draws.drawInt(170, 195));
     SteadyLoad.Period shortage =
         load.runUntil(() -> load.isInUse(worker.getName()), Duration.ofSeconds(45));
     require("NeededWorkerReturns", load.isInUse(worker.getName()), shortage);
@@ -253,7 +257,7 @@ final class WorkerFaults {
       case LOSSY ->
           faults.degradeLink(
               worker,
-              new LinkConditions(Long.MAX_VALUE, Duration.ZERO, draws.drawInt(20, 40) / 100.0));
+              new LinkConditions(Long.MAX_VALUE, Duration.ZERO, draws.drawInt(10, 40) / 100.0));
       case STARVED ->
           faults.repeatFreezes(worker, draws.drawMillis(150, 400), Duration.ofMillis(3));
       case SLOW_PROCESSOR -> {
