@@ -26,9 +26,9 @@ A model read each change that had relaxed a test, and restored the old form or r
 
 **`WorkerFaults`, the packet loss: restored** to a minimum of 10%. 150 such seeds passed.
 
-**The planted faults' first seeds: as strict.** A first seed only shortens the search. Each of the 83 patches was caught by a seed that passes without it; two needed more than 1,000 seeds. `ignore-generation` escaped the ordinary seeds for several minutes, and now starts at those with stale answers. A second model, which reviewed these verdicts, found that `ignore-saturation` was not caught: its seeds had up to four workers, and 2 of 100 failed without the patch. They now have exactly two, and a throttle of 170 to 195 in place of 130 to 160, at which the patch was not caught. 1,000 of them pass, and the patch fails the third.
+**The planted faults' first seeds: as strict.** A first seed only shortens the search. Each of the 82 patches was caught by a seed that passes without it; for two, that seed is above 1,000. `ignore-generation` escaped the ordinary seeds for several minutes, and now starts at those with stale answers. A second model, which reviewed these verdicts, found that `ignore-saturation` was not caught: its seeds had up to four workers, and 2 of 100 failed without the patch. They now have exactly two, and a throttle of 170 to 195 in place of 130 to 160, at which the patch was not caught. 1,000 of them pass, and the patch fails the third.
 
-**Open.** Seed -3000002770 excluded a healthy blob node beside a slow writer (`NoBlobNodeIsBlamed`), the only failure in 1,600 seeds of `BlobNodeFaults`. Its cause is unknown.
+**Open.** Seed -3000002770 excluded a healthy blob node for 13 s beside a slow writer (`NoBlobNodeIsBlamed`), the only failure in 1,600 seeds of `BlobNodeFaults`. Five of ten probes had failed; the last took 455 ms, against 64 ms on other nodes. I did not examine it further. It has no expected failure, because any change of the code changes which seed fails.
 
 **The tools.** `check-planted-faults` replays the catching seed without the patch. `simulation/run` exited with 0 if its seeds threw outside the simulation, as after a broken build; it now exits with 1.
 
