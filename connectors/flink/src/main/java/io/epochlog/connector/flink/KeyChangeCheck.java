@@ -71,7 +71,10 @@ final class KeyChangeCheck {
     dueReports.clear();
 
     hasDistantHalves |= total.hasDistantHalves;
-    long unpairedAfterCount = total.unpairedAfterCount;
+    unheldBeforeCount += total.unheldBeforeCount;
+    long completedUnheldCount = Math.min(unheldBeforeCount, total.unpairedAfterCount);
+    unheldBeforeCount -= completedUnheldCount;
+    long unpairedAfterCount = total.unpairedAfterCount - completedUnheldCount;
     for (long interval : total.countsByInterval.keySet()) {
       UpdateReport.Counts counts = total.getCounts(interval);
       HeldRecords held = getHeldRecords(interval);
@@ -80,12 +83,9 @@ final class KeyChangeCheck {
       // A record that was explained already is completed when another row takes over its key.
       unpairedAfterCount += explainRecords(interval, counts.completedCount);
     }
-    unpairedAfterCount -= explainAdjacentRecords(total);
+    unpairedAfterCount -= explainAdjacentRecords(total, completedUnheldCount > 0);
     unpairedAfterCount += explainReusedKeys(total);
-    unheldBeforeCount += total.unheldBeforeCount;
-    long completedUnheldCount = Math.min(unheldBeforeCount, unpairedAfterCount);
-    unheldBeforeCount -= completedUnheldCount;
-    if (explainRecords(Long.MAX_VALUE, unpairedAfterCount - completedUnheldCount) > 0) {
+    if (explainRecords(Long.MAX_VALUE, unpairedAfterCount) > 0) {
       heldRecordsByInterval.values().forEach(held -> held.isAmbiguous = true);
     }
     boolean isSafe = true;
@@ -100,14 +100,21 @@ final class KeyChangeCheck {
     return isSafe;
   }
 
-  /** Assigns second halves to the records that they directly followed, and returns their number. */
-  private long explainAdjacentRecords(UpdateReport total) {
+  /**
+   * Assigns second halves to the records that they directly followed, and returns their number. It
+   * assigns none if {@code completesUnheldRecord}, since any of them could be that record's.
+   */
+  private long explainAdjacentRecords(UpdateReport total, boolean completesUnheldRecord) {
     if (hasDistantHalves) {
       return 0;
     }
     total.countsByInterval.forEach(
         (interval, counts) ->
             counts.heldTags.forEach(tag -> intervalsByOpenTag.put(tag, interval)));
+    if (completesUnheldRecord) {
+      total.unpairedAfterTags.forEach(intervalsByOpenTag::remove);
+      return 0;
+    }
     long explainedCount =
         total.leadingAfterCount
             - explainRecords(UpdateReport.RESTORED_INTERVAL, total.leadingAfterCount);
