@@ -37,12 +37,13 @@ public final class RowsCommitOnceInOrder extends Invariant {
     List<Long> sequences = listTruncatedSequences(claim);
     for (int vnode = 0; vnode < sequences.size(); vnode++) {
       if (sequences.get(vnode) < sequencesBeforeClaim.get(vnode)) {
-        // The claim may come from a server that a second failover has replaced already.
+        // The claim may come from a server that a second failover has replaced already. That of a
+        // coordinated sink has only the table's row count, which any vnode may hold.
         int index = vnode - claim.getVnodes().getStart();
         long claimedSequence =
             index >= 0 && index < claim.getClaim().getNextSequencesCount()
                 ? claim.getClaim().getNextSequences(index)
-                : 0;
+                : sequences.get(vnode) + claim.getClaim().getTableRowCount();
         world
             .getJob(claim.getLogId())
             .getSink(claim.getSinkId())
