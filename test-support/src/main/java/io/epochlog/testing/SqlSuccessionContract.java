@@ -132,9 +132,7 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
             () -> claimVnodes(createDriver(VERSIONED_SCHEMA, KEEPING, id, formers)))
         .contains(chosenName);
 
-    executeSql(
-        "ALTER TABLE epochlog_keys_%s RENAME TO %s"
-            .formatted(FORMER_ID.toString().replace("-", ""), chosenName));
+    chooseKeyTable(FORMER_ID, id);
     try (SinkDriver successor = claimVnodes(createDriver(VERSIONED_SCHEMA, KEEPING, id, formers))) {
       successor.addRow(0, 1, 2, "late").commitRows();
     }
@@ -308,6 +306,86 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
     }
     assertFailure(SinkException.Kind.FENCED, () -> openFormerSink(SCHEMA, UPSERT));
     assertThat(queryText("SELECT name FROM events")).containsExactly("new");
+  }
+
+  @Test
+  void keepsTheVersionsInAChosenKeyTableOfAnotherColumnOrder() throws Exception {
+    Schema reordered =
+        new Schema(
+            List.of(
+                VERSIONED_SCHEMA.getColumn(0),
+                VERSIONED_SCHEMA.getColumn(2),
+                VERSIONED_SCHEMA.getColumn(1)),
+            List.of("id"));
+    try (SinkDriver former = openFormerSink(reordered, VERSIONED)) {
+      former.addRow(0, 2, "old", 1).addChange(DELETE, 0, 1, "", 3).commitRows();
+    }
+    SinkId id = new SinkId(new UUID(2, 2));
+    chooseKeyTable(FORMER_ID, id);
+
+    try (SinkDriver successor =
+        claimVnodes(createDriver(VERSIONED_SCHEMA, KEEPING, id, List.of()))) {
+      successor.addRow(0, 1, 2, "late").commitRows();
+    }
+    assertThat(readIds()).containsExactly(2L);
+  }
+
+  @Test
+  void asksForTheKeyTableIfAnotherJobHasWrittenBesideItsRemovedSink() throws Exception {
+    try (SinkDriver removed = openFormerSink(VERSIONED_SCHEMA, VERSIONED)) {
+      removed.addRow(0, 2, 1, "old").commitRows();
+    }
+    SinkId otherId = new SinkId(new UUID(3, 3));
+    try (SinkDriver other =
+        claimVnodes(createDriver(VERSIONED_SCHEMA, VERSIONED, otherId, List.of()))) {
+      other.addChange(DELETE, 0, 1, 3, "").commitRows();
+    }
+    SinkId id = new SinkId(new UUID(2, 2));
+    List<FormerSink> formers =
+        List.of(
+            new FormerSink(FORMER_ID, createFormerOptions(VERSIONED), Succession.REMOVED),
+            new FormerSink(otherId, createFormerOptions(VERSIONED), Succession.OTHER_JOB));
+    assertFailure(
+            SinkException.Kind.REJECTED,
+            () -> claimVnodes(createDriver(VERSIONED_SCHEMA, KEEPING, id, formers)))
+        .contains("_previous");
+
+    chooseKeyTable(otherId, id);
+    try (SinkDriver successor = claimVnodes(createDriver(VERSIONED_SCHEMA, KEEPING, id, formers))) {
+      successor.addRow(0, 1, 2, "late").commitRows();
+    }
+    assertThat(readIds()).containsExactly(2L);
+  }
+
+  @Test
+  void ignoresTheKeyTableOfATableThatAnotherHasReplaced() throws Exception {
+    try (SinkDriver former = openFormerSink(VERSIONED_SCHEMA, VERSIONED)) {
+      former.addChange(DELETE, 0, 1, 3, "").commitRows();
+    }
+    Map<String, String> reload = new HashMap<>(VERSIONED);
+    reload.put("table", "reloaded");
+    SinkId reloadId = new SinkId(new UUID(3, 3));
+    try (SinkDriver other =
+        claimVnodes(createDriver(VERSIONED_SCHEMA, reload, reloadId, List.of()))) {
+      other.addRow(0, 2, 1, "reloaded").commitRows();
+    }
+    executeSql("DROP TABLE events");
+    executeSql("ALTER TABLE reloaded RENAME TO events");
+
+    try (SinkDriver successor = openSuccessor(VERSIONED_SCHEMA, KEEPING, Succession.OTHER_JOB)) {
+      successor.addRow(0, 1, 2, "valid").commitRows();
+    }
+
+    List<Long> ids = readIds();
+    ExpectedFailure.assertFailsWith(
+        "valid row", () -> assertThat(ids).as("valid row").contains(1L));
+  }
+
+  private void chooseKeyTable(SinkId ownerId, SinkId successorId) throws SQLException {
+    executeSql(
+        "ALTER TABLE epochlog_keys_%s RENAME TO epochlog_keys_%s_previous"
+            .formatted(
+                ownerId.toString().replace("-", ""), successorId.toString().replace("-", "")));
   }
 
   private SinkDriver openFormerSink(Schema schema, Map<String, String> options)

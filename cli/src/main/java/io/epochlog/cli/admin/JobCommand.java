@@ -64,6 +64,8 @@ public final class JobCommand extends AdminCommand {
         transaction -> {
           if (!allowsReplay) {
             transaction.createGuard(connectors).checkSubmission(request);
+          } else if (!request.getJob().hasSource()) {
+            transaction.createGuard(connectors).checkExternalSubmission(request);
           }
           transaction.commitChange(ChangeJobRequest.newBuilder().setSubmitJob(request));
           return "Submitted " + summary;

@@ -104,6 +104,20 @@ final class ReplayGuard {
   }
 
   /**
+   * Every external job that follows another needs {@link #OPTION}, which states no choice of keys.
+   */
+  void checkExternalSubmission(SubmitJobRequest request) {
+    for (SinkSpec sink : getSinks(request)) {
+      if (KeyVersions.hasVersions(sink)) {
+        checkDeletedVersions(
+            createSearch(request.getJob(), sink).findTargets(false),
+            sink,
+            () -> isTargetEmpty(request.getJob(), sink));
+      }
+    }
+  }
+
+  /**
    * Only one sink can have the versions of a table's deleted keys. Whether those of an ended one
    * still apply is the operator's statement, because a reloaded table does not show it.
    *

@@ -86,7 +86,7 @@ final class TargetSearch {
     for (SharedTarget other : sameName) {
       if (hasProgress(other.target().getSinkId())) {
         targets.add(describeCopy(other, "found at the new location with that sink's progress"));
-      } else if (hasSameId(other.target())) {
+      } else if (hasSameId(other)) {
         targets.add(describeCopy(other, "in another schema or at another address"));
       } else if (isAboutToWrite(other)) {
         targets.add(describeCopy(other, "through another search path or address"));
@@ -99,7 +99,7 @@ final class TargetSearch {
       }
     }
     for (SharedTarget other : otherName) {
-      if (hasSameId(other.target())) {
+      if (hasSameId(other)) {
         targets.add(
             new SharedTarget(
                 other.job(),
@@ -137,12 +137,27 @@ final class TargetSearch {
   }
 
   /** Servers from one image share their ids, so the id of an empty table is no evidence. */
-  private boolean hasSameId(TargetRecord target) {
+  private boolean hasSameId(SharedTarget other) {
+    TargetRecord target = other.target();
     return target.getTableIdsCount() > 0
         && !Collections.disjoint(target.getTableIdsList(), fetchHistory().tableIds())
-        && (fetchHistory().hasLoggedRows()
-            || fetchHistory().mayHaveLoggedRows()
-            || hasProgress(target.getSinkId()));
+        && (hasProgress(target.getSinkId())
+            || ((fetchHistory().hasLoggedRows() || fetchHistory().mayHaveLoggedRows())
+                && !isAtItsLocation(other)));
+  }
+
+  /** Databases from one template share their ids too, but then the other table has not moved. */
+  private boolean isAtItsLocation(SharedTarget other) {
+    Optional<Sink> otherSink =
+        SinkTargets.createSink(connectors, other.job().getSpec(), other.target().getSpec());
+    try {
+      return otherSink.isPresent()
+          && !Collections.disjoint(
+              other.target().getTableIdsList(),
+              otherSink.get().inspectTarget(List.of()).tableIds());
+    } catch (SinkException _) {
+      return false;
+    }
   }
 
   boolean hasProgress(String sinkId) {

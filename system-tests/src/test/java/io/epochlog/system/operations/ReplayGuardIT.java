@@ -9,6 +9,7 @@ import io.epochlog.system.TestCluster.CommandResult;
 import io.epochlog.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -260,6 +261,27 @@ class ReplayGuardIT extends WarehouseFixture {
 
     String job = formatJob(SOURCE, formatSink("warehouse", url, "table: app.events"));
     assertThat(runRefusedCommand("job", "submit", writeFile("job.yaml", job))).contains("a.csv");
+  }
+
+  @Test
+  void acceptsTheSameInputForAnotherDatabaseFromOneTemplate() throws Exception {
+    executeSql(url, "CREATE TABLE events (id bigint, day date); INSERT INTO events VALUES (-1)");
+    String firstUrl = copyDatabase("_first");
+    String secondUrl = copyDatabase("_second");
+    submitJob(formatJob(SOURCE, formatSink("warehouse", firstUrl, "table: events")));
+    waitForCompletion("events");
+
+    submitJob(
+        formatJob(SOURCE, formatSink("warehouse", secondUrl, "table: events"))
+            .replace("name: events", "name: second"));
+    waitForCompletion("second");
+
+    assertThat(readRows(secondUrl, "events")).isEqualTo(readRows(firstUrl, "events"));
+  }
+
+  private String copyDatabase(String suffix) throws SQLException {
+    executeSql(url, "CREATE DATABASE %s%s TEMPLATE %s".formatted(database, suffix, database));
+    return url.replace(database, database + suffix);
   }
 
   @Test

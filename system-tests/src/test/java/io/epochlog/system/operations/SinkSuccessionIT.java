@@ -133,6 +133,10 @@ class SinkSuccessionIT extends WarehouseFixture {
     assertThat(runRefusedCommand("job", "drop", "events")).contains("--discard-retained");
     cluster.dropDeliveredJob("events");
     assertThat(runRefusedCommand("job", "submit", next)).contains("deleted_keys: keep");
+    String external =
+        writeFile("external.yaml", formatJob("", sink).replace("type: file, ", "type: external"));
+    assertThat(runRefusedCommand("job", "submit", external, "--allow-replay"))
+        .contains("deleted_keys: keep");
     String keeping =
         formatJob("path: input/c.csv", sink.replace("upsert", "upsert, deleted_keys: keep"))
             .replace("name: events", "name: next");

@@ -84,7 +84,9 @@ final class AdoptedKeyTable implements KeyTable {
               entry.rowId(),
               stored.startsWith(header)
                   ? history
-                  : ByteString.copyFrom(new KeyHistory(history, options).encodeDeletedVersion())));
+                  : ByteString.copyFrom(
+                      new KeyHistory(history, options, /* isOtherJob= */ true)
+                          .encodeDeletedVersion())));
     }
     return entries;
   }

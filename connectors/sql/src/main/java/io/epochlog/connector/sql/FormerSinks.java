@@ -177,10 +177,17 @@ final class FormerSinks {
     if (options.mode() == WriteMode.APPEND) {
       return;
     }
+    boolean needsKeptKeys = options.keyOrder().keepsDeletedKeys() && !catalog.hasTable(keyTable);
     for (FormerSink former : claim.formerSinks()) {
       Optional<TableName> source = isOtherJob(former) ? Optional.empty() : findKeyTable(former);
       if (source.isEmpty()) {
         continue;
+      }
+      if (needsKeptKeys
+          && former.succession() == Succession.REMOVED
+          && hasOtherCandidate(keyTable)) {
+        adoptOtherJobsKeyTable(keyTable, source);
+        return;
       }
       boolean replacesOwn = former.succession() == Succession.INHERITED && isRestoredCopy();
       if (replacesOwn
@@ -190,20 +197,36 @@ final class FormerSinks {
       }
       return;
     }
-    if (options.keyOrder().keepsDeletedKeys() && !catalog.hasTable(keyTable)) {
-      adoptOtherJobsKeyTable(keyTable);
+    if (needsKeptKeys) {
+      adoptOtherJobsKeyTable(keyTable, Optional.empty());
     }
   }
 
+  /** Another job may have written the table since this job's sink was removed. */
+  private boolean hasOtherCandidate(TableName keyTable) throws SQLException {
+    for (FormerSink former : claim.formerSinks()) {
+      if (isOtherJob(former) && findKeyTable(former).isPresent()) {
+        return true;
+      }
+    }
+    return catalog.hasTable(getChosenName(keyTable));
+  }
+
+  private static TableName getChosenName(TableName keyTable) {
+    return new TableName(keyTable.schema(), keyTable.name() + "_previous");
+  }
+
   /** Stops unless the operator has chosen a key table, or only the last job's can be meant. */
-  private void adoptOtherJobsKeyTable(TableName keyTable) throws SQLException, SinkException {
-    TableName chosen = new TableName(keyTable.schema(), keyTable.name() + "_previous");
+  private void adoptOtherJobsKeyTable(TableName keyTable, Optional<TableName> removedSinkTable)
+      throws SQLException, SinkException {
+    TableName chosen = getChosenName(keyTable);
     if (catalog.hasTable(chosen)) {
       moveKeyTable(chosen, keyTable, /* replacesTarget= */ false, /* isOtherJob= */ true);
       return;
     }
     List<FormerSink> formers = new ArrayList<>();
     Set<TableName> found = new LinkedHashSet<>();
+    removedSinkTable.ifPresent(found::add);
     for (FormerSink former : claim.formerSinks()) {
       if (isOtherJob(former) && hasSameTable(former)) {
         // A sink without progress here has written a table of this name in another database.

@@ -24,6 +24,11 @@ final class KeyHistory {
 
   /** Decodes {@code stored}. It counts as empty if it was written for another version column. */
   KeyHistory(ByteString stored, KeyOrderOptions options) throws SQLException {
+    this(stored, options, /* isOtherJob= */ false);
+  }
+
+  /** Another job's schema may have the same version column at another index. */
+  KeyHistory(ByteString stored, KeyOrderOptions options, boolean isOtherJob) throws SQLException {
     this.options = options;
     if (stored.isEmpty()) {
       return;
@@ -35,7 +40,9 @@ final class KeyHistory {
           "the key table has format version %d; expected %d"
               .formatted(formatVersion, FORMAT_VERSION));
     }
-    int changeCount = input.readShort() == options.versionIndex() ? input.readUnsignedShort() : 0;
+    int versionIndex = input.readShort();
+    boolean isUsable = isOtherJob ? versionIndex >= 0 : versionIndex == options.versionIndex();
+    int changeCount = isUsable ? input.readUnsignedShort() : 0;
     for (int index = 0; index < changeCount; index++) {
       Kind kind = Kind.values()[input.readByte()];
       int vnode = input.readUnsignedShort();
