@@ -16,7 +16,7 @@ An independent model tester broke the first version three times:
 | A jump of the clock deleted files within the retention | Ages came from wall clocks | Commits accumulate each batch's age from monotonic time |
 | An idle sink's raised retention did not reach a shared table | Only commits stored it | Reads do too. A paused sink does not connect, so its raise applies when it resumes. |
 
-A copy made by `register_table` shares the UUID, and its sink deleted the original's files. The table now records its name, and under another name forgets all earlier files. A copy without commits, or of the same name in another catalog, leaves no trace, as with Iceberg's own deletion.
+A copy made by `register_table` shares the UUID, and its sink deleted the original's files. The table now records its name, and under another name forgets all earlier files. So does a table with snapshots and no name, since a tester showed the same for a copy of a table from the previous release. A copy without commits, or of the same name in another catalog, leaves no trace, as with Iceberg's own deletion.
 
 | Option | Why not |
 |---|---|

@@ -117,7 +117,9 @@ final class MetadataCleaner {
     deletedBatchKeys.retainAll(base.properties().keySet());
     List<Batch> batches = listBatches(base);
     properties.put(OWNER_KEY, tableName);
-    if (!base.property(OWNER_KEY, tableName).equalsIgnoreCase(tableName)) {
+    // A table with snapshots and no owner may be a copy of one that an earlier release wrote.
+    String ownerName = base.property(OWNER_KEY, base.currentSnapshot() == null ? tableName : "");
+    if (!ownerName.equalsIgnoreCase(tableName)) {
       properties.put(SHARED_FILE_KEY, base.metadataFileLocation());
       commit
           .setProperties(properties)

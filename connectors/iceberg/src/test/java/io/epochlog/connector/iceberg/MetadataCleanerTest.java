@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table of the sink, whose metadata log has 4 entries instead of 100. */
 class MetadataCleanerTest {
@@ -213,9 +214,14 @@ class MetadataCleanerTest {
     assertThat(listMetadataFiles()).containsAll(originalFiles);
   }
 
-  @Test
-  void deletesOnlyItsOwnFilesInARegisteredCopyOfATable() throws Exception {
+  /** The table of an earlier release names no owner. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void deletesOnlyItsOwnFilesInARegisteredCopyOfATable(boolean hasOwner) throws Exception {
     commitRows(driver, Duration.ZERO, 2);
+    if (!hasOwner) {
+      fixture.loadTable().updateProperties().remove("epochlog.metadata-owner").commit();
+    }
     List<String> originalFiles = listMetadataFiles();
     fixture
         .getCatalog()
