@@ -16,6 +16,4 @@ No order can repair the first path, because the log has the later row. The error
 
 **Cost.** One more scan of the unread records in such an update, which may pause the job. It compares the first 2 million keys. A history with a rejected record is read twice.
 
-**Still open.** `sink add` checks the saved rows and then commits, and the job may save one more epoch in between. If the topic grows or the job passes a compacted record in that moment, the sink gets that epoch unchecked. Committing only at the checked offsets, as `job update` does, would pause every live job for a second scan of its whole history; that was not built. Test: `JobChangesTest.startsNoSinkInAnEpochThatFollowsTheCheckOfItsRequirement`, an expected failure.
-
 **Test.** `LateKeyMoveTest`.

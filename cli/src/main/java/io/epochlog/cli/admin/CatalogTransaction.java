@@ -46,6 +46,15 @@ final class CatalogTransaction {
     return new ReplayGuard(connectors, catalog.getJobsList(), admin::findJobRecord);
   }
 
+  RequirementCommit createRequirementCommit(
+      ConnectorRegistry connectors, StoredJob job, JobPause pause) {
+    // If the job is gone, the commit is fenced.
+    return new RequirementCommit(
+        connectors,
+        () -> admin.findJobRecord(job.record().getLogId()).map(StoredJob::new).orElse(job),
+        pause::pauseJob);
+  }
+
   void commitChange(ChangeJobRequest.Builder change) {
     commitChange(change, RetentionWait.NONE);
   }

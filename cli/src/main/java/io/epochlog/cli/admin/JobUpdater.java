@@ -61,28 +61,12 @@ record JobUpdater(
    * An update that depends on the offsets may never apply while they advance, so it pauses the job.
    */
   private ParsedUpdate runStep(AdminClient admin, Consumer<String> printer) {
-    String jobName = root.getField("name").getName();
-    UpdateJobRequest.Builder pause = UpdateJobRequest.newBuilder().setJobName(jobName);
-    Runnable offsetConflictHandler =
-        () -> {
-          if (!pause.getPaused() && !admin.getJobStatus(jobName).getState().equals("paused")) {
-            printer.accept(
-                "Pausing job %s for this update. If the command is interrupted, run job resume."
-                    .formatted(jobName));
-            admin.updateJob(pause.setPaused(true).build());
-          }
-        };
-    try {
-      return CatalogTransaction.runTransaction(
-          admin, transaction -> applyStep(transaction, offsetConflictHandler));
-    } finally {
-      if (pause.getPaused()) {
-        admin.updateJob(pause.setPaused(false).build());
-      }
+    try (JobPause pause = new JobPause(admin, root.getField("name").getName(), printer)) {
+      return CatalogTransaction.runTransaction(admin, transaction -> applyStep(transaction, pause));
     }
   }
 
-  private ParsedUpdate applyStep(CatalogTransaction transaction, Runnable offsetConflictHandler) {
+  private ParsedUpdate applyStep(CatalogTransaction transaction, JobPause pause) {
     StoredJob job = transaction.getJob(root.getField("name").getName());
     ParsedUpdate parsed = JobUpdateParser.parseUpdate(connectors, root, job);
     if (!parsed.changes().isEmpty()) {
@@ -91,14 +75,16 @@ record JobUpdater(
       }
       if (!dryRun) {
         try {
-          transaction.commitChange(
-              ChangeJobRequest.newBuilder()
-                  .setUpdateJob(parsed.update())
-                  .addAllUnprovenRequirements(
-                      job.findUnprovenRequirements(connectors, parsed.update().getSinksList())));
+          transaction
+              .createRequirementCommit(connectors, job, pause)
+              .commitChange(
+                  job,
+                  parsed.update().getSinksList(),
+                  ChangeJobRequest.newBuilder().setUpdateJob(parsed.update()),
+                  transaction::commitChange);
         } catch (RpcException e) {
           if (e.getCode() == ErrorCode.FENCED && parsed.update().getCheckedOffsetsCount() > 0) {
-            offsetConflictHandler.run();
+            pause.pauseJob();
           }
           throw e;
         }

@@ -24,9 +24,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 
 /** Adds or updates the sink that {@code file} describes. Both methods return the sink's name. */
-record SinkChanger(ConnectorRegistry connectors, String jobName, Path file, boolean allowsReplay) {
+record SinkChanger(
+    ConnectorRegistry connectors,
+    String jobName,
+    Path file,
+    boolean allowsReplay,
+    Consumer<String> printer) {
   private static final String SINK_PREFIX = "sink:";
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -117,13 +123,20 @@ record SinkChanger(ConnectorRegistry connectors, String jobName, Path file, bool
                           sink.getSpec(),
                           job.findTarget(getPredecessorName(change)),
                           hasCommittedRows(admin, change.getUpdateSink().getSinkName()));
-          change.addAllUnprovenRequirements(
-              job.findUnprovenRequirements(connectors, List.of(sink.getSpec())));
           written.ifPresent(shared -> change.setWrittenEpoch(shared.target().getLastEpoch()));
-          try {
-            Duration remaining =
-                Comparators.max(Duration.ZERO, wait.timeout().minus(stopwatch.elapsed()));
-            transaction.commitChange(change, new RetentionWait(remaining, wait.listener()));
+          try (JobPause pause = new JobPause(admin, jobName, printer)) {
+            transaction
+                .createRequirementCommit(connectors, job, pause)
+                .commitChange(
+                    job,
+                    List.of(sink.getSpec()),
+                    change,
+                    checked -> {
+                      Duration remaining =
+                          Comparators.max(Duration.ZERO, wait.timeout().minus(stopwatch.elapsed()));
+                      transaction.commitChange(
+                          checked, new RetentionWait(remaining, wait.listener()));
+                    });
           } catch (RpcException e) {
             throw e.getCode() == ErrorCode.REPLAY_REFUSED
                 ? createReplayError(sink, written.orElseThrow(), change.hasAddSink(), e)

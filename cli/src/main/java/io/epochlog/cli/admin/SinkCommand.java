@@ -96,7 +96,8 @@ public final class SinkCommand extends AdminCommand {
           Duration timeout,
       @Option(names = ReplayGuard.OPTION, description = ReplayGuard.DESCRIPTION)
           boolean allowsReplay) {
-    SinkChanger changer = new SinkChanger(Plugins.loadConnectors(), jobName, file, allowsReplay);
+    SinkChanger changer =
+        new SinkChanger(Plugins.loadConnectors(), jobName, file, allowsReplay, this::printLine);
     if (position != null && replacedName != null) {
       throw new CommandException("pass either --from or --replace");
     }
@@ -133,7 +134,8 @@ public final class SinkCommand extends AdminCommand {
           Path file,
       @Option(names = ReplayGuard.OPTION, description = ReplayGuard.DESCRIPTION)
           boolean allowsReplay) {
-    SinkChanger changer = new SinkChanger(Plugins.loadConnectors(), jobName, file, allowsReplay);
+    SinkChanger changer =
+        new SinkChanger(Plugins.loadConnectors(), jobName, file, allowsReplay, this::printLine);
     printLine("Updated sink " + queryCluster(changer::updateSink) + ".");
   }
 

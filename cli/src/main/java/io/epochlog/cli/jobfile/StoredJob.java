@@ -1,5 +1,6 @@
 package io.epochlog.cli.jobfile;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.ErrorMessages;
@@ -8,6 +9,7 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.Schemas;
@@ -22,6 +24,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** A present or dropped job, from its detailed record in the coordinator's catalog. */
 public record StoredJob(JobRecord record) {
@@ -55,23 +59,31 @@ public record StoredJob(JobRecord record) {
   }
 
   /**
-   * Returns the names of the requirements that {@code sinks} add, and that saved rows may not meet.
+   * If {@code sinks} add requirements, returns a function that names those that the rows before the
+   * offsets of a record of this job may not meet.
    */
-  public List<String> findUnprovenRequirements(ConnectorRegistry connectors, List<SinkSpec> sinks) {
+  public Optional<Function<StoredJob, List<String>>> createRequirementCheck(
+      ConnectorRegistry connectors, List<SinkSpec> sinks) {
     Set<InputRequirement> gained = findGainedRequirements(connectors, sinks);
     if (!getSpec().hasSource() || gained.isEmpty()) {
-      return List.of();
+      return Optional.empty();
     }
-    try {
-      return JobSources.createSource(connectors, getSpec(), sinks)
-          .findUnprovenRequirements(gained, getSourceState().splits())
-          .stream()
-          .sorted()
-          .map(Enum::name)
-          .toList();
-    } catch (IOException | InvalidOptionException e) {
-      throw new CommandException("the job's source: " + ErrorMessages.describeFailure(e), e);
-    }
+    Supplier<Source> source =
+        Suppliers.memoize(() -> JobSources.createSource(connectors, getSpec(), sinks));
+    return Optional.of(
+        job -> {
+          try {
+            return source
+                .get()
+                .findUnprovenRequirements(gained, job.getSourceState().splits())
+                .stream()
+                .sorted()
+                .map(Enum::name)
+                .toList();
+          } catch (IOException | InvalidOptionException e) {
+            throw new CommandException("the job's source: " + ErrorMessages.describeFailure(e), e);
+          }
+        });
   }
 
   private Set<InputRequirement> findGainedRequirements(

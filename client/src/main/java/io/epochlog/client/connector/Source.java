@@ -32,6 +32,8 @@ public interface Source {
   /**
    * Returns those of {@code gained} that the rows before the offsets of {@code splits} may not
    * meet, because they were read without them. No sink that has such a requirement gets those rows.
+   * A command calls it again with later offsets until it can commit at them, so only the first call
+   * on an instance should be slow.
    */
   default Set<InputRequirement> findUnprovenRequirements(
       Set<InputRequirement> gained, List<Split> splits) throws IOException {

@@ -217,7 +217,8 @@ final class JobCatalog {
     JobRecord.Builder job = createRecord(log);
     log.getSinks().forEach(sink -> job.addTargets(createTarget(sink)));
     if (job.getLogId().equals(detailedLogId)) {
-      job.addAllSplits(log.getSplits().getSplits());
+      job.addAllSplits(log.getSplits().getSplits())
+          .setOffsetsDigest(log.getSplits().computeOffsetsDigest());
     }
     return job.build();
   }

@@ -25,7 +25,11 @@ final class JobChanges {
   private final ClusterState state;
   private final JobCommands jobs;
 
-  JobChanges(ClusterState state, JobCommands jobs) {
+  /** False for the entry of an earlier release, which must keep its result. */
+  private final boolean comparesVersionColumns;
+
+  JobChanges(ClusterState state, JobCommands jobs, boolean comparesVersionColumns) {
+    this.comparesVersionColumns = comparesVersionColumns;
     this.state = state;
     this.jobs = jobs;
   }
@@ -74,6 +78,12 @@ final class JobChanges {
   private void changeLog(
       String jobName, ChangeJobRequest request, BiConsumer<LogState, ChangeJobRequest> change) {
     LogState log = state.getJob(jobName);
+    require(
+        request.getOffsetsDigest().isEmpty()
+            || request.getOffsetsDigest().equals(log.getSplits().computeOffsetsDigest()),
+        ErrorCode.OFFSETS_CHANGED,
+        "job %s has saved other offsets than those at which its rows were checked",
+        jobName);
     Set<Object> previousArguments = collectSourceArguments(log);
     change.accept(log, request);
     createHistory(log, request).storeEpochs();
@@ -85,12 +95,15 @@ final class JobChanges {
   }
 
   /** Returns what a worker creates the source from, apart from the schema. */
-  private static Set<Object> collectSourceArguments(LogState log) {
+  private Set<Object> collectSourceArguments(LogState log) {
     Set<Object> arguments = new HashSet<>();
     arguments.add(log.getSpec().getSource());
     arguments.add(log.getSplits().getSplitCount());
     for (SinkState sink : log.getSinks()) {
-      arguments.addAll(sink.getSpec().getInputRequirementsList());
+      arguments.addAll(
+          comparesVersionColumns
+              ? RequirementHistory.listRequirements(sink.getSpec())
+              : sink.getSpec().getInputRequirementsList());
       if (sink.getSpec().getInputRequirementsCount() == 0) {
         arguments.add(sink.getSpec().getConnector());
       }

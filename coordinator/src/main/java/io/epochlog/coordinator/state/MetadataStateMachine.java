@@ -136,7 +136,8 @@ public final class MetadataStateMachine {
       case REWIND_SINK -> jobs.rewindSink(command.getRewindSink());
       case REMOVE_SINK -> jobs.removeSink(command.getRemoveSink());
       case DROP_JOB -> jobs.dropJob(command.getDropJob());
-      case CHANGE_JOB -> new JobChanges(state, jobs).applyChange(command.getChangeJob());
+      case CHANGE_JOB ->
+          new JobChanges(state, jobs, command.hasIdentity()).applyChange(command.getChangeJob());
       case DRAIN_NODE -> state.setDraining(command.getDrainNode());
       case REMOVE_NODE -> state.removeNode(command.getRemoveNode().getNodeId());
       case REGISTER_BLOB_NODE -> state.putBlobNode(command.getRegisterBlobNode());

@@ -58,7 +58,7 @@ final class RequirementHistory {
   }
 
   /** See {@code InputRequirement.HIGHEST_VERSION_PER_KEY}, which no sink stores. */
-  private static List<String> listRequirements(SinkSpec sink) {
+  static List<String> listRequirements(SinkSpec sink) {
     List<String> names = new ArrayList<>(sink.getInputRequirementsList());
     if (sink.getConnector().getOptionsList().stream()
         .anyMatch(

@@ -1,5 +1,7 @@
 package io.epochlog.coordinator.state;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
@@ -54,6 +56,12 @@ public final class SplitTable {
               .build());
     }
     return splits;
+  }
+
+  ByteString computeOffsetsDigest() {
+    Hasher hasher = Hashing.sha256().newHasher();
+    offsets.forEach(offset -> hasher.putInt(offset.length).putBytes(offset));
+    return ByteString.copyFrom(hasher.hash().asBytes());
   }
 
   /** Returns whether a split is named {@code id}. */

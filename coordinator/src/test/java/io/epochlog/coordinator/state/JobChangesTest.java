@@ -4,14 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.CommitCheckpoint;
 import io.epochlog.rpc.proto.ChangeJobRequest;
+import io.epochlog.rpc.proto.CommandIdentity;
 import io.epochlog.rpc.proto.DropJobRequest;
 import io.epochlog.rpc.proto.GetJobCatalogRequest;
 import io.epochlog.rpc.proto.GetJobCatalogResponse;
 import io.epochlog.rpc.proto.JobUpdate;
 import io.epochlog.rpc.proto.SinkStart;
 import io.epochlog.rpc.proto.TargetRecord;
-import io.epochlog.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.UUID;
@@ -41,6 +42,24 @@ class JobChangesTest extends StateMachineFixture {
     applyCommand(createKeyedAddition(SinkStart.START_AT_LATEST));
 
     assertRefused(checkpoint, "is not the current generation");
+  }
+
+  @Test
+  void fencesTheWritersWhenASinkAddsOnlyAVersionColumn() {
+    Command.Builder checkpoint = prepareCheckpointOfAnUpsert();
+    applyCommand(
+        createVersionedAddition().setIdentity(CommandIdentity.newBuilder().setCommandId(1)));
+
+    assertRefused(checkpoint, "is not the current generation");
+  }
+
+  @Test
+  void keepsTheWritersAtAVersionColumnInTheEntryOfAnEarlierRelease() {
+    Command.Builder checkpoint = prepareCheckpointOfAnUpsert();
+    applyCommand(createVersionedAddition());
+
+    applyCommand(checkpoint);
+    assertThat(getLog().getBacklogRows()).isEqualTo(ROWS_PER_EPOCH);
   }
 
   @Test
@@ -119,11 +138,21 @@ class JobChangesTest extends StateMachineFixture {
   void startsNoSinkInAnEpochThatFollowsTheCheckOfItsRequirement() {
     commitEpoch();
     Command.Builder checked = createKeyedAddition(SinkStart.START_AT_RETAINED);
-    commitEpoch();
+    checked.getChangeJobBuilder().setOffsetsDigest(readOffsetsDigest());
+    CommitCheckpoint.Builder checkpoint = createCheckpoint();
+    checkpoint
+        .getReportsBuilder(0)
+        .getCutBuilder()
+        .getOffsetsBuilder()
+        .addSplitIndexes(0)
+        .addLengths(1)
+        .setData(ByteString.copyFromUtf8("1"));
+    applyCommand(Command.newBuilder().setCommitCheckpoint(checkpoint));
 
+    assertRefused(checked, "other offsets than those at which its rows were checked");
+    checked.getChangeJobBuilder().setOffsetsDigest(readOffsetsDigest());
     applyCommand(checked);
-
-    ExpectedFailure.assertFailsWith("but was: 2", () -> assertThat(getLog().getSinks()).hasSize(1));
+    assertThat(getLog().getSinks()).hasSize(2);
   }
 
   @Test
@@ -182,6 +211,33 @@ class JobChangesTest extends StateMachineFixture {
             .setDropJob(DropJobRequest.newBuilder().setJobName("job").setDiscardUndelivered(true)));
 
     assertThat(describeJob().getJobsList()).isEmpty();
+  }
+
+  private Command.Builder prepareCheckpointOfAnUpsert() {
+    applyCommand(createKeyedAddition(SinkStart.START_AT_LATEST));
+    startWriters();
+    return Command.newBuilder().setCommitCheckpoint(createCheckpoint());
+  }
+
+  /** The sink declares the same requirements as that of {@link #createKeyedAddition}. */
+  private static Command.Builder createVersionedAddition() {
+    Command.Builder addition = createKeyedAddition(SinkStart.START_AT_LATEST);
+    addition
+        .getChangeJobBuilder()
+        .getAddSinkBuilder()
+        .getSinkBuilder()
+        .setSinkId(UUID.randomUUID().toString())
+        .getSpecBuilder()
+        .setName("versioned")
+        .getConnectorBuilder()
+        .addOptionsBuilder()
+        .setKey("version_column")
+        .addValues("version");
+    return addition;
+  }
+
+  private ByteString readOffsetsDigest() {
+    return describeJob().getJobs(0).getOffsetsDigest();
   }
 
   private GetJobCatalogResponse describeJob() {

@@ -14,9 +14,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -29,6 +31,8 @@ final class KafkaSource implements Source, SourceMonitor {
   private final TopicSet topicSet;
   private final List<TopicSource> topics;
   private final InputCheck inputCheck;
+  private final Map<String, Map<Set<InputRequirement>, Boolean>> scanResultsByTopic =
+      new ConcurrentHashMap<>();
 
   KafkaSource(ConnectorOptions options, Schema schema, Set<InputRequirement> requirements) {
     TopicSet parsed = TopicSet.parse(options);
@@ -82,7 +86,8 @@ final class KafkaSource implements Source, SourceMonitor {
           new SavedRowsCheck(
               topic.getOptions(),
               inputCheck.schema(),
-              topicSet.selectSplits(splits, topic.getName()));
+              topicSet.selectSplits(splits, topic.getName()),
+              scanResultsByTopic.computeIfAbsent(topic.getName(), _ -> new ConcurrentHashMap<>()));
       unproven.addAll(check.findUnprovenRequirements(gained));
     }
     return unproven;

@@ -7,6 +7,7 @@ import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -14,8 +15,13 @@ import java.util.Set;
  * have. The log's rows can outlive the topic's records, so a scan counts only if it is complete.
  *
  * @param splits named by partition
+ * @param scanResults whether an earlier scan for the same requirements has shown key order
  */
-record SavedRowsCheck(KafkaOptions options, Schema schema, List<Split> splits) {
+record SavedRowsCheck(
+    KafkaOptions options,
+    Schema schema,
+    List<Split> splits,
+    Map<Set<InputRequirement>, Boolean> scanResults) {
   Set<InputRequirement> findUnprovenRequirements(Set<InputRequirement> gained) throws IOException {
     if (gained.contains(InputRequirement.FIXED_SPLIT_PER_KEY)) {
       checkGrowthIsPassed();
@@ -83,6 +89,16 @@ record SavedRowsCheck(KafkaOptions options, Schema schema, List<Split> splits) {
         || !options.checksHistory()) {
       return true;
     }
+    // Later records were written under the same count, as are those that the job has yet to read.
+    Boolean result = scanResults.get(gained);
+    if (result == null) {
+      result = scanHistory(gained, partitionCount);
+      scanResults.put(Set.copyOf(gained), result);
+    }
+    return result;
+  }
+
+  private boolean scanHistory(Set<InputRequirement> gained, int partitionCount) throws IOException {
     HistoryCheck history = new HistoryCheck(options, schema, gained, List.of());
     try (KeyLocations keys = new KeyLocations(KeyLocations.MAX_MEMORY_KEY_COUNT)) {
       history.addKeys(keys, 0);

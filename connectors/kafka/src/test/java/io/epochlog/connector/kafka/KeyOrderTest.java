@@ -160,6 +160,22 @@ class KeyOrderTest {
   }
 
   @Test
+  void repeatedCheckOfSavedRowsOmitsTheScanAndNoticesAGrowth() throws Exception {
+    sendRow(0, 1, 1);
+    SourceState state = getState(submitJob(EVERY_RECORD));
+    Source source = createSource(state.options(), KEY_ORDER);
+    assertThat(source.findUnprovenRequirements(Set.of(KEY_ORDER), state.splits())).isEmpty();
+    // A second scan would be incomplete.
+    topic.deleteRecords(0, 1);
+    assertThat(source.findUnprovenRequirements(Set.of(KEY_ORDER), state.splits())).isEmpty();
+
+    topic.addPartitions(3);
+
+    assertThat(source.findUnprovenRequirements(Set.of(KEY_ORDER), state.splits()))
+        .containsExactly(KEY_ORDER);
+  }
+
+  @Test
   void refusesAShardedSinkUntilTheJobHasSavedTheRecordsBeforeAGrowth() throws Exception {
     SourceJob job = submitJob(KEY_ORDER);
     sendRow(0, 1, 1);
