@@ -48,6 +48,27 @@ class WriterPollTest {
   }
 
   @Test
+  void pauseIsPendingUntilAnEarlyCheckpointHasSavedTheRowsOfTheWriters() {
+    var _ = startPoll(AMPLE_CAP_BYTES);
+    coordinator.call(
+        Request.newBuilder()
+            .setUpdateJob(UpdateJobRequest.newBuilder().setJobName("job").setPaused(true)));
+    assertThat(coordinator.getJob().getPausePending()).as("with unconfirmed credit").isTrue();
+    PollWriterRequest.Builder poll =
+        PollWriterRequest.newBuilder().setUnfinishedSplitCount(1).setPollNumber(1000);
+    coordinator.call(
+        Request.newBuilder().setPollWriter(poll.setWriter(coordinator.getWriterId("worker-1"))));
+    poll.setWriter(coordinator.getWriterId("worker-0")).setHeldCreditBytes(100);
+    coordinator.call(Request.newBuilder().setPollWriter(poll));
+    assertThat(coordinator.getJob().getPausePending()).as("with unsaved rows").isTrue();
+
+    coordinator.commitBlob(100);
+
+    assertThat(coordinator.getJob().getSavedRows()).isOne();
+    assertThat(coordinator.getJob().getPausePending()).isFalse();
+  }
+
+  @Test
   void answersHeldPollWhenABlobNodeBecomesUnusable() {
     CompletableFuture<PollWriterResponse> poll = startPoll(AMPLE_CAP_BYTES);
 

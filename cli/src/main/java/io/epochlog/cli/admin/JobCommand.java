@@ -221,8 +221,21 @@ public final class JobCommand extends AdminCommand {
   }
 
   @Command(name = "pause", description = "Stop taking rows from the source. The sinks continue.")
-  void pauseJob(@Parameters(paramLabel = "NAME") String jobName) {
-    updateJob(createUpdate(jobName).setPaused(true), "Paused job " + jobName + ".");
+  void pauseJob(
+      @Parameters(paramLabel = "NAME") String jobName,
+      @Option(
+              names = "--timeout",
+              paramLabel = "DURATION",
+              defaultValue = "1m",
+              description = "Default: 1m.")
+          Duration timeout) {
+    try (AdminClient admin = createAdminClient(AdminClient.DEFAULT_TIMEOUT)) {
+      admin.updateJob(createUpdate(jobName).setPaused(true).build());
+      if (!admin.getJobStatus(jobName).getSpec().hasSource()) {
+        printNotice("The engine's next checkpoint still saves the rows that it has written.");
+      }
+    }
+    waitForGoal(admin -> JobProgress.measureJobPause(admin.getJobStatus(jobName)), timeout);
   }
 
   @Command(name = "resume", description = "Take rows from the source again.")

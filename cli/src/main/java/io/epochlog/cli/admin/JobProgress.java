@@ -89,6 +89,21 @@ final class JobProgress {
     return new Progress(true, "Paused sink " + sinkName + ".", Optional.empty());
   }
 
+  /** The goal: a paused job has saved the last rows that its workers have read. */
+  static Progress measureJobPause(JobStatus job) {
+    if (job.getPausePending()) {
+      return new Progress(
+          false,
+          "job %s is paused, but may still save rows that it has read%s"
+              .formatted(job.getName(), formatLastError(job.getLastError())),
+          Optional.empty());
+    }
+    if (!List.of("paused", "draining", "finished").contains(job.getState())) {
+      throw new CommandException("another command has resumed job " + job.getName());
+    }
+    return new Progress(true, "Paused job " + job.getName() + ".", Optional.empty());
+  }
+
   static SinkStatus selectSink(JobStatus job, String sinkName) {
     List<String> sinkNames = job.getSinksList().stream().map(SinkStatus::getName).toList();
     if (!sinkNames.contains(sinkName)) {

@@ -86,9 +86,7 @@ record SinkChanger(
   }
 
   private static boolean isDrained(JobStatus job, String sinkName) {
-    boolean isPausing =
-        job.getState().equals("paused") && job.getLastCheckpoint().getRowCount() > 0;
-    return JobProgress.selectSink(job, sinkName).getBacklogRows() == 0 && !isPausing;
+    return JobProgress.selectSink(job, sinkName).getBacklogRows() == 0 && !job.getPausePending();
   }
 
   String updateSink(AdminClient admin) {

@@ -42,6 +42,10 @@ final class CreditTable {
   /** The sum, over the holders, of the held limit less the stored bytes. */
   private long outstandingBytes;
 
+  boolean hasOutstandingBytes() {
+    return outstandingBytes > 0;
+  }
+
   /** Sets the writers that share the credit. What any other holds no longer counts. */
   void setHolders(List<Account> accounts) {
     holders.forEach(account -> account.isHolder = false);

@@ -48,7 +48,10 @@ import org.jspecify.annotations.Nullable;
  * barriers that generation has seen.
  */
 public final class WriterController {
-  /** The least time between a checkpoint and a barrier that only closes degraded blobs. */
+  /**
+   * The least time between a checkpoint and a barrier that only closes blobs or ends a pause's
+   * wait.
+   */
   private static final Duration EARLY_BARRIER_INTERVAL = Duration.ofSeconds(2);
 
   private final Term term;
@@ -239,7 +242,7 @@ public final class WriterController {
 
   /** Adds the missing actors and the writers' conditions to {@code status}. */
   public void describeWriters(JobStatus.Builder status) {
-    status.setRollbackCount(rollbackCount);
+    status.setRollbackCount(rollbackCount).setPausePending(isPausePending());
     if (state instanceof WriterState.Active active) {
       status.addAllWaitingFor(
           PhaseReports.describeMissingActors(active.generation().findOpenPhase(), "writer"));
@@ -417,11 +420,17 @@ public final class WriterController {
     }
   }
 
-  /** Only a cut closes a blob, and only a closed blob is repaired or moved. */
+  /**
+   * Only a cut closes a blob, and only a closed blob is repaired or moved. A pause waits for one.
+   */
   private boolean needsEarlyBarrier(WriterGeneration current) {
     return term.getLoop().getNanoTime() - current.getBarrierCutNanos()
             > EARLY_BARRIER_INTERVAL.toNanos()
-        && blobs.hasDegradedOpenBlob(log);
+        && (blobs.hasDegradedOpenBlob(log) || isPausePending());
+  }
+
+  private boolean isPausePending() {
+    return log.isPaused() && polls.hasOutstandingBytes();
   }
 
   private void commitCheckpoint(WriterGeneration current) {

@@ -83,6 +83,11 @@ final class WriterPolls {
     credit.setHolders(sessions.stream().map(WriterSession::getCredit).toList());
   }
 
+  /** Returns whether a writer holds credit, or rows that are not stored yet. */
+  boolean hasOutstandingBytes() {
+    return credit.hasOutstandingBytes();
+  }
+
   /** Records bytes of {@code session} that have been committed or staged. */
   void recordStoredBytes(WriterSession session, long byteCount) {
     credit.recordStoredBytes(session.getCredit(), byteCount);

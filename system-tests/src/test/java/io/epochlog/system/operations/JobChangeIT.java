@@ -37,6 +37,20 @@ class JobChangeIT extends WarehouseFixture {
   }
 
   @Test
+  void savesNoRowAfterAPauseHasReturned() throws Exception {
+    startJob(formatWarehouse());
+    cluster.runCommand("job", "set", "events", "--checkpoint-interval", "1h");
+    cluster.runCommand("sink", "wait", "events", "warehouse");
+
+    cluster.runCommand("job", "pause", "events");
+    long savedRowCount = cluster.getJob().getSavedRows();
+
+    cluster.runCommand("job", "set", "events", "--checkpoint-interval", "100ms");
+    cluster.waitForCheckpoints(2);
+    assertThat(cluster.getJob().getSavedRows()).isEqualTo(savedRowCount);
+  }
+
+  @Test
   void refusesByNameWhatCannotChangeAndAppliesNothing() throws Exception {
     startJob(formatWarehouse());
     JobSpec spec = cluster.getJob().getSpec();
