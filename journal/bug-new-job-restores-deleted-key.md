@@ -19,13 +19,11 @@ user, an older removed sink, or a job that had failed before its first row.
 
 Another tester broke the option in four ways. `--allow-replay`, which every external job after another needs, skipped the
 refusal; a chosen key table of another column order counted as empty; and a job that added its sink again took its own outdated
-key table. Those are fixed. The fourth is open, with no attempt: after a swap of tables by renaming, the sink takes the key table of
-the table that had the name, because a claim has no table ids (`ignoresTheKeyTableOfATableThatAnotherHasReplaced`). That tester also found that
+key table. Those are fixed, and so is [the fourth](bug-key-table-of-replaced-table.md). That tester also found that
 the guard's table ids lacked the database, so copies of one template counted as one table. An id without progress now
 counts only if the table has left its recorded location (`ReplayGuardIT.acceptsTheSameInputForAnotherDatabaseFromOneTemplate`).
 
-**Left.** A table that its job's own deletes have emptied looks like one that was emptied for a reload, where demanding the option
-would refuse ordinary use. Without `keep`, it starts anew (`SqlSuccessionContract.keepsTheVersionsOfAJobThatHasDeletedEveryKey`).
+A table that its job's own deletes have emptied has [its own entry](bug-deleted-every-key.md).
 
 | Option | Why not |
 |---|---|

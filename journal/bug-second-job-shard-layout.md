@@ -4,7 +4,7 @@
 
 **Cause.** The check compared only counts and the stored list of topics. It missed a source of another type, shards in another order, and topics that `job update` had reordered while their splits kept their vnodes.
 
-**Fix.** `ReplayGuard` refuses the first two, and `job update` keeps the order of the topics. Two file jobs are still compared by their counts: that a key is in the file of the same index is part of `partitioned_by_key`.
+**Fix.** `ReplayGuard` refuses the first two, and `job update` keeps the order of the topics. Two file jobs have [their own entry](bug-key-in-two-shards.md).
 
 **Cost.** Such a job needs `--allow-replay` if its keys do stay.
 

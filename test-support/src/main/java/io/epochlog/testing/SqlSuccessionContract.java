@@ -1,6 +1,7 @@
 package io.epochlog.testing;
 
 import static io.epochlog.core.row.Operation.DELETE;
+import static io.epochlog.core.row.Operation.INSERT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -16,6 +17,7 @@ import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.Schema;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -86,19 +88,47 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
   }
 
   /** The replay guard does not demand {@code deleted_keys} for an empty table. */
-  @Test
-  void keepsTheVersionsOfAJobThatHasDeletedEveryKey() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"keep", "forget"})
+  void keepsTheVersionsOfAJobThatHasDeletedEveryKey(String choice) throws Exception {
     try (SinkDriver former = openFormerSink(VERSIONED_SCHEMA, VERSIONED)) {
+      former.addRow(0, 1, 1, "a").commitRows();
       former.addChange(DELETE, 0, 1, 3, "").commitRows();
     }
     assertThat(createSink(VERSIONED_SCHEMA, VERSIONED).isTargetEmpty()).isTrue();
+    assertFailure(
+            SinkException.Kind.REJECTED,
+            () -> openSuccessor(VERSIONED_SCHEMA, VERSIONED, Succession.OTHER_JOB))
+        .contains("deleted_keys: keep");
 
-    try (SinkDriver successor = openSuccessor(VERSIONED_SCHEMA, VERSIONED, Succession.OTHER_JOB)) {
+    Map<String, String> options = withOption(VERSIONED, "deleted_keys", choice);
+    try (SinkDriver successor = openSuccessor(VERSIONED_SCHEMA, options, Succession.OTHER_JOB)) {
       successor.addRow(0, 1, 2, "late").commitRows();
     }
 
-    List<String> names = queryText("SELECT name FROM events");
-    ExpectedFailure.assertFailsWith("late", () -> assertThat(names).isEmpty());
+    assertThat(readIds()).isEqualTo(choice.equals("keep") ? List.of() : List.of(1L));
+  }
+
+  /** The first job's key table is taken over, so the second's histories have a tag. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsTheVersionsOfARemovedSinkOnlyIfItsDeletesHaveEmptiedTheTable(boolean isEmptiedBySink)
+      throws Exception {
+    FormerSink first = runSink(1, VERSIONED, Succession.OTHER_JOB, List.of(), DELETE, 1, 3);
+    FormerSink removed =
+        runSink(
+            2,
+            KEEPING,
+            Succession.REMOVED,
+            List.of(first),
+            isEmptiedBySink ? DELETE : INSERT,
+            2,
+            3);
+    executeSql("DELETE FROM events");
+
+    runSink(3, VERSIONED, Succession.REMOVED, List.of(removed, first), INSERT, 2, 2);
+
+    assertThat(readIds()).isEqualTo(isEmptiedBySink ? List.of() : List.of(2L));
   }
 
   @Test
@@ -357,28 +387,131 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
     assertThat(readIds()).containsExactly(2L);
   }
 
-  @Test
-  void ignoresTheKeyTableOfATableThatAnotherHasReplaced() throws Exception {
-    try (SinkDriver former = openFormerSink(VERSIONED_SCHEMA, VERSIONED)) {
-      former.addChange(DELETE, 0, 1, 3, "").commitRows();
-    }
-    Map<String, String> reload = new HashMap<>(VERSIONED);
-    reload.put("table", "reloaded");
-    SinkId reloadId = new SinkId(new UUID(3, 3));
-    try (SinkDriver other =
-        claimVnodes(createDriver(VERSIONED_SCHEMA, reload, reloadId, List.of()))) {
-      other.addRow(0, 2, 1, "reloaded").commitRows();
-    }
+  @ParameterizedTest
+  @EnumSource(names = {"REMOVED", "OTHER_JOB"})
+  void ignoresTheKeyTableOfATableThatAnotherHasReplaced(Succession succession) throws Exception {
+    Map<String, String> reload = withOption(VERSIONED, "table", "reloaded");
+    FormerSink reloader = runSink(1, reload, succession, List.of(), DELETE, 2, 3);
+    FormerSink former = runSink(2, VERSIONED, succession, List.of(), DELETE, 1, 3);
+    executeSql("INSERT INTO reloaded (id, version) VALUES (3, 1)");
     executeSql("DROP TABLE events");
     executeSql("ALTER TABLE reloaded RENAME TO events");
+    assertFailure(
+            SinkException.Kind.REJECTED,
+            () -> runSink(3, KEEPING, succession, List.of(former), INSERT, 1, 2))
+        .contains("replaced");
 
-    try (SinkDriver successor = openSuccessor(VERSIONED_SCHEMA, KEEPING, Succession.OTHER_JOB)) {
-      successor.addRow(0, 1, 2, "valid").commitRows();
+    for (int id = 1; id <= 2; id++) {
+      runSink(3, KEEPING, succession, List.of(former, reloader), INSERT, id, 2);
     }
 
-    List<Long> ids = readIds();
-    ExpectedFailure.assertFailsWith(
-        "valid row", () -> assertThat(ids).as("valid row").contains(1L));
+    assertThat(readIds()).containsExactly(1L, 3L);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REMOVED", "REPLACED", "OTHER_JOB"})
+  void keepsTheDeletedVersionsOfARenamedTable(Succession succession) throws Exception {
+    Map<String, String> options = withOption(VERSIONED, "table", "former");
+    FormerSink former = runSink(1, options, succession, List.of(), DELETE, 1, 3);
+    executeSql("INSERT INTO former (id, version) VALUES (2, 1)");
+    executeSql("ALTER TABLE former RENAME TO events");
+
+    runSink(
+        2,
+        succession == Succession.OTHER_JOB ? KEEPING : VERSIONED,
+        succession,
+        List.of(former),
+        INSERT,
+        1,
+        2);
+
+    assertThat(readIds()).containsExactly(2L);
+  }
+
+  @Test
+  void asksForTheKeyTableOfASinkThatHasMovedOnToAnotherTable() throws Exception {
+    FormerSink former = runSink(1, VERSIONED, Succession.OTHER_JOB, List.of(), INSERT, 1, 1);
+    executeSql("CREATE TABLE other (id bigint PRIMARY KEY, version bigint, name text)");
+    Map<String, String> options = withOption(VERSIONED, "table", "other");
+    FormerSink updated = runSink(1, options, Succession.OTHER_JOB, List.of(), DELETE, 1, 3);
+
+    assertFailure(
+            SinkException.Kind.REJECTED,
+            () -> runSink(2, KEEPING, Succession.OTHER_JOB, List.of(updated, former), INSERT, 1, 2))
+        .contains("_previous");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void asksForItsOwnKeyTableOnlyAfterALaterJob(boolean isOtherJobLater) throws Exception {
+    FormerSink removed = runSink(1, VERSIONED, Succession.REMOVED, List.of(), DELETE, 1, 3);
+    FormerSink other = runSink(2, VERSIONED, Succession.OTHER_JOB, List.of(), INSERT, 2, 1);
+    List<FormerSink> formers = isOtherJobLater ? List.of(other, removed) : List.of(removed, other);
+    Map<String, String> options = withOption(VERSIONED, "deleted_keys", "forget");
+    if (isOtherJobLater) {
+      assertFailure(
+              SinkException.Kind.REJECTED,
+              () -> runSink(3, options, Succession.REMOVED, formers, INSERT, 1, 2))
+          .contains(getKeyTableName(removed.sinkId()), "drop it");
+      executeSql("DROP TABLE " + getKeyTableName(removed.sinkId()));
+    }
+
+    runSink(3, options, Succession.REMOVED, formers, INSERT, 1, 2);
+
+    assertThat(readIds()).isEqualTo(isOtherJobLater ? List.of(1L, 2L) : List.of(2L));
+  }
+
+  /** The successor's key table outlives a restore of the tables from before the replacement. */
+  @Test
+  void usesThePredecessorsKeyTableAfterARestoreOfSingleTables() throws Exception {
+    FormerSink former = runSink(1, VERSIONED, Succession.INHERITED, List.of(), INSERT, 1, 1);
+    String keyTable = getKeyTableName(former.sinkId());
+    executeSql("CREATE TABLE saved_keys AS SELECT * FROM " + keyTable);
+    executeSql("CREATE TABLE saved_progress AS SELECT * FROM epochlog_progress");
+    runSink(2, VERSIONED, Succession.REMOVED, List.of(former), INSERT, 1, 9);
+    executeSql("CREATE UNIQUE INDEX saved_index ON saved_keys (key_1)");
+    executeSql("ALTER TABLE saved_keys RENAME TO " + keyTable);
+    executeSql("DELETE FROM epochlog_progress");
+    executeSql("INSERT INTO epochlog_progress SELECT * FROM saved_progress");
+    executeSql("UPDATE events SET version = 1");
+
+    runSink(2, VERSIONED, Succession.REMOVED, List.of(former), INSERT, 1, 2);
+
+    assertThat(queryText("SELECT version FROM events")).containsExactly("2");
+  }
+
+  /** Commits one change through the sink of {@code index}, and describes that as a former one. */
+  private FormerSink runSink(
+      int index,
+      Map<String, String> options,
+      Succession succession,
+      List<FormerSink> formers,
+      Operation operation,
+      int id,
+      int version)
+      throws SinkException {
+    SinkId sinkId = new SinkId(new UUID(7, index));
+    try (SinkDriver driver =
+        claimVnodes(createDriver(VERSIONED_SCHEMA, options, sinkId, formers))) {
+      StoreIdentity store = driver.getConnection().identifyStore();
+      driver.addChange(operation, 0, id, version, "").commitRows();
+      return new FormerSink(
+          sinkId,
+          createFormerOptions(options),
+          succession,
+          List.of(store.systemId() + "/" + store.tableId()));
+    }
+  }
+
+  private static Map<String, String> withOption(
+      Map<String, String> options, String key, String value) {
+    Map<String, String> changed = new HashMap<>(options);
+    changed.put(key, value);
+    return changed;
+  }
+
+  private static String getKeyTableName(SinkId sinkId) {
+    return "epochlog_keys_" + sinkId.toString().replace("-", "");
   }
 
   private void chooseKeyTable(SinkId ownerId, SinkId successorId) throws SQLException {

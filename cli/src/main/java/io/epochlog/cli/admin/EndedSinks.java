@@ -5,6 +5,7 @@ import io.epochlog.cli.common.Plugins;
 import io.epochlog.cli.jobfile.SinkTargets;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.FormerSink;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkException;
@@ -14,8 +15,11 @@ import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.SinkStatus;
 import io.epochlog.rpc.proto.TargetRecord;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -44,19 +48,42 @@ final class EndedSinks {
     removal.run();
     // The catalog has every target that a reader of an ended sink may have written.
     Optional<JobRecord> record = admin.findJobRecord(job.getLogId());
-    for (String sinkId : sinkIds) {
-      record.stream()
-          .flatMap(found -> found.getTargetsList().reversed().stream())
-          .filter(target -> target.getSinkId().equals(sinkId))
-          .findFirst()
-          .filter(TargetRecord::hasLastEpoch)
-          .ifPresent(target -> fenceSink(record.orElseThrow().getSpec(), target, warningPrinter));
+    if (record.isPresent()) {
+      ConnectorRegistry connectors = Plugins.loadConnectors();
+      JobSpec spec = record.get().getSpec();
+      for (String sinkId : sinkIds) {
+        listTargets(connectors, record.get(), sinkId)
+            .forEach(target -> fenceSink(connectors, spec, target, warningPrinter));
+      }
     }
   }
 
-  private static void fenceSink(JobSpec job, TargetRecord target, Consumer<String> warningPrinter) {
+  /**
+   * Returns the latest options for each location of an ended sink, because a frozen reader may be
+   * connected to one that an update has left.
+   */
+  private static List<TargetRecord> listTargets(
+      ConnectorRegistry connectors, JobRecord job, String sinkId) {
+    Map<List<Set<String>>, TargetRecord> targetsByLocation = new LinkedHashMap<>();
+    for (TargetRecord target : job.getTargetsList().reversed()) {
+      if (target.getSinkId().equals(sinkId)) {
+        if (!target.hasLastEpoch()) {
+          return List.of();
+        }
+        targetsByLocation.putIfAbsent(
+            SinkTargets.identifyShardTargets(connectors, job.getSpec(), target.getSpec()), target);
+      }
+    }
+    return List.copyOf(targetsByLocation.values());
+  }
+
+  private static void fenceSink(
+      ConnectorRegistry connectors,
+      JobSpec job,
+      TargetRecord target,
+      Consumer<String> warningPrinter) {
     // The result is empty if this machine lacks the plug-in.
-    Optional<Sink> sink = SinkTargets.createSink(Plugins.loadConnectors(), job, target.getSpec());
+    Optional<Sink> sink = SinkTargets.createSink(connectors, job, target.getSpec());
     FormerSink ended =
         new FormerSink(
             SinkId.parse(target.getSinkId()),

@@ -46,7 +46,9 @@ public final class JobCommand extends AdminCommand {
       @Option(names = "--dry-run", description = "Only validate the file; needs no cluster.")
           boolean dryRun,
       @Option(names = ReplayGuard.OPTION, description = ReplayGuard.DESCRIPTION)
-          boolean allowsReplay) {
+          boolean allowsReplay,
+      @Option(names = ShardLayout.OPTION, description = ShardLayout.DESCRIPTION)
+          boolean areRowsMoved) {
     ConnectorRegistry connectors = Plugins.loadConnectors();
     SubmitJobRequest request = new JobFileParser(connectors).parseJobFile(file);
     if (!allowsReplay) {
@@ -62,11 +64,10 @@ public final class JobCommand extends AdminCommand {
     }
     runTransaction(
         transaction -> {
-          if (!allowsReplay) {
-            transaction.createGuard(connectors).checkSubmission(request);
-          } else if (!request.getJob().hasSource()) {
-            transaction.createGuard(connectors).checkExternalSubmission(request);
-          }
+          transaction
+              .createGuard(connectors)
+              .withStatements(allowsReplay, areRowsMoved)
+              .checkSubmission(request);
           transaction.commitChange(ChangeJobRequest.newBuilder().setSubmitJob(request));
           return "Submitted " + summary;
         });

@@ -45,6 +45,8 @@ final class ReplayGuard {
   private final ConnectorRegistry connectors;
   private final List<JobRecord> jobs;
   private final Function<String, Optional<JobRecord>> detailFinder;
+  private boolean allowsReplay;
+  private boolean areRowsMoved;
 
   /** Creates a guard for a catalog of {@code jobs}, whose details are found by log id. */
   ReplayGuard(
@@ -54,6 +56,17 @@ final class ReplayGuard {
     this.connectors = connectors;
     this.jobs = jobs;
     this.detailFinder = detailFinder;
+  }
+
+  /**
+   * Returns a guard that relies on the operator's options {@link #OPTION} and {@link
+   * ShardLayout#OPTION}. Neither says whether another job's deletes still apply.
+   */
+  ReplayGuard withStatements(boolean allowsReplay, boolean areRowsMoved) {
+    ReplayGuard guard = new ReplayGuard(connectors, jobs, detailFinder);
+    guard.allowsReplay = allowsReplay;
+    guard.areRowsMoved = areRowsMoved;
+    return guard;
   }
 
   /** Refuses two sinks of one job file that write the same table. */
@@ -85,34 +98,29 @@ final class ReplayGuard {
       for (SinkSpec sink : getSinks(request)) {
         Supplier<Boolean> isEmpty = Suppliers.memoize(() -> isTargetEmpty(request.getJob(), sink));
         TargetSearch search = createSearch(request.getJob(), sink);
-        checkWritersAreKnown(search, sink);
-        for (SharedTarget shared : search.findTargets(true)) {
-          // A job that was dropped with a backlog may still have a commit in flight.
-          boolean hasEnded = shared.job().getDropped() && shared.job().getDrained();
-          if (!hasEnded || !isEmpty.get()) {
-            checkInput(shared, request.getJob(), request.getSplitIdsList());
-            checkSplitLayout(
-                shared,
-                request.getJob(),
-                Math.clamp(request.getSplitIdsCount(), 1, request.getJob().getVnodeCount()),
-                sink);
-          }
+        if (!allowsReplay) {
+          checkEarlierWriters(request, sink, search, isEmpty);
         }
-        checkDeletedVersions(search.findTargets(false), sink, isEmpty);
+        if (KeyVersions.hasVersions(sink)) {
+          checkDeletedVersions(search.findTargets(false), sink, isEmpty);
+        }
       }
     }
   }
 
-  /**
-   * Every external job that follows another needs {@link #OPTION}, which states no choice of keys.
-   */
-  void checkExternalSubmission(SubmitJobRequest request) {
-    for (SinkSpec sink : getSinks(request)) {
-      if (KeyVersions.hasVersions(sink)) {
-        checkDeletedVersions(
-            createSearch(request.getJob(), sink).findTargets(false),
-            sink,
-            () -> isTargetEmpty(request.getJob(), sink));
+  private void checkEarlierWriters(
+      SubmitJobRequest request, SinkSpec sink, TargetSearch search, Supplier<Boolean> isEmpty) {
+    checkWritersAreKnown(search, sink);
+    for (SharedTarget shared : search.findTargets(true)) {
+      // A job that was dropped with a backlog may still have a commit in flight.
+      boolean hasEnded = shared.job().getDropped() && shared.job().getDrained();
+      if (!hasEnded || !isEmpty.get()) {
+        checkInput(shared, request.getJob(), request.getSplitIdsList());
+        checkSplitLayout(
+            shared,
+            request.getJob(),
+            Math.clamp(request.getSplitIdsCount(), 1, request.getJob().getVnodeCount()),
+            sink);
       }
     }
   }
@@ -126,7 +134,7 @@ final class ReplayGuard {
   private static void checkDeletedVersions(
       List<SharedTarget> targets, SinkSpec sink, Supplier<Boolean> isEmpty) {
     Optional<String> choice = new ConnectorOptions(sink.getConnector()).findString("deleted_keys");
-    if (!KeyVersions.hasVersions(sink) || choice.filter("forget"::equalsIgnoreCase).isPresent()) {
+    if (choice.filter("forget"::equalsIgnoreCase).isPresent()) {
       return;
     }
     for (SharedTarget shared : targets) {
@@ -186,6 +194,27 @@ final class ReplayGuard {
                   other.getSpec().getVnodeCount(),
                   otherShardCount,
                   OPTION));
+    }
+    if (rangeCount > 1 && !areRowsMoved) {
+      checkKeyPlacement(shared, job);
+    }
+  }
+
+  /** {@code partitioned_by_key} says that a key stays in one file, but not which one that is. */
+  private void checkKeyPlacement(SharedTarget shared, JobSpec job) {
+    if (!connectors
+        .getSourceFactory(job.getSource().getConnector().getType())
+        .hasStableKeyPlacement()) {
+      throw new CommandException(
+          ("job %s may send keys to other shards of %s than job %s, because a key's shard follows"
+                  + " from the index of its split. Use new tables or a sink of one shard. Pass %s"
+                  + " only if the jobs have no key in common, or each key is in the split of the"
+                  + " same index in both")
+              .formatted(
+                  job.getName(),
+                  shared.id(),
+                  shared.job().getSpec().getName(),
+                  ShardLayout.OPTION));
     }
   }
 
@@ -287,6 +316,9 @@ final class ReplayGuard {
    */
   Optional<SharedTarget> checkSink(
       StoredJob job, SinkSpec sink, Optional<TargetRecord> predecessor, boolean needsOwnProgress) {
+    if (allowsReplay && !KeyVersions.hasVersions(sink)) {
+      return Optional.empty();
+    }
     TargetSearch search = createSearch(job.getSpec(), sink);
     boolean keepsName =
         predecessor.filter(old -> search.hasSameName(job.getSpec(), old.getSpec())).isPresent();
@@ -303,30 +335,16 @@ final class ReplayGuard {
         removeAccepted(targets, previous.findTargets(false));
       }
     }
-    if (!keepsName && predecessor.filter(old -> search.hasProgress(old.getSinkId())).isEmpty()) {
-      checkWritersAreKnown(search, sink);
-    }
-    for (SharedTarget shared : targets) {
-      if (!belongsTo(shared, job)) {
-        checkInput(shared, job.getSpec(), job.getSourceState().getSplitIds());
-        checkSplitLayout(shared, job.getSpec(), countSplitRanges(job.record()), sink);
-      } else if (!shared.target().hasLastEpoch()) {
-        throw new CommandException(
-            ("sink %1$s already writes %2$s, so sink %3$s would write rows twice. If the table was"
-                    + " restored from a backup, run: epochlog sink rewind %4$s %1$s. To continue"
-                    + " at another location or with other options, use sink update, or sink add --replace %1$s. Otherwise"
-                    + " %5$s")
-                .formatted(
-                    shared.getSinkName(),
-                    shared.id(),
-                    sink.getName(),
-                    job.getSpec().getName(),
-                    ADVICE));
+    if (!allowsReplay) {
+      if (!keepsName && predecessor.filter(old -> search.hasProgress(old.getSinkId())).isEmpty()) {
+        checkWritersAreKnown(search, sink);
       }
-    }
-    if (predecessor.isEmpty()) {
-      // The search has missed a sink that spells the table in another way and has no progress yet.
-      checkDistinctTarget(connectors, job.getSpec(), sink, job.getSinks());
+      targets.forEach(shared -> checkSharedTarget(shared, job, sink));
+      if (predecessor.isEmpty()) {
+        // The search has missed a sink that spells the table in another way and has no progress
+        // yet.
+        checkDistinctTarget(connectors, job.getSpec(), sink, job.getSinks());
+      }
     }
     if (KeyVersions.hasVersions(sink) && !(keepsName && needsOwnProgress)) {
       checkDeletedVersions(
@@ -337,8 +355,27 @@ final class ReplayGuard {
           () -> isTargetEmpty(job.getSpec(), sink));
     }
     return targets.stream()
-        .filter(shared -> belongsTo(shared, job) && !isOwnTarget(shared, sink))
+        .filter(shared -> !allowsReplay && belongsTo(shared, job) && !isOwnTarget(shared, sink))
         .max(Comparator.comparingLong(shared -> shared.target().getLastEpoch()));
+  }
+
+  private void checkSharedTarget(SharedTarget shared, StoredJob job, SinkSpec sink) {
+    if (!belongsTo(shared, job)) {
+      checkInput(shared, job.getSpec(), job.getSourceState().getSplitIds());
+      checkSplitLayout(shared, job.getSpec(), countSplitRanges(job.record()), sink);
+    } else if (!shared.target().hasLastEpoch()) {
+      throw new CommandException(
+          ("sink %1$s already writes %2$s, so sink %3$s would write rows twice. If the table was"
+                  + " restored from a backup, run: epochlog sink rewind %4$s %1$s. To continue"
+                  + " at another location or with other options, use sink update, or sink add --replace %1$s. Otherwise"
+                  + " %5$s")
+              .formatted(
+                  shared.getSinkName(),
+                  shared.id(),
+                  sink.getName(),
+                  job.getSpec().getName(),
+                  ADVICE));
+    }
   }
 
   private static void removeAccepted(List<SharedTarget> targets, List<SharedTarget> accepted) {

@@ -1,15 +1,18 @@
 package io.epochlog.cli.admin;
 
 import io.epochlog.cli.common.CommandException;
+import io.epochlog.cli.common.Formats;
 import io.epochlog.cli.jobfile.SinkTargets;
 import io.epochlog.cli.jobfile.StoredJob;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.SinkException;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.TargetRecord;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -30,8 +33,7 @@ record ShardLayout(ConnectorRegistry connectors, StoredJob job, SinkSpec sink) {
 
   /** Refuses a keyed sink that would look for a key in another shard than the one that has it. */
   void checkKeysStay() {
-    if (List.of(InputRequirement.EVERY_RECORD.name())
-        .containsAll(sink.getInputRequirementsList())) {
+    if (!isKeyed()) {
       return;
     }
     List<Set<String>> own = identifyShards(sink);
@@ -57,6 +59,47 @@ record ShardLayout(ConnectorRegistry connectors, StoredJob job, SinkSpec sink) {
                           other.getShardCount(),
                           OPTION));
             });
+  }
+
+  /**
+   * Refuses a keyed sink whose shards have each other's rows, unless a present sink has that
+   * layout.
+   *
+   * @param areRowsMoved whether the rows are known to have been moved, so that they must be read
+   */
+  void checkRowsAreInTheirShards(boolean areRowsMoved) {
+    if (!isKeyed()
+        || sink.getShardCount() == 1
+        || job.getSinks().stream().anyMatch(this::hasSameTables)) {
+      return;
+    }
+    Optional<String> problem;
+    try {
+      problem =
+          SinkTargets.createSink(connectors, job.getSpec(), sink)
+              .orElseThrow()
+              .findMisplacedRow(job.getSpec().getVnodeCount());
+    } catch (SinkException e) {
+      if (!areRowsMoved) {
+        return;
+      }
+      throw new CommandException(
+          "cannot check that the rows of sink %s are in their shards: %s. Repeat the command where it can read them, or pass %s to skip the check"
+              .formatted(
+                  sink.getName(),
+                  Formats.formatSingleLine(String.valueOf(e.getMessage())),
+                  ReplayGuard.OPTION));
+    }
+    if (problem.isPresent()) {
+      throw new CommandException(
+          "sink %s would store keys in two shards, because %s. Move each such row to the shard of its vnode. Pass %s only if this job never writes their keys"
+              .formatted(sink.getName(), problem.get(), ReplayGuard.OPTION));
+    }
+  }
+
+  private boolean isKeyed() {
+    return !List.of(InputRequirement.EVERY_RECORD.name())
+        .containsAll(sink.getInputRequirementsList());
   }
 
   private boolean isTargetEmpty() {

@@ -66,10 +66,14 @@ record SinkChanger(
     return changeSink(
         admin,
         wait,
+        areRowsMoved,
         (job, sink) -> {
           ShardLayout layout = new ShardLayout(connectors, job, sink.getSpec());
           if (!areRowsMoved) {
             layout.checkKeysStay();
+          }
+          if (!allowsReplay) {
+            layout.checkRowsAreInTheirShards(areRowsMoved);
           }
           boolean inheritsProgress =
               start.getStart() == SinkStart.START_REPLACING_SINK
@@ -93,6 +97,7 @@ record SinkChanger(
     return changeSink(
         admin,
         RetentionWait.NONE,
+        /* areRowsMoved= */ false,
         (_, sink) ->
             ChangeJobRequest.newBuilder()
                 .setUpdateSink(
@@ -103,6 +108,7 @@ record SinkChanger(
   private String changeSink(
       AdminClient admin,
       RetentionWait wait,
+      boolean areRowsMoved,
       BiFunction<StoredJob, NewSink, ChangeJobRequest.Builder> changeCreator) {
     Stopwatch stopwatch = Stopwatch.createStarted();
     return CatalogTransaction.runTransaction(
@@ -112,15 +118,14 @@ record SinkChanger(
           NewSink sink = new JobFileParser(connectors).parseSinkFile(file, job);
           ChangeJobRequest.Builder change = changeCreator.apply(job, sink);
           Optional<SharedTarget> written =
-              allowsReplay
-                  ? Optional.empty()
-                  : transaction
-                      .createGuard(connectors)
-                      .checkSink(
-                          job,
-                          sink.getSpec(),
-                          job.findTarget(getPredecessorName(change)),
-                          hasCommittedRows(admin, change.getUpdateSink().getSinkName()));
+              transaction
+                  .createGuard(connectors)
+                  .withStatements(allowsReplay, areRowsMoved)
+                  .checkSink(
+                      job,
+                      sink.getSpec(),
+                      job.findTarget(getPredecessorName(change)),
+                      hasCommittedRows(admin, change.getUpdateSink().getSinkName()));
           written.ifPresent(shared -> change.setWrittenEpoch(shared.target().getLastEpoch()));
           try (JobPause pause = new JobPause(admin, jobName, printer)) {
             transaction

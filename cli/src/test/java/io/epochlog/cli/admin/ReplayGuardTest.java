@@ -83,7 +83,11 @@ class ReplayGuardTest {
             .setJob(createJob("second"))
             .addSinks(NewSink.newBuilder().setSpec(SHARDED_SINK))
             .addAllSplitIds(List.of("0", "1"));
-    guard.checkSubmission(second.build());
+    assertThatThrownBy(() -> guard.checkSubmission(second.build()))
+        .hasMessageContainingAll("other shards", "the index of its split", "--rows-moved");
+    guard
+        .withStatements(/* allowsReplay= */ false, /* areRowsMoved= */ true)
+        .checkSubmission(second.build());
 
     SubmitJobRequest.Builder swapped = second.clone();
     swapped
@@ -115,6 +119,34 @@ class ReplayGuardTest {
                 guard.checkSink(
                     new StoredJob(running.build()), SHARDED_SINK, Optional.empty(), false))
         .hasMessageContainingAll("other shards", "1 splits");
+  }
+
+  @Test
+  void demandsAChoiceOfDeletedKeysEvenIfAReplayIsAllowed() {
+    ConnectorOptions options =
+        new ConnectorOptions(SHARDED_SINK.getConnector()).withOption("version_column", "version");
+    SinkSpec sink = SHARDED_SINK.toBuilder().setConnector(options.toSpec()).build();
+    JobRecord.Builder first = JobRecord.newBuilder().setSpec(createJob("first")).setDropped(true);
+    first.addTargetsBuilder().setSinkId(UUID.randomUUID().toString()).setSpec(sink).setLastEpoch(1);
+    ReplayGuard guard =
+        new ReplayGuard(CONNECTORS, List.of(first.build()), _ -> Optional.of(first.build()))
+            .withStatements(/* allowsReplay= */ true, /* areRowsMoved= */ false);
+    StoredJob second =
+        new StoredJob(
+            JobRecord.newBuilder().setLogId("second").setSpec(createJob("second")).build());
+    SubmitJobRequest submission =
+        SubmitJobRequest.newBuilder()
+            .setJob(second.getSpec())
+            .addSinks(NewSink.newBuilder().setSpec(sink))
+            .build();
+
+    assertThatThrownBy(() -> guard.checkSubmission(submission))
+        .hasMessageContaining("deleted_keys: keep");
+    assertThatThrownBy(() -> guard.checkSink(second, sink, Optional.empty(), false))
+        .hasMessageContaining("deleted_keys: keep");
+    SinkSpec keeping =
+        sink.toBuilder().setConnector(options.withOption("deleted_keys", "keep").toSpec()).build();
+    guard.checkSink(second, keeping, Optional.empty(), false);
   }
 
   private static JobSpec createJob(String name) {

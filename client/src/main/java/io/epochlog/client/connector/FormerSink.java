@@ -1,14 +1,23 @@
 package io.epochlog.client.connector;
 
 import io.epochlog.core.id.SinkId;
+import java.util.List;
 
 /**
  * A sink of the same type that has ended, and that may have written the table of a present one. Its
  * readers may still be running.
  *
  * @param options its last options
+ * @param tableIds those of the tables that it has written, as in {@link TargetHistory#tableIds}, or
+ *     none if they are unknown
  */
-public record FormerSink(SinkId sinkId, ConnectorOptions options, Succession succession) {
+public record FormerSink(
+    SinkId sinkId, ConnectorOptions options, Succession succession, List<String> tableIds) {
+  /** Creates a former sink whose tables are known only by name. */
+  public FormerSink(SinkId sinkId, ConnectorOptions options, Succession succession) {
+    this(sinkId, options, succession, List.of());
+  }
+
   /** How the present sink relates to the former one. */
   public enum Succession {
     /** The former sink belonged to another job, with the same key and versions. */

@@ -90,6 +90,14 @@ public interface Sink {
   }
 
   /**
+   * Describes a stored row whose vnode, of {@code vnodeCount}, belongs to another shard than the
+   * one that has the row. The command line calls it after rows were moved. It may read every row.
+   */
+  default Optional<String> findMisplacedRow(int vnodeCount) throws SinkException {
+    return Optional.empty();
+  }
+
+  /**
    * Connects to a shard and disconnects, without changing anything. A worker on which this sink has
    * failed, while it worked on others, gets its lanes back once this succeeds.
    */

@@ -115,6 +115,14 @@ public interface SourceFactory {
   }
 
   /**
+   * Returns whether a key is in the split of the same index in all jobs with equal split counts, as
+   * under a partitioner. Otherwise two jobs may send it to different shards of a shared table.
+   */
+  default boolean hasStableKeyPlacement() {
+    return false;
+  }
+
+  /**
    * Names input whose splits have other indexes under {@code options} than under {@code other}, the
    * options of another job of this source type. Its keys would reach other shards of a shared
    * table.

@@ -99,7 +99,7 @@ public final class ClusterState {
     List<FormerSinkMessage> replaced = sink.getReplacedSinks();
     List<String> replacedIds = replaced.stream().map(FormerSinkMessage::getSinkId).toList();
     return Stream.concat(
-            replaced.stream(),
+            replaced.stream().map(former -> catalog.addTableIds(log, former)),
             catalog.listRemovedSinks(getLogs(), log, sink.getSpec()).stream()
                 .filter(removed -> !replacedIds.contains(removed.getSinkId())))
         .toList();

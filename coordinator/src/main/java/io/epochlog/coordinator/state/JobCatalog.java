@@ -15,6 +15,7 @@ import io.epochlog.rpc.proto.TargetRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
@@ -34,6 +35,9 @@ final class JobCatalog {
   /** Each successor has fenced those before it. */
   private static final int MAX_FENCED_SINK_COUNT = 16;
 
+  private static final Comparator<RemovedSink> NEWEST_FIRST =
+      Comparator.comparingLong(former -> -former.target().getEndVersion());
+
   /** The splits stay serialized, because parsed ones take over ten times the memory. */
   private record DroppedJob(JobRecord withoutSplits, ByteString serialized) {
     JobRecord parseRecord() {
@@ -51,6 +55,7 @@ final class JobCatalog {
       return FormerSinkMessage.newBuilder()
           .setSinkId(target.getSinkId())
           .setConnector(target.getSpec().getConnector())
+          .addAllTableIds(target.getTableIdsList())
           .setOtherJob(isOtherJob)
           .setOtherSchema(
               isOtherJob
@@ -112,7 +117,11 @@ final class JobCatalog {
         target ->
             target.getSinkId().equals(sinkId)
                 && target.getSpec().getConnector().equals(sink.getSpec().getConnector()));
-    targets.add(createTarget(sink).setLastEpoch(log.getCommittedEpoch().value()).build());
+    targets.add(
+        createTarget(sink)
+            .setLastEpoch(log.getCommittedEpoch().value())
+            .setEndVersion(version)
+            .build());
     if (targets.size() > MAX_FORMER_TARGETS_PER_JOB) {
       targets.removeFirst();
     }
@@ -154,9 +163,19 @@ final class JobCatalog {
                 : jobs.filter(job -> job.getLogId().equals(logId)).toList());
   }
 
+  /** Adds the ids of its tables to a sink that was replaced in {@code log}. */
+  FormerSinkMessage addTableIds(LogState log, FormerSinkMessage replaced) {
+    return formerTargetsByLogId.getOrDefault(log.getId().toString(), List.of()).reversed().stream()
+        .filter(target -> target.getSinkId().equals(replaced.getSinkId()))
+        .findFirst()
+        .map(target -> replaced.toBuilder().addAllTableIds(target.getTableIdsList()).build())
+        .orElse(replaced);
+  }
+
   /**
    * Returns the latest removed sinks whose readers may still write a table with the name of that of
-   * {@code sink}. The connector decides whether it is the same table.
+   * {@code sink}, or whose key versions it may need after a rename, newest first. The connector
+   * decides whether it is the same table.
    */
   List<FormerSinkMessage> listRemovedSinks(
       Collection<LogState> logs, LogState ownLog, SinkSpec sink) {
@@ -179,14 +198,29 @@ final class JobCatalog {
                     job.getTargetsList().reversed().stream()
                         .map(target -> new RemovedSink(job.getSpec(), true, target)));
     List<String> table = findTableName(sink);
-    return Stream.of(removed, dropped)
-        .flatMap(
-            sinks ->
-                sinks
-                    .filter(former -> findTableName(former.target().getSpec()).equals(table))
-                    .limit(MAX_FENCED_SINK_COUNT))
+    List<RemovedSink> selected = new ArrayList<>();
+    for (Stream<RemovedSink> sinks : List.of(removed, dropped)) {
+      int otherNameCount = 0;
+      int sameNameCount = 0;
+      for (RemovedSink former : sinks.sorted(NEWEST_FIRST).toList()) {
+        SinkSpec spec = former.target().getSpec();
+        if (findTableName(spec).equals(table)
+            ? sameNameCount++ < MAX_FENCED_SINK_COUNT
+            : mayShareVersions(former.target(), sink) && otherNameCount++ < MAX_FENCED_SINK_COUNT) {
+          selected.add(former);
+        }
+      }
+    }
+    return selected.stream()
+        .sorted(NEWEST_FIRST)
         .map(former -> former.toMessage(ownLog.getSpec(), sink))
         .toList();
+  }
+
+  private static boolean mayShareVersions(TargetRecord former, SinkSpec sink) {
+    return former.getTableIdsCount() > 0
+        && KeyVersions.hasVersions(sink)
+        && KeyVersions.hasVersions(former.getSpec());
   }
 
   /** Returns the sink's type, and its option {@code table} without schema, quotes or case. */

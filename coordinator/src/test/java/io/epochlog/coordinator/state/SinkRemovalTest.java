@@ -3,12 +3,14 @@ package io.epochlog.coordinator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.SnapshotHeader;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.ClaimReport;
 import io.epochlog.rpc.proto.ClaimVerdict;
 import io.epochlog.rpc.proto.CommandIdentity;
 import io.epochlog.rpc.proto.FormerSinkMessage;
+import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SinkStart;
 import io.epochlog.rpc.proto.StoreIdentityMessage;
 import java.io.ByteArrayInputStream;
@@ -173,6 +175,46 @@ class SinkRemovalTest extends StateMachineFixture {
     assertThat(machine.getState().listFormerSinks(getLog(), getLog().findSink(SECOND_SINK_ID)))
         .extracting(FormerSinkMessage::getSinkId)
         .containsExactly(SINK_ID);
+  }
+
+  @Test
+  void namesTheTableOfAReplacedSinkToItsSuccessor() {
+    applyCommand(createReplacement(/* inheritsProgress= */ true));
+
+    assertThat(machine.getState().listFormerSinks(getLog(), getLog().findSink(SECOND_SINK_ID)))
+        .flatExtracting(FormerSinkMessage::getTableIdsList)
+        .containsExactly("7/1");
+  }
+
+  @Test
+  void listsEndedSinksNewestFirstWithVersionedOnesOfAnotherName() {
+    SinkSpec.Builder versioned = SinkSpec.newBuilder();
+    versioned.getConnectorBuilder().addOptionsBuilder().setKey("version_column");
+    SinkSpec.Builder renamed = versioned.clone();
+    renamed.getConnectorBuilder().addOptionsBuilder().setKey("table").addValues("former");
+    SnapshotHeader.Builder stored = SnapshotHeader.newBuilder();
+    stored
+        .addFormerTargetsBuilder()
+        .setLogId(LOG_ID)
+        .addTargetsBuilder()
+        .setSinkId("removed")
+        .setSpec(versioned)
+        .setEndVersion(2);
+    for (int version : List.of(1, 3)) {
+      stored
+          .addDroppedJobsBuilder()
+          .addTargetsBuilder()
+          .setSinkId("dropped-" + version)
+          .setSpec(renamed)
+          .addTableIds("7/1")
+          .setEndVersion(version);
+    }
+
+    assertThat(
+            new JobCatalog(stored.build())
+                .listRemovedSinks(List.of(getLog()), getLog(), versioned.build()))
+        .extracting(FormerSinkMessage::getSinkId)
+        .containsExactly("dropped-3", "removed", "dropped-1");
   }
 
   private void advanceClock(int stepCount, boolean isUp) {

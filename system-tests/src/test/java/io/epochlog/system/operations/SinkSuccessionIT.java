@@ -70,6 +70,28 @@ class SinkSuccessionIT extends WarehouseFixture {
             runRefusedCommand(
                 "sink", "add", "events", writeFile("sink.yaml", sharded), "--replace", "warehouse"))
         .contains("sends some keys to another shard", "--rows-moved");
+
+    executeSql(url, "INSERT INTO events (id, _vnode) VALUES (-1, 8)");
+    String file = writeFile("sink.yaml", sharded);
+    assertThat(
+            runRefusedCommand(
+                "sink", "add", "events", file, "--replace", "warehouse", "--rows-moved"))
+        .contains("shard 0 has rows of other shards", "_vnode >= 8");
+  }
+
+  @Test
+  void fencesADiscardedSinkInATargetThatItHasLeft() throws Exception {
+    startJob(formatWarehouse());
+    String moved = formatSink("warehouse", postgres.getUrl("moved"), "table: events");
+    cluster.runCommand("sink", "update", "events", writeFile("sink.yaml", moved));
+
+    cluster.runCommand("job", "drop", "events", "--discard-undelivered");
+
+    assertThat(
+            executeSql(
+                url,
+                "SELECT DISTINCT generation FROM epochlog_progress WHERE end_vnode > start_vnode"))
+        .containsExactly(Long.toString(Long.MAX_VALUE - 1));
   }
 
   /** The triggers make the server hold a commit that it has received. */

@@ -162,7 +162,8 @@ final class LaneSink {
                 new FormerSink(
                     SinkId.parse(former.getSinkId()),
                     new ConnectorOptions(former.getConnector()),
-                    findSuccession(former)))
+                    findSuccession(former),
+                    former.getTableIdsList()))
         .toList();
   }
 

@@ -179,6 +179,11 @@ public final class KafkaSourceFactory implements SourceFactory {
   }
 
   @Override
+  public boolean hasStableKeyPlacement() {
+    return true;
+  }
+
+  @Override
   public Optional<String> findReorderedInput(ConnectorOptions other, ConnectorOptions options) {
     List<String> otherNames = TopicSet.parse(other).names();
     List<String> names = TopicSet.parse(options).names();

@@ -299,6 +299,11 @@ final class PostgresSession implements SqlSession {
   }
 
   @Override
+  public List<String> listTableIds(TableName table) throws SQLException {
+    return new PostgresShardReader(options).listTableIds(requireNonNull(connection), table);
+  }
+
+  @Override
   public ProgressStore createProgressStore(TableName table, SinkClaim claim) {
     return new PostgresProgressStore(requireNonNull(connection), table, claim);
   }

@@ -13,6 +13,7 @@ import io.epochlog.connector.sql.SqlSinkOptions;
 import io.epochlog.core.schema.Schema;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Creates sinks of type {@code postgres}. */
@@ -74,6 +75,12 @@ public final class PostgresSinkFactory implements SinkFactory {
     @Override
     public Set<String> resolveTargets() throws SinkException {
       return PostgresTargets.resolveTargets(options);
+    }
+
+    @Override
+    public Optional<String> findMisplacedRow(int vnodeCount) throws SinkException {
+      return CommittedSinks.findMisplacedRow(
+          options.sql(), vnodeCount, new PostgresShardReader(options));
     }
 
     @Override

@@ -5,6 +5,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.epochlog.core.id.SinkId;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -56,6 +57,22 @@ final class AdoptedKeyTable implements KeyTable {
           table,
           "ALTER TABLE %s RENAME COLUMN %s TO %s".formatted(table, previousName.get(), name));
     }
+  }
+
+  /** Returns whether any key's newest change, by whichever job, is of {@code kind}. */
+  static boolean hasNewestChange(Connection connection, TableName table, KeyChange.Kind kind)
+      throws SQLException {
+    int position = KeyHistory.KIND_OFFSET + 1;
+    String sql =
+        "SELECT 1 FROM %s WHERE substr(history, CASE WHEN substr(history, 1, 1) = ? THEN %d ELSE %d END, 1) = ? LIMIT 1"
+            .formatted(table, 1 + Long.BYTES + position, position);
+    return !Statements.queryRows(
+            connection,
+            sql,
+            row -> row.getInt(1),
+            new byte[] {TAG_MARKER},
+            new byte[] {(byte) kind.ordinal()})
+        .isEmpty();
   }
 
   private static Optional<String> findTagColumn(List<TableColumn> columns) {

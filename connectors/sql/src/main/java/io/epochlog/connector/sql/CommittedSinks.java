@@ -5,8 +5,10 @@ import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TargetHistory;
 import io.epochlog.core.id.SinkId;
+import io.epochlog.core.id.VnodeRange;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -14,7 +16,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Implements {@link Sink#inspectTarget}. */
+/** Reads what sinks have committed to a table, for the command line's checks. */
 public final class CommittedSinks {
   /** Reads the shards of one sink, and creates nothing there. */
   public interface ShardReader {
@@ -44,6 +46,7 @@ public final class CommittedSinks {
   }
 
   private static final String VNODE_COLUMN_NAME = "_vnode";
+  private static final Duration SCAN_TIMEOUT = Duration.ofMinutes(30);
 
   private CommittedSinks() {}
 
@@ -67,10 +70,7 @@ public final class CommittedSinks {
                 Statements.queryRows(connection, sql, row -> SinkId.parse(row.getString(1))));
           }
         }
-        TableName table =
-            reader.describeTable(connection, options.table()).isEmpty()
-                ? options.table().toLowerCase()
-                : options.table();
+        TableName table = resolveTable(options, connection, reader);
         List<TableColumn> columns = reader.describeTable(connection, table);
         if (columns.isEmpty()) {
           continue;
@@ -78,8 +78,7 @@ public final class CommittedSinks {
         tableIds.addAll(reader.listTableIds(connection, table));
         // A sink fills in the log position where the table has its columns. It needs no right to
         // read.
-        boolean hasPositions =
-            columns.stream().anyMatch(column -> column.name().equals(VNODE_COLUMN_NAME));
+        boolean hasPositions = hasPositions(columns);
         hasLoggedRows = hasLoggedRows || (hasPositions && hasLoggedRows(table, connection, reader));
         mayHaveLoggedRows =
             mayHaveLoggedRows
@@ -90,6 +89,45 @@ public final class CommittedSinks {
       }
     }
     return new TargetHistory(ids, hasLoggedRows, mayHaveLoggedRows, tableIds);
+  }
+
+  /** Implements {@link Sink#findMisplacedRow} for a table with the column {@code _vnode}. */
+  public static Optional<String> findMisplacedRow(
+      SqlSinkOptions options, int vnodeCount, ShardReader reader) throws SinkException {
+    for (int shardIndex = 0; shardIndex < options.shardCount(); shardIndex++) {
+      try (Connection connection = reader.openConnection(shardIndex).orElse(null)) {
+        if (connection == null) {
+          continue;
+        }
+        TableName table = resolveTable(options, connection, reader);
+        if (!hasPositions(reader.describeTable(connection, table))) {
+          continue;
+        }
+        VnodeRange range = new VnodeRange(0, vnodeCount).getPart(shardIndex, options.shardCount());
+        String condition =
+            "%1$s < %2$d OR %1$s >= %3$d".formatted(VNODE_COLUMN_NAME, range.start(), range.end());
+        connection.setNetworkTimeout(Runnable::run, (int) SCAN_TIMEOUT.toMillis());
+        if (hasRow(connection, "SELECT 1 FROM %s WHERE %s".formatted(table, condition))) {
+          return Optional.of(
+              "shard %d has rows of other shards in table %s: those with %s"
+                  .formatted(shardIndex, table, condition));
+        }
+      } catch (SQLException e) {
+        throw new SinkException(SinkException.Kind.RETRYABLE, String.valueOf(e.getMessage()), e);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static TableName resolveTable(
+      SqlSinkOptions options, Connection connection, ShardReader reader) throws SQLException {
+    return reader.describeTable(connection, options.table()).isEmpty()
+        ? options.table().toLowerCase()
+        : options.table();
+  }
+
+  private static boolean hasPositions(List<TableColumn> columns) {
+    return columns.stream().anyMatch(column -> column.name().equals(VNODE_COLUMN_NAME));
   }
 
   /** The progress of a table in another schema says nothing about this one. */

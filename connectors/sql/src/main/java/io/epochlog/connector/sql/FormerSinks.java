@@ -9,10 +9,12 @@ import io.epochlog.client.connector.VnodeProgress;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes over a table from the sinks that wrote it before: fences them, and continues from their
@@ -34,6 +36,7 @@ final class FormerSinks {
   private final TableCatalog catalog;
   private final SqlSinkOptions options;
   private final SinkClaim claim;
+  private @Nullable List<String> tableIds;
 
   FormerSinks(SqlSession session, Connection connection, SqlSinkOptions options, SinkClaim claim) {
     this.session = session;
@@ -177,34 +180,129 @@ final class FormerSinks {
     if (options.mode() == WriteMode.APPEND) {
       return;
     }
-    boolean needsKeptKeys = options.keyOrder().keepsDeletedKeys() && !catalog.hasTable(keyTable);
-    for (FormerSink former : claim.formerSinks()) {
+    boolean isMissing = !catalog.hasTable(keyTable);
+    boolean needsKeptKeys = options.keyOrder().keepsDeletedKeys() && isMissing;
+    List<FormerSink> writers = listTableWriters();
+    if (isMissing
+        && options.keyOrder().hasVersion()
+        && options.keyOrder().deletedKeys().isEmpty()) {
+      checkEmptyTable(writers, keyTable);
+    }
+    for (FormerSink former : writers) {
       Optional<TableName> source = isOtherJob(former) ? Optional.empty() : findKeyTable(former);
       if (source.isEmpty()) {
         continue;
       }
-      if (needsKeptKeys
-          && former.succession() == Succession.REMOVED
-          && hasOtherCandidate(keyTable)) {
-        adoptOtherJobsKeyTable(keyTable, source);
+      boolean isRemoved = former.succession() == Succession.REMOVED;
+      if (needsKeptKeys && isRemoved && hasOtherCandidate(writers, keyTable)) {
+        adoptOtherJobsKeyTable(writers, keyTable);
         return;
       }
       boolean replacesOwn = former.succession() == Succession.INHERITED && isRestoredCopy();
       if (replacesOwn
           || (!catalog.hasTable(keyTable)
-              && (former.succession() != Succession.REMOVED || mayHaveRows()))) {
+              && (!isRemoved || needsKeyTableOfRemovedSink(former, source.get(), keyTable)))) {
         moveKeyTable(source.get(), keyTable, replacesOwn, /* isOtherJob= */ false);
       }
       return;
     }
     if (needsKeptKeys) {
-      adoptOtherJobsKeyTable(keyTable, Optional.empty());
+      adoptOtherJobsKeyTable(writers, keyTable);
+    }
+  }
+
+  /** A sink that has written this very table outranks one of an earlier table of its name. */
+  private List<FormerSink> listTableWriters() throws SQLException {
+    List<FormerSink> writers = new ArrayList<>();
+    List<FormerSink> ofEarlierTables = new ArrayList<>();
+    boolean hasKnownWriter = false;
+    for (FormerSink former : claim.formerSinks()) {
+      if (hasSameTable(former)) {
+        writers.add(former);
+        hasKnownWriter = hasKnownWriter || (hasSameId(former) && hasStoredProgress(former));
+        if (wasTableReplaced(former)) {
+          ofEarlierTables.add(former);
+        }
+      }
+    }
+    if (hasKnownWriter) {
+      writers.removeAll(ofEarlierTables);
+    }
+    return writers;
+  }
+
+  /** The replay guard takes an empty table for one that was emptied for a reload. */
+  private void checkEmptyTable(List<FormerSink> writers, TableName keyTable)
+      throws SQLException, SinkException {
+    if (writers.stream().noneMatch(FormerSinks::isOtherJob) || mayHaveRows()) {
+      return;
+    }
+    for (FormerSink former : writers) {
+      Optional<TableName> source = findKeyTable(former);
+      if (source.isPresent()) {
+        if (isOtherJob(former) && !wasTableReplaced(former) && mayHaveOnlyDeletes(source.get())) {
+          stopWithoutKeyTable(
+              keyTable,
+              "the table is empty, and its last job may have deleted every key (see its key table %s). Set the sink option deleted_keys: keep if the table is as that job left it, or forget if it is to be loaded again"
+                  .formatted(source.get()));
+        }
+        return;
+      }
+    }
+  }
+
+  /** Stops if the table may have got other rows since {@code removed}, of this job, wrote it. */
+  private boolean needsKeyTableOfRemovedSink(
+      FormerSink removed, TableName source, TableName keyTable) throws SQLException, SinkException {
+    if (!options.keyOrder().hasVersion()) {
+      return mayHaveRows();
+    }
+    boolean mayBeOutdated = wasTableReplaced(removed);
+    for (FormerSink later : claim.formerSinks().subList(0, claim.formerSinks().indexOf(removed))) {
+      mayBeOutdated |= isOtherJob(later) && hasSameTable(later) && hasStoredProgress(later);
+    }
+    if (!mayHaveRows()) {
+      return !mayBeOutdated && mayHaveOnlyDeletes(source);
+    }
+    if (mayBeOutdated) {
+      stopWithoutKeyTable(
+          keyTable,
+          "the table was replaced, or another job has written it, since this job's sink with the key table %s was removed. Rename that key table to %s if its deletes still apply, or drop it if the table was loaded again"
+              .formatted(source, keyTable));
+    }
+    return !mayBeOutdated;
+  }
+
+  /** Tells an empty table whose sink has deleted every key from one that someone has emptied. */
+  private boolean mayHaveOnlyDeletes(TableName source) throws SQLException {
+    try {
+      return catalog.hasTable(catalog.resolveName(options.table()))
+          && !AdoptedKeyTable.hasNewestChange(connection, source, KeyChange.Kind.UPSERT)
+          && AdoptedKeyTable.hasNewestChange(connection, source, KeyChange.Kind.DELETE);
+    } catch (SQLException e) {
+      if (INSUFFICIENT_PRIVILEGE.equals(e.getSQLState())) {
+        return true;
+      }
+      // Another reader of this sink may have renamed it.
+      if (connection.isClosed() || catalog.hasTable(source)) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /** Returns if another reader of this sink has got its key table in the meantime. */
+  private void stopWithoutKeyTable(TableName keyTable, String message)
+      throws SQLException, SinkException {
+    if (!catalog.hasTable(keyTable)) {
+      throw new SinkException(SinkException.Kind.REJECTED, message, null);
     }
   }
 
   /** Another job may have written the table since this job's sink was removed. */
-  private boolean hasOtherCandidate(TableName keyTable) throws SQLException {
-    for (FormerSink former : claim.formerSinks()) {
+  private boolean hasOtherCandidate(List<FormerSink> writers, TableName keyTable)
+      throws SQLException {
+    for (FormerSink former : writers) {
       if (isOtherJob(former) && findKeyTable(former).isPresent()) {
         return true;
       }
@@ -217,7 +315,7 @@ final class FormerSinks {
   }
 
   /** Stops unless the operator has chosen a key table, or only the last job's can be meant. */
-  private void adoptOtherJobsKeyTable(TableName keyTable, Optional<TableName> removedSinkTable)
+  private void adoptOtherJobsKeyTable(List<FormerSink> writers, TableName keyTable)
       throws SQLException, SinkException {
     TableName chosen = getChosenName(keyTable);
     if (catalog.hasTable(chosen)) {
@@ -226,43 +324,89 @@ final class FormerSinks {
     }
     List<FormerSink> formers = new ArrayList<>();
     Set<TableName> found = new LinkedHashSet<>();
-    removedSinkTable.ifPresent(found::add);
-    for (FormerSink former : claim.formerSinks()) {
-      if (isOtherJob(former) && hasSameTable(former)) {
-        // A sink without progress here has written a table of this name in another database.
-        if (!listGenerations(former, resolveProgressTable(former)).isEmpty()) {
-          formers.add(former);
-        }
-        findKeyTable(former).ifPresent(found::add);
+    for (FormerSink former : writers) {
+      // A sink without progress here has written a table of this name in another database.
+      if (isOtherJob(former) && hasStoredProgress(former)) {
+        formers.add(former);
       }
+      findKeyTable(former).ifPresent(found::add);
     }
-    if (found.size() == 1
-        && !formers.isEmpty()
-        && formers.getFirst().succession() == Succession.OTHER_JOB
-        && !mayHaveOtherSearchPath(formers.getFirst())
-        && findKeyTable(formers.getFirst()).isPresent()) {
+    if (found.size() == 1 && !formers.isEmpty() && hasCertainKeyTable(formers.getFirst())) {
       moveKeyTable(
           found.iterator().next(), keyTable, /* replacesTarget= */ false, /* isOtherJob= */ true);
-    } else if ((!found.isEmpty() || mayHaveRows()) && !catalog.hasTable(keyTable)) {
-      throw new SinkException(
-          SinkException.Kind.REJECTED,
-          "deleted_keys is keep, but no single key table certainly belongs to this table's last job (found: %s). Rename the table epochlog_keys_* that does to %s, if that job had the same key and version_column; or set deleted_keys: forget"
-              .formatted(found, chosen),
-          null);
+    } else if (!found.isEmpty() || mayHaveRows()) {
+      stopWithoutKeyTable(
+          keyTable,
+          "deleted_keys is keep, but no single key table certainly belongs to this table's last job (found, newest first: %s%s). Rename the table epochlog_keys_* that does to %s, if that job had the same key and version_column; or set deleted_keys: forget"
+              .formatted(
+                  found,
+                  !formers.isEmpty() && wasTableReplaced(formers.getFirst())
+                      ? ", from before the table was restored, or replaced by another of its name"
+                      : "",
+                  chosen));
     }
   }
 
-  private Optional<TableName> findKeyTable(FormerSink former) throws SQLException {
-    if (!hasSameTable(former)) {
-      return Optional.empty();
+  private boolean hasCertainKeyTable(FormerSink former) throws SQLException {
+    // A sink that was updated to another table has taken its key table along.
+    for (FormerSink later : claim.formerSinks().subList(0, claim.formerSinks().indexOf(former))) {
+      if (later.sinkId().equals(former.sinkId()) && !hasSameTable(later)) {
+        return false;
+      }
     }
+    return former.succession() == Succession.OTHER_JOB
+        && (hasSameId(former) || (former.tableIds().isEmpty() && !mayHaveOtherSearchPath(former)))
+        && findKeyTable(former).isPresent();
+  }
+
+  private Optional<TableName> findKeyTable(FormerSink former) throws SQLException {
     TableName name = SinkTables.getKeyTable(former.sinkId(), getProgressName(former));
     for (TableName candidate : listLocations(former, name)) {
-      if (catalog.hasTable(candidate)) {
-        return Optional.of(candidate);
+      try {
+        if (catalog.hasTable(candidate)) {
+          return Optional.of(candidate);
+        }
+      } catch (SQLException e) {
+        // The search path of another role may have a schema that this one cannot use.
+        if (former.succession() == Succession.INHERITED
+            || name.schema() != null
+            || !INSUFFICIENT_PRIVILEGE.equals(e.getSQLState())) {
+          throw e;
+        }
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Returns whether this store has progress of {@code former}, or any that the user cannot read.
+   */
+  private boolean hasStoredProgress(FormerSink former) throws SQLException {
+    try {
+      return !listGenerations(former, resolveProgressTable(former)).isEmpty();
+    } catch (SQLException e) {
+      if (INSUFFICIENT_PRIVILEGE.equals(e.getSQLState())) {
+        return true;
+      }
+      throw e;
+    }
+  }
+
+  private boolean hasSameId(FormerSink former) throws SQLException {
+    if (former.tableIds().isEmpty()) {
+      return false;
+    }
+    if (tableIds == null) {
+      tableIds = session.listTableIds(catalog.resolveName(options.table()));
+    }
+    return !Collections.disjoint(former.tableIds(), tableIds);
+  }
+
+  /** A sink that this one has replaced has had every row, wherever those are now. */
+  private boolean wasTableReplaced(FormerSink former) throws SQLException {
+    return (isOtherJob(former) || former.succession() == Succession.REMOVED)
+        && !former.tableIds().isEmpty()
+        && !hasSameId(former);
   }
 
   private static boolean isOtherJob(FormerSink former) {
@@ -318,14 +462,18 @@ final class FormerSinks {
   private boolean hasSameTable(FormerSink former) throws SQLException {
     TableName own = options.table();
     TableName other = SqlSinkOptions.parseTable(former.options());
-    if (former.succession() == Succession.INHERITED || !own.mayEqual(other)) {
-      return former.succession() == Succession.INHERITED;
+    if (isKnownWriter(former) || !own.mayEqual(other)) {
+      return isKnownWriter(former);
     }
     if ((own.schema() == null) == (other.schema() == null)) {
       return true;
     }
     String schema = session.findSchema(catalog.resolveName(new TableName(null, own.name())));
     return schema.equalsIgnoreCase(own.schema() == null ? other.schema() : own.schema());
+  }
+
+  private boolean isKnownWriter(FormerSink former) throws SQLException {
+    return former.succession() == Succession.INHERITED || hasSameId(former);
   }
 
   private TableName resolveProgressTable(FormerSink former) throws SQLException {
@@ -363,7 +511,7 @@ final class FormerSinks {
    */
   private List<TableName> listLocations(FormerSink former, TableName table) throws SQLException {
     List<String> schemas =
-        table.schema() == null && former.succession() == Succession.INHERITED
+        table.schema() == null && isKnownWriter(former)
             ? session.listSearchSchemas(former.options())
             : List.of();
     List<TableName> locations = new ArrayList<>();

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The newest change of one key in each vnode. The first is the one that the target table shows. */
 final class KeyHistory {
+  /** The offset of the {@link Kind} of the first change in an encoded history. */
+  static final int KIND_OFFSET = 5;
+
   private static final int FORMAT_VERSION = 1;
 
   private final List<KeyChange> changes = new ArrayList<>(1);

@@ -4,6 +4,7 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.core.text.Suggestions;
+import java.util.Optional;
 
 /**
  * The options that order the rows of one table key when they are in several vnodes.
@@ -11,14 +12,15 @@ import io.epochlog.core.text.Suggestions;
  * @param versionIndex the schema index of the version column, or -1
  * @param hasNormalizedKeys the user's declaration that keys which the table treats as equal are
  *     identical in the log
- * @param keepsDeletedKeys whether the deleted versions of the table's previous job still apply
+ * @param deletedKeys whether the deleted versions of the table's previous job still apply
  */
 public record KeyOrderOptions(
     int versionIndex,
     boolean hasNormalizedKeys,
     UnorderedRows unorderedRows,
-    boolean keepsDeletedKeys) {
-  private enum DeletedKeys {
+    Optional<DeletedKeys> deletedKeys) {
+  /** The values of the option {@code deleted_keys}. */
+  public enum DeletedKeys {
     KEEP,
     FORGET
   }
@@ -35,7 +37,13 @@ public record KeyOrderOptions(
         options.findValue("version_column", name -> findVersionIndex(schema, name)).orElse(-1),
         options.getBoolean("normalized_keys", false),
         options.getEnum("unordered_rows", UnorderedRows.REJECT),
-        options.getEnum("deleted_keys", DeletedKeys.FORGET) == DeletedKeys.KEEP);
+        options
+            .findString("deleted_keys")
+            .map(_ -> options.getEnum("deleted_keys", DeletedKeys.FORGET)));
+  }
+
+  boolean keepsDeletedKeys() {
+    return deletedKeys.equals(Optional.of(DeletedKeys.KEEP));
   }
 
   /** Returns whether the sink has a version column. */

@@ -35,10 +35,10 @@ public interface KeyTable {
    */
   default RowWriter createOrderingWriter(
       RowWriter writer, SqlSinkOptions options, List<TableColumn> columns) {
+    KeyTable table = AdoptedKeyTable.wrapTable(this, columns, options.keyOrder());
     return options.mode() == WriteMode.UPSERT
-        ? new NewestRowWriter(
-            writer, AdoptedKeyTable.wrapTable(this, columns, options.keyOrder()), options)
-        : new LatestValueWriter(writer, this, options);
+        ? new NewestRowWriter(writer, table, options)
+        : new LatestValueWriter(writer, table, options);
   }
 
   /** Histories take far more memory than rows, so a large write reads them in these parts. */

@@ -5,6 +5,7 @@ import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
+import io.epochlog.client.connector.TargetHistory;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.schema.ColumnType;
 import java.sql.Connection;
@@ -172,12 +173,11 @@ public interface SqlSession {
    * @param replacesTarget whether to drop a {@code target} that has outlived the restore of single
    *     tables
    */
-  default void renameKeyTable(TableName source, TableName target, boolean replacesTarget)
-      throws SQLException {
-    alterTable(
-        source,
-        "ALTER TABLE %s RENAME TO %s".formatted(source, TableName.quoteIdentifier(target.name())));
-  }
+  void renameKeyTable(TableName source, TableName target, boolean replacesTarget)
+      throws SQLException;
+
+  /** Implements {@link TargetHistory#tableIds}. A missing table has none of a former sink's. */
+  List<String> listTableIds(TableName table) throws SQLException;
 
   /** Returns the schema in which a {@code table} without one is found, or would be created. */
   default String findSchema(TableName table) throws SQLException {

@@ -154,6 +154,32 @@ final class SqliteSession implements SqlSession {
   }
 
   @Override
+  public void renameKeyTable(TableName source, TableName target, boolean replacesTarget)
+      throws SQLException {
+    Connection opened = requireNonNull(connection);
+    opened.setAutoCommit(false);
+    try {
+      if (replacesTarget) {
+        Statements.executeSql(opened, "DROP TABLE IF EXISTS " + target);
+      }
+      Statements.executeSql(
+          opened,
+          "ALTER TABLE %s RENAME TO %s"
+              .formatted(source, TableName.quoteIdentifier(target.name())));
+    } catch (SQLException e) {
+      opened.rollback();
+      throw e;
+    } finally {
+      opened.setAutoCommit(true);
+    }
+  }
+
+  @Override
+  public List<String> listTableIds(TableName table) throws SQLException {
+    return TableMarkers.listTableIds(requireNonNull(connection), table);
+  }
+
+  @Override
   public String getTypeName(ColumnType type, boolean isSummed) {
     return switch (type.kind()) {
       case BOOLEAN, INT8, INT16, INT32, INT64 -> "INTEGER";

@@ -172,6 +172,11 @@ public final class SqliteSinkFactory implements SinkFactory {
     }
 
     @Override
+    public Optional<String> findMisplacedRow(int vnodeCount) throws SinkException {
+      return CommittedSinks.findMisplacedRow(options, vnodeCount, this);
+    }
+
+    @Override
     public boolean isTargetEmpty() {
       return files.stream().allMatch(this::isTableEmpty);
     }
