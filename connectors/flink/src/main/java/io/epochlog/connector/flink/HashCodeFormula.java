@@ -11,11 +11,16 @@ import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes, from a row's key columns alone, the hash code that a usual kind of key selector returns
@@ -27,14 +32,44 @@ interface HashCodeFormula {
 
   int computeHashCode(RowBatch rows, int row);
 
-  /** Flink state holds indexes into this list, so a change needs a new name for that state. */
+  /**
+   * Flink state holds indexes into this list, and its size if it exceeds {@link
+   * #listBasicFormulas}. So a change needs a new name for that state.
+   */
   static List<HashCodeFormula> listFormulas(Schema schema) {
+    List<HashCodeFormula> formulas = new ArrayList<>(listBasicFormulas(schema));
+    for (Conversion time :
+        List.of(Conversion.LOCAL_DATE_TIME, Conversion.MILLISECONDS, Conversion.SECONDS)) {
+      formulas.addAll(createFormulas(schema, time));
+    }
+    return formulas;
+  }
+
+  /** Returns the start of {@link #listFormulas}, which is all that earlier releases have. */
+  static List<HashCodeFormula> listBasicFormulas(Schema schema) {
+    return createFormulas(schema, null);
+  }
+
+  /**
+   * With {@code time}, returns only the formulas that have timestamps, and converts them all so.
+   */
+  private static List<HashCodeFormula> createFormulas(Schema schema, @Nullable Conversion time) {
     List<HashCodeFormula> formulas = new ArrayList<>();
+    IntPredicate isConverted =
+        column ->
+            time != null && schema.getColumn(column).type().kind() == ColumnType.Kind.TIMESTAMP;
     for (List<Integer> columns : listColumnOrders(Ints.asList(schema.getKeyIndexes()))) {
+      if (time != null && columns.stream().noneMatch(isConverted::test)) {
+        continue;
+      }
       List<List<Field>> alternatives = new ArrayList<>();
       for (int column : columns) {
+        List<Conversion> conversions =
+            isConverted.test(column)
+                ? List.of(requireNonNull(time))
+                : listConversions(schema.getColumn(column).type().kind());
         alternatives.add(
-            listConversions(schema.getColumn(column).type().kind()).stream()
+            conversions.stream()
                 .limit(columns.size() > MAX_PERMUTED_COLUMN_COUNT ? 1 : Long.MAX_VALUE)
                 .map(conversion -> new Field(column, conversion))
                 .toList());
@@ -52,7 +87,8 @@ interface HashCodeFormula {
           columns.size() == 1
               ? List.of("")
               : List.of("", "|", ":", "-", "_", "/", ",", ";", ".", "#", " ", "::")) {
-        formulas.add(new JoinedText(columns, separator));
+        JoinedText text = new JoinedText(columns, separator);
+        formulas.add(time == null ? text : new JoinedTimeText(text, time));
       }
     }
     return formulas;
@@ -89,6 +125,19 @@ interface HashCodeFormula {
     };
   }
 
+  private static Object convertValue(ColumnVector column, int row, Conversion time) {
+    if (column.getDefinition().type().kind() != ColumnType.Kind.TIMESTAMP) {
+      return getValue(column, row);
+    }
+    return switch (time) {
+      case LOCAL_DATE_TIME ->
+          LocalDateTime.ofInstant((Instant) getValue(column, row), ZoneOffset.UTC);
+      case MILLISECONDS -> Math.floorDiv(column.getLong(row), 1000);
+      case SECONDS -> Math.floorDiv(column.getLong(row), 1_000_000);
+      default -> getValue(column, row);
+    };
+  }
+
   /** The Java type that a selector has for a column's value. */
   enum Conversion {
     OBJECT,
@@ -97,7 +146,10 @@ interface HashCodeFormula {
     MILLISECONDS,
     /** The number that the digits of a string form. */
     PARSED_LONG,
-    PARSED_UUID
+    PARSED_UUID,
+    /** In UTC. */
+    LOCAL_DATE_TIME,
+    SECONDS
   }
 
   /** One value of a selector's result. */
@@ -109,6 +161,7 @@ interface HashCodeFormula {
         case INTEGER -> (int) column.getLong(row);
         case LONG -> Long.hashCode(column.getLong(row));
         case MILLISECONDS -> Long.hashCode(column.getLong(row) / 1000);
+        case LOCAL_DATE_TIME, SECONDS -> convertValue(column, row, conversion).hashCode();
         case PARSED_LONG -> Long.hashCode(parseDigits(column.getBytes(row)));
         case PARSED_UUID -> hashUuidText(column.getBytes(row));
       };
@@ -153,11 +206,23 @@ interface HashCodeFormula {
   record JoinedText(List<Integer> columnIndexes, String separator) implements HashCodeFormula {
     @Override
     public int computeHashCode(RowBatch rows, int row) {
+      return hashText(rows, row, Conversion.OBJECT);
+    }
+
+    int hashText(RowBatch rows, int row, Conversion time) {
       StringJoiner text = new StringJoiner(separator);
       for (int columnIndex : columnIndexes) {
-        text.add(getValue(rows.getColumn(columnIndex), row).toString());
+        text.add(convertValue(rows.getColumn(columnIndex), row, time).toString());
       }
       return text.toString().hashCode();
+    }
+  }
+
+  /** A joined string whose timestamps have another form than that of {@link Instant}. */
+  record JoinedTimeText(JoinedText text, Conversion time) implements HashCodeFormula {
+    @Override
+    public int computeHashCode(RowBatch rows, int row) {
+      return text.hashText(rows, row, time);
     }
   }
 }

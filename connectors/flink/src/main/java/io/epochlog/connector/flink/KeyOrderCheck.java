@@ -23,11 +23,17 @@ final class KeyOrderCheck {
   private static final int MAX_KEY_COUNT_WITH_FORMULA = 1 << 14;
 
   private final List<HashCodeFormula> formulas;
+  private final int basicFormulaCount;
+
+  /** The bit after the last formula marks evidence that covers all of them. */
   private final BitSet rejectedFormulas = new BitSet();
+
   private final KeyVnodeTable keys = new KeyVnodeTable(MAX_KEY_COUNT);
 
   KeyOrderCheck(Schema schema) {
     formulas = HashCodeFormula.listFormulas(schema);
+    basicFormulaCount = HashCodeFormula.listBasicFormulas(schema).size();
+    rejectedFormulas.set(formulas.size());
   }
 
   void addRows(RowBatch rows, KeyPartitioning partitioning) {
@@ -45,7 +51,12 @@ final class KeyOrderCheck {
   /** Adds a result of {@link #takeReport} or {@link #toBytes}. */
   void addReport(byte[] report) {
     int keysOffset = Integer.BYTES + Ints.fromByteArray(report);
-    rejectedFormulas.or(BitSet.valueOf(Arrays.copyOfRange(report, Integer.BYTES, keysOffset)));
+    BitSet rejected = BitSet.valueOf(Arrays.copyOfRange(report, Integer.BYTES, keysOffset));
+    if (!rejected.get(formulas.size())) {
+      // An earlier release has not compared its rows with the other formulas.
+      rejected.set(basicFormulaCount, formulas.size());
+    }
+    rejectedFormulas.or(rejected);
     keys.addSerialized(Arrays.copyOfRange(report, keysOffset, report.length));
     discardRedundantKeys();
   }

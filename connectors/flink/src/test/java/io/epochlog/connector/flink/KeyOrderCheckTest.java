@@ -2,14 +2,23 @@ package io.epochlog.connector.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
+import java.sql.Timestamp;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.apache.flink.api.common.TaskInfoImpl;
@@ -24,6 +33,10 @@ class KeyOrderCheckTest {
       new Schema(
           List.of(new Column("id", ColumnType.INT64), new Column("region", ColumnType.STRING)),
           List.of("id", "region"));
+  private static final Schema WINDOW_SCHEMA =
+      new Schema(
+          List.of(new Column("id", ColumnType.INT64), new Column("start", ColumnType.TIMESTAMP)),
+          List.of("id", "start"));
   private static final int KEY_COUNT = 40_000;
 
   private final KeyPartitioning partitioning =
@@ -83,10 +96,68 @@ class KeyOrderCheckTest {
     }
   }
 
+  static Stream<BiFunction<Long, Instant, Object>> listTimeSelectors() {
+    return Stream.of(
+        (id, time) -> Row.of(id, LocalDateTime.ofInstant(time, ZoneOffset.UTC)),
+        (id, time) -> Tuple2.of(id, time.getEpochSecond()),
+        (id, time) -> Tuple2.of(id, Timestamp.from(time)),
+        (id, time) -> id + "|" + time.toEpochMilli(),
+        (id, time) -> id + "_" + LocalDateTime.ofInstant(time, ZoneOffset.UTC));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listTimeSelectors")
+  void selectorWithATimeIsProvenWithoutKeysInState(BiFunction<Long, Instant, Object> selector) {
+    KeyOrderCheck check = new KeyOrderCheck(WINDOW_SCHEMA);
+    check.addRows(createWindowRows(KEY_COUNT, selector), partitioning);
+    KeyOrderCheck restored = new KeyOrderCheck(WINDOW_SCHEMA);
+    restored.addReport(check.toBytes());
+
+    assertThat(restored.isProven()).isTrue();
+    assertThat(restored.toBytes()).hasSizeLessThan(100);
+  }
+
+  /** That release has not compared its rows with the formulas that it lacks. */
+  @Test
+  void stateOfAnEarlierReleaseProvesNoLaterFormula() {
+    KeyOrderCheck earlier = new KeyOrderCheck(WINDOW_SCHEMA);
+    earlier.addRows(createWindowRows(KEY_COUNT, Row::of), partitioning);
+    byte[] state = earlier.toBytes();
+    int keysOffset = Integer.BYTES + Ints.fromByteArray(state);
+    byte[] formulaBytes =
+        BitSet.valueOf(Arrays.copyOfRange(state, Integer.BYTES, keysOffset))
+            .get(0, HashCodeFormula.listBasicFormulas(WINDOW_SCHEMA).size())
+            .toByteArray();
+    KeyOrderCheck restored = new KeyOrderCheck(WINDOW_SCHEMA);
+    restored.addReport(
+        Bytes.concat(
+            Ints.toByteArray(formulaBytes.length),
+            formulaBytes,
+            Arrays.copyOfRange(state, keysOffset, state.length)));
+    assertThat(restored.isProven()).isTrue();
+
+    restored.addRows(
+        createWindowRows(100, (id, time) -> Row.of(id, time.getEpochSecond())), partitioning);
+
+    assertThat(restored.isProven()).isFalse();
+  }
+
   /** Flink state holds the indexes of the formulas. */
   @Test
   void formulasKeepTheirIndexes() {
     assertThat(HashCodeFormula.listFormulas(SCHEMA).toString().hashCode()).isEqualTo(-1968765255);
+  }
+
+  private RowBatch createWindowRows(int keyCount, BiFunction<Long, Instant, Object> selector) {
+    RowBatch rows = new RowBatch(WINDOW_SCHEMA);
+    for (long id = 0; id < keyCount; id++) {
+      Instant time = Instant.ofEpochMilli(1_700_000_000_000L + 61_001 * id);
+      rows.beginRow()
+          .setLong(0, id)
+          .setLong(1, time.toEpochMilli() * 1000)
+          .endRow(Operation.INSERT, partitioning.computeVnode(selector.apply(id, time)));
+    }
+    return rows;
   }
 
   private byte[] createReport(int keyCount, LongFunction<Object> selector) {
