@@ -12,8 +12,12 @@
 to the server. Pausing the sink first does not help, since a frozen worker neither confirms nor closes, and a wait for the
 target would block the one command that removes a sink whose target is gone. The command prints a warning instead.
 
-**Not built: Iceberg.** A table property would not fence a commit in a REST catalog, which compares only the head. An empty
-snapshot with other progress would, but the command line would have to write files in the warehouse, and to know the sink whose
-progress a replacement continues. The expected failure is `EndedSinkTest.commitsNothingAfterItIsFenced`.
+**Iceberg** had no fence at all. It is now the table property `epochlog.fenced.SINK_ID`, which each commit checks in its base.
+A JDBC catalog compares that whole base. A REST catalog compares only the head, so there the command line adds an empty snapshot
+in the same commit. It refuses to write where its machine lacks the warehouse, or where the workers could not read its files. A
+successor sets the property for its former sinks at its claim, and its first snapshot completes that in a REST catalog. A
+snapshot that shares its parent's manifest list would need no file, but the parent's expiry would delete that list. The test is
+`EndedSinkTest`.
 
 **Cost.** Removing an unfinished SQL sink connects to each shard, and takes a connection timeout for one that is silent.
+Removing an unfinished Iceberg sink takes one commit, or 10 s if the catalog is silent.

@@ -96,6 +96,11 @@ final class IcebergConnection implements CoordinatedConnection {
   @Override
   public List<VnodeProgress> claimVnodes(List<VnodeProgress> initial) throws SinkException {
     if (isCommittingLane()) {
+      callCatalog(
+          () -> {
+            getCommitter().fenceFormerSinks(claim.formerSinks());
+            return true;
+          });
       return CoordinatedConnection.super.claimVnodes(initial);
     }
     callCatalog(this::prepareStagingTable);

@@ -3,6 +3,7 @@ package io.epochlog.connector.iceberg;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.CoordinatedConnection;
 import io.epochlog.client.connector.CoordinatedSink;
+import io.epochlog.client.connector.FormerSink;
 import io.epochlog.client.connector.MemoryDemand;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
@@ -58,6 +59,11 @@ public final class IcebergSinkFactory implements SinkFactory {
     @Override
     public void checkAccess(int shardIndex) throws SinkException {
       new TableInspector(options).checkCatalogAccess();
+    }
+
+    @Override
+    public void fenceReaders(FormerSink ended, int shardIndex) throws SinkException {
+      new TableInspector(options).fenceSink(ended.sinkId());
     }
 
     @Override

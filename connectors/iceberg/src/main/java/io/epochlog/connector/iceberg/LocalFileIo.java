@@ -1,5 +1,6 @@
 package io.epochlog.connector.iceberg;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
@@ -14,8 +15,11 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
@@ -45,6 +49,38 @@ public final class LocalFileIo implements FileIO {
     return !HADOOP_FILE_IO_NAMES.contains(
             SnapshotFilterFileIo.unwrapFileIo(table.io()).getClass().getName())
         || !(location.startsWith("file:") || Files.isDirectory(Path.of(location)));
+  }
+
+  /**
+   * Throws if the owner of the local file {@code location} could not read the files that this
+   * process creates beside it, as on a machine without the mount, or under a umask of 077.
+   */
+  static void checkNewFilesReadable(String location) {
+    if (!location.startsWith("file:") && !location.startsWith("/")) {
+      return;
+    }
+    Path file = getPath(location);
+    try {
+      PosixFileAttributes existing = Files.readAttributes(file, PosixFileAttributes.class);
+      Path probe = Files.createFile(file.resolveSibling("probe-" + UUID.randomUUID()));
+      PosixFileAttributes created = Files.readAttributes(probe, PosixFileAttributes.class);
+      Files.delete(probe);
+      checkState(
+          isReadableByOwner(created, existing),
+          "user %s could not read this user's files in %s",
+          existing.owner(),
+          file.getParent());
+    } catch (IOException failure) {
+      throw new UncheckedIOException("this process cannot write in " + file.getParent(), failure);
+    }
+  }
+
+  private static boolean isReadableByOwner(
+      PosixFileAttributes created, PosixFileAttributes existing) {
+    return created.owner().equals(existing.owner())
+        || created.permissions().contains(PosixFilePermission.OTHERS_READ)
+        || (created.group().equals(existing.group())
+            && created.permissions().contains(PosixFilePermission.GROUP_READ));
   }
 
   @Override

@@ -13,13 +13,15 @@ import org.apache.iceberg.TableMetadata;
  * @param tableUuid the UUID of the sink's table, which differs in a copy of the properties
  * @param fieldIds a JSON object with the field id of each of the job's columns
  * @param fieldIdsCopyPrefix see {@link FieldIds#storeMapping}
+ * @param fence see {@link SinkFence}
  */
 record PropertyKeys(
     String progress,
     String confirmedProgress,
     String tableUuid,
     String fieldIds,
-    String fieldIdsCopyPrefix) {
+    String fieldIdsCopyPrefix,
+    String fence) {
   static final String PROGRESS_PREFIX = "epochlog.progress.";
   static final String FIELD_IDS_PREFIX = "epochlog.field-ids.";
 
@@ -33,7 +35,8 @@ record PropertyKeys(
         "epochlog.confirmed-progress." + progressId,
         "epochlog.table-uuid." + progressId,
         FIELD_IDS_PREFIX + sinkId,
-        "epochlog.field-ids-copy." + sinkId + ".");
+        "epochlog.field-ids-copy." + sinkId + ".",
+        "epochlog.fenced." + sinkId);
   }
 
   /**

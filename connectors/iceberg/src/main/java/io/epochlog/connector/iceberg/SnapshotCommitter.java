@@ -3,6 +3,7 @@ package io.epochlog.connector.iceberg;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import io.epochlog.client.connector.FormerSink;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TableProgress;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
+import java.util.function.BiConsumer;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Snapshot;
@@ -66,6 +68,14 @@ final class SnapshotCommitter {
     setProperty(keys.tableUuid(), table.uuid().toString());
   }
 
+  /** See {@link SinkFence}. This sink's first snapshot completes it in a REST catalog. */
+  void fenceFormerSinks(List<FormerSink> formerSinks) {
+    Map<String, String> fences = SinkFence.listMissingFences(operations.current(), formerSinks);
+    if (!fences.isEmpty()) {
+      updateMetadata((_, commit) -> commit.setProperties(fences));
+    }
+  }
+
   boolean isTableMarked() {
     return table.uuid().toString().equals(table.properties().get(keys.tableUuid()));
   }
@@ -117,6 +127,9 @@ final class SnapshotCommitter {
     if (!finder.findProgress(operations.current()).equals(expected)) {
       checkProgress(operations.refresh(), expected);
     }
+    if (operations.current().properties().containsKey(keys.fence())) {
+      SinkFence.checkNotFenced(operations.refresh(), keys);
+    }
     CommitClock.checkCommitTime(operations);
     checkSnapshotCount();
     try {
@@ -161,6 +174,7 @@ final class SnapshotCommitter {
     for (int attempt = 1; ; attempt++) {
       Snapshot snapshot = writeManifests(append);
       TableMetadata base = operations.current();
+      SinkFence.checkNotFenced(base, keys);
       checkProgress(base, expected);
       for (StagedFiles lane : staged) {
         lane.checkSpecExists(base);
@@ -214,17 +228,27 @@ final class SnapshotCommitter {
     }
   }
 
-  private void setProperty(String key, String value) {
-    Tasks.foreach(operations)
+  /** Runs {@code commit}, which must refresh the table, until it has no conflict. */
+  static void retryConflicts(Runnable commit) {
+    Tasks.foreach(commit)
         .retry(MAX_ATTEMPT_COUNT)
         .exponentialBackoff(10, 200, Long.MAX_VALUE, 2)
         .onlyRetryOn(CommitFailedException.class)
-        .run(
-            _ -> {
-              TableMetadata base = operations.refresh();
-              operations.commit(
-                  base, CommitClock.startCommit(base).setProperties(Map.of(key, value)).build());
-            });
+        .run(Runnable::run);
+  }
+
+  private void setProperty(String key, String value) {
+    updateMetadata((_, commit) -> commit.setProperties(Map.of(key, value)));
+  }
+
+  private void updateMetadata(BiConsumer<TableMetadata, TableMetadata.Builder> change) {
+    retryConflicts(
+        () -> {
+          TableMetadata base = operations.refresh();
+          TableMetadata.Builder commit = CommitClock.startCommit(base);
+          change.accept(base, commit);
+          operations.commit(base, commit.build());
+        });
   }
 
   /** Refreshes the table, and writes manifests on top of that state. */

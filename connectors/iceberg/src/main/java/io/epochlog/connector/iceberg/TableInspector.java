@@ -22,7 +22,7 @@ import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.Catalog;
 
-/** Reads a sink's table for the command line's checks. */
+/** The command line's access to a sink's table. */
 record TableInspector(IcebergOptions options) {
   private static final long TIMEOUT_SECONDS = 10;
 
@@ -70,6 +70,35 @@ record TableInspector(IcebergOptions options) {
         hasCommits);
   }
 
+  /** See {@link SinkFence}. A missing table has no commit on its way. */
+  void fenceSink(SinkId sinkId) throws SinkException {
+    try {
+      Optional<Boolean> result =
+          awaitQuery(
+              catalog -> {
+                if (options.needsUploadDirectory()) {
+                  UploadDirectory.INSTANCE.createIfMissing();
+                }
+                if (catalog.tableExists(options.table())) {
+                  SinkFence.fenceSink(catalog.loadTable(options.table()), sinkId);
+                }
+                return true;
+              });
+      if (result.isEmpty()) {
+        throw createUnreadableError();
+      }
+    } catch (ExecutionException | TimeoutException failure) {
+      String reason =
+          failure.getCause() == null
+              ? "no reply within " + TIMEOUT_SECONDS + " s"
+              : failure.getCause().getMessage();
+      throw new SinkException(
+          SinkException.Kind.RETRYABLE,
+          options.redactSecrets("table " + options.table() + ": " + reason),
+          null);
+    }
+  }
+
   private SinkException createUnreadableError() {
     return new SinkException(
         SinkException.Kind.RETRYABLE,
@@ -97,6 +126,15 @@ record TableInspector(IcebergOptions options) {
   }
 
   private <T> Optional<T> runQuery(Function<Catalog, T> query) {
+    try {
+      return awaitQuery(query);
+    } catch (ExecutionException | TimeoutException _) {
+      return Optional.empty();
+    }
+  }
+
+  private <T> Optional<T> awaitQuery(Function<Catalog, T> query)
+      throws ExecutionException, TimeoutException {
     FutureTask<Optional<T>> task = new FutureTask<>(() -> queryCatalog(query));
     // An interrupt closes the socket on which a virtual thread waits.
     Thread thread = Thread.ofVirtual().unstarted(task);
@@ -106,8 +144,6 @@ record TableInspector(IcebergOptions options) {
       return task.get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
-      return Optional.empty();
-    } catch (ExecutionException | TimeoutException _) {
       return Optional.empty();
     } finally {
       task.cancel(true);

@@ -1,31 +1,156 @@
 package io.epochlog.connector.iceberg;
 
+import static io.epochlog.connector.iceberg.TableFixture.SCHEMA;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.FormerSink;
-import io.epochlog.testing.ExpectedFailure;
+import io.epochlog.client.connector.FormerSink.Succession;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.SinkId;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.testing.SinkDriver;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
+import org.apache.iceberg.HasTableOperations;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EndedSinkTest {
+  private static final SinkId OTHER_SINK_ID = new SinkId(new UUID(1, 1));
+
+  @TempDir Path directory;
+  @AutoClose private TableFixture fixture;
+  @AutoClose private RestCatalogServer server;
+
+  @BeforeEach
+  void createCatalog() throws IOException {
+    fixture = new TableFixture(directory);
+    server = new RestCatalogServer(fixture.getCatalog(), IcebergContract.TABLE);
+  }
+
   @Test
-  void commitsNothingAfterItIsFenced(@TempDir Path directory) throws Exception {
-    try (TableFixture fixture = new TableFixture(directory)) {
-      SinkDriver ended = fixture.openDriver(TableFixture.SCHEMA).addRow(0, 1, "late");
-      ConnectorOptions options = ConnectorOptions.create("iceberg", directory);
-      fixture
-          .createSink(TableFixture.SCHEMA)
-          .fenceReaders(
-              new FormerSink(fixture.getSinkId(), options, FormerSink.Succession.REMOVED), 0);
+  void commitsNothingAfterItIsFenced() throws Exception {
+    SinkDriver ended = fixture.openDriver(SCHEMA).addRow(0, 1, "late");
+    try (SinkDriver other = openOtherSink()) {
+      fenceSink();
 
-      ended.commitRows();
-
-      List<Object> names = fixture.readColumn("name");
-      ExpectedFailure.assertFailsWith("late", () -> assertThat(names).isEmpty());
+      assertThatThrownBy(ended::commitRows).hasMessageContaining("has been removed or replaced");
+      other.addRow(0, 2, "other").commitRows();
     }
+    assertThat(fixture.readColumn("name")).containsExactly("other");
+    assertThat(fixture.loadTable().snapshots()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void refusesARequestThatIsAlreadyInARestCatalog(int earlierRowCount) throws Exception {
+    fixture.setOption("uri", server.getUri());
+    SinkDriver ended = fixture.openDriver(SCHEMA);
+    for (int id = 0; id < earlierRowCount; id++) {
+      ended.addRow(0, id, "early").commitRows();
+    }
+    server.interceptNextCommit(
+        commit -> {
+          fenceSink();
+          return commit.get();
+        });
+
+    assertThatThrownBy(ended.addRow(0, 1, "late")::commitRows)
+        .hasMessageContaining("has been removed or replaced");
+
+    assertThat(fixture.readColumn("name")).hasSize(earlierRowCount).doesNotContain("late");
+  }
+
+  @ParameterizedTest
+  @EnumSource(Succession.class)
+  void commitsNothingAfterTheClaimOfASuccessor(Succession succession) throws Exception {
+    SinkDriver ended = fixture.openDriver(SCHEMA).addRow(0, 1, "late");
+
+    try (SinkDriver successor = openOtherSink(createFormerSink(succession))) {
+      assertThatThrownBy(ended::commitRows).hasMessageContaining("has been removed or replaced");
+      successor.addRow(0, 1, "successor").commitRows();
+    }
+
+    assertThat(fixture.readColumn("name")).containsExactly("successor");
+  }
+
+  @Test
+  void refusesARequestInARestCatalogAfterTheFirstCommitOfASuccessor() throws Exception {
+    fixture.setOption("uri", server.getUri());
+    SinkDriver ended = fixture.openDriver(SCHEMA).addRow(0, 1, "late");
+    server.interceptNextCommit(
+        commit -> {
+          try (SinkDriver successor = openOtherSink(createFormerSink(Succession.OTHER_JOB))) {
+            successor.addRow(0, 1, "successor").commitRows();
+          }
+          return commit.get();
+        });
+
+    assertThatThrownBy(ended::commitRows).hasMessageContaining("has been removed or replaced");
+
+    assertThat(fixture.readColumn("name")).containsExactly("successor");
+  }
+
+  @Test
+  void changesNoTableThatTheEndedSinkHasNotUsed() throws Exception {
+    fenceSink();
+    assertThat(fixture.getCatalog().tableExists(IcebergContract.TABLE)).isFalse();
+    openOtherSink().close();
+    Path metadataFile = getMetadataFile();
+
+    fenceSink();
+    openOtherSink(createFormerSink(Succession.REMOVED)).close();
+
+    assertThat(getMetadataFile()).isEqualTo(metadataFile);
+  }
+
+  @Test
+  void writesNoSnapshotOnAMachineThatLacksTheWarehouse() throws Exception {
+    fixture.setOption("uri", server.getUri());
+    fixture.openDriver(SCHEMA).close();
+    Path warehouse = directory.resolve("warehouse");
+    String location = getMetadataFile().toString();
+    Files.move(warehouse, directory.resolve("unmounted"));
+
+    assertThatThrownBy(() -> LocalFileIo.checkNewFilesReadable(location))
+        .hasMessageContaining("this process cannot write in");
+    assertThatThrownBy(this::fenceSink).isInstanceOf(SinkException.class);
+
+    assertThat(warehouse).doesNotExist();
+  }
+
+  private void fenceSink() throws SinkException {
+    fixture.createSink(SCHEMA).fenceReaders(createFormerSink(Succession.REMOVED), 0);
+  }
+
+  private FormerSink createFormerSink(Succession succession) {
+    return new FormerSink(
+        fixture.getSinkId(), ConnectorOptions.create("iceberg", directory), succession);
+  }
+
+  private SinkDriver openOtherSink(FormerSink... formerSinks) throws SinkException {
+    SinkClaim claim =
+        new SinkClaim(
+            OTHER_SINK_ID, new Generation(1), 0, new VnodeRange(0, 4), List.of(formerSinks));
+    SinkDriver other = new SinkDriver(fixture.createSink(SCHEMA), SCHEMA, claim);
+    other.claimVnodes();
+    return other;
+  }
+
+  private Path getMetadataFile() {
+    return Path.of(
+        ((HasTableOperations) fixture.loadTable()).operations().current().metadataFileLocation());
   }
 }
