@@ -4,17 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.rpc.proto.CommitStagedTask;
 import io.epochlog.rpc.proto.CommitTask;
+import io.epochlog.rpc.proto.ConnectorOption;
+import io.epochlog.rpc.proto.ConnectorSpec;
+import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.PollCommitTaskRequest;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.RewindSinkRequest;
+import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SinkStatus;
 import io.epochlog.rpc.proto.StagedRows;
+import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.proto.TableProgressMessage;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.UpdateJobRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -114,6 +121,40 @@ class SinkCommitTest {
     isFailoverSuspected = false;
     answerReads();
     assertThat(getSink().getRetainedRows()).isZero();
+  }
+
+  /** The other sinks have no lane that could tell the table, as while they are paused. */
+  @Test
+  void sendsTheLongestRetentionOfTheJobsThatShareTheTable() {
+    ConnectorSpec table =
+        coordinator.getState().getJob("job").getSinks().iterator().next().getSpec().getConnector();
+    ConnectorOption otherName = ConnectorOption.newBuilder().setKey("table").addValues("b").build();
+    submitJob("shared", table, Duration.ofDays(2));
+    submitJob("separate", table.toBuilder().addOptions(otherName).build(), Duration.ofDays(3));
+
+    assertThat(pollTask().getRetentionMs()).isEqualTo(Duration.ofDays(2).toMillis());
+  }
+
+  private void submitJob(String name, ConnectorSpec connector, Duration retention) {
+    JobSpec job = coordinator.getJob().getSpec();
+    SinkSpec.Builder sink =
+        SinkSpec.newBuilder()
+            .setName("sink")
+            .setConnector(connector)
+            .setCoordinated(true)
+            .setShardCount(1)
+            .setMaxConnections(1);
+    coordinator.call(
+        Request.newBuilder()
+            .setSubmitJob(
+                SubmitJobRequest.newBuilder()
+                    .setLogId(new UUID(1, name.length()).toString())
+                    .setJob(job.toBuilder().setName(name).setRetentionMs(retention.toMillis()))
+                    .addSplitIds("a")
+                    .addSinks(
+                        NewSink.newBuilder()
+                            .setSinkId(new UUID(2, name.length()).toString())
+                            .setSpec(sink))));
   }
 
   /** Reports a table with one row for at least 3 s. */

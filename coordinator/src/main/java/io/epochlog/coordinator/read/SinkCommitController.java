@@ -10,7 +10,6 @@ import io.epochlog.coordinator.phase.ReportResult;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.Truncate;
 import io.epochlog.coordinator.state.LogState;
-import io.epochlog.coordinator.state.Retention;
 import io.epochlog.coordinator.state.SinkState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.LongPolls;
@@ -271,7 +270,10 @@ final class SinkCommitController {
   private CommitTask addSettings(CommitTask task) {
     return task.toBuilder()
         .setCallTimeoutMs(callTimeoutMillis)
-        .setRetentionMs(Retention.getDuration(log.getSpec()).toMillis())
+        .setRetentionMs(
+            TableRetention.computeRetention(
+                    term.getState().getLogs(), sink.getSpec().getConnector())
+                .toMillis())
         .build();
   }
 

@@ -250,7 +250,7 @@ final class IcebergConnection implements CoordinatedConnection {
       committer =
           new SnapshotCommitter(
               commitClient.getTable(),
-              options.table().toString(),
+              TableOwner.createOwner(options),
               keys,
               Runtime.getRuntime().maxMemory(),
               () -> progressListener.run());

@@ -37,15 +37,18 @@ import org.jspecify.annotations.Nullable;
  * age the monotonic time for which their connection has known it, so no wall clock takes part.
  */
 final class MetadataCleaner {
-  /** The longest retention of the table's sinks. A table without it keeps all metadata files. */
+  /** The user's least retention. A table without it keeps all metadata files. */
   static final String RETENTION_KEY = "epochlog.metadata-retention-ms";
 
   static final String BATCH_PREFIX = "epochlog.metadata-batch.";
 
-  /** The name of the table that has recorded the batches. A registered copy shares its UUID. */
-  private static final String OWNER_KEY = "epochlog.metadata-owner";
+  /**
+   * Precedes the longest retention of the table's jobs. A REST catalog applies a change of
+   * properties unconditionally, so with the number in the value a late request could lower it.
+   */
+  private static final String JOB_RETENTION_PREFIX = "epochlog.metadata-job-retention-ms.";
 
-  /** The last file that a table of another name may refer to. */
+  /** The last file that a table of another {@link TableOwner} may refer to. */
   private static final String SHARED_FILE_KEY = "epochlog.metadata-shared-file";
 
   /** The next catalog call waits for the deletion, which continues after the next commit. */
@@ -66,7 +69,7 @@ final class MetadataCleaner {
   }
 
   private final FileIO files;
-  private final String tableName;
+  private final TableOwner owner;
   private final PropertyKeys keys;
   private final Runnable progressListener;
   private final Set<String> deletedBatchKeys = new HashSet<>();
@@ -79,8 +82,8 @@ final class MetadataCleaner {
   /** The other sinks' progress that could not be confirmed, and is not searched for again. */
   private final Set<Map.Entry<String, String>> unconfirmedProgress = new HashSet<>();
 
-  MetadataCleaner(FileIO files, String tableName, PropertyKeys keys, Runnable progressListener) {
-    this.tableName = tableName;
+  MetadataCleaner(FileIO files, TableOwner owner, PropertyKeys keys, Runnable progressListener) {
+    this.owner = owner;
     this.progressListener = progressListener;
     this.files = files;
     this.keys = keys;
@@ -95,9 +98,18 @@ final class MetadataCleaner {
         && !metadata.properties().containsKey(METADATA_PREVIOUS_VERSIONS_MAX);
   }
 
-  /** Returns whether {@link #RETENTION_KEY} must rise to {@code retention}. */
+  /** Returns whether the table lacks a job's retention of at least {@code retention}. */
   static boolean needsLongerRetention(TableMetadata metadata, Duration retention) {
-    return isEnabled(metadata) && retention.toMillis() > getRetentionMillis(metadata);
+    return isEnabled(metadata) && retention.toMillis() > getJobRetentionMillis(metadata);
+  }
+
+  /** Adds the properties with which {@code commit} raises the retention of {@code base}. */
+  static void raiseRetention(TableMetadata base, TableMetadata.Builder commit, Duration retention) {
+    if (needsLongerRetention(base, retention)) {
+      commit
+          .removeProperties(listJobRetentionKeys(base))
+          .setProperties(Map.of(JOB_RETENTION_PREFIX + retention.toMillis(), "true"));
+    }
   }
 
   /** Starts to measure the age of the batches that this connection sees for the first time. */
@@ -110,16 +122,13 @@ final class MetadataCleaner {
     if (!isEnabled(base)) {
       return;
     }
-    Map<String, String> properties = new HashMap<>();
-    if (needsLongerRetention(base, retention)) {
-      properties.put(RETENTION_KEY, Long.toString(retention.toMillis()));
-    }
+    // An invalid value stops the sink here, because a failed deletion would not.
+    var _ = getRetentionMillis(base);
+    raiseRetention(base, commit, retention);
+    Map<String, String> properties = new HashMap<>(owner.getProperties());
     deletedBatchKeys.retainAll(base.properties().keySet());
     List<Batch> batches = listBatches(base);
-    properties.put(OWNER_KEY, tableName);
-    // A table with snapshots and no owner may be a copy of one that an earlier release wrote.
-    String ownerName = base.property(OWNER_KEY, base.currentSnapshot() == null ? tableName : "");
-    if (!ownerName.equalsIgnoreCase(tableName)) {
+    if (!owner.isRecordedIn(base)) {
       properties.put(SHARED_FILE_KEY, base.metadataFileLocation());
       commit
           .setProperties(properties)
@@ -214,12 +223,30 @@ final class MetadataCleaner {
   }
 
   private static long getRetentionMillis(TableMetadata metadata) {
-    String text = metadata.property(RETENTION_KEY, "");
+    return Math.max(
+        parseMillis(RETENTION_KEY, metadata.property(RETENTION_KEY, "")),
+        getJobRetentionMillis(metadata));
+  }
+
+  private static long getJobRetentionMillis(TableMetadata metadata) {
+    return listJobRetentionKeys(metadata).stream()
+        .mapToLong(key -> parseMillis(key, key.substring(JOB_RETENTION_PREFIX.length())))
+        .max()
+        .orElse(0);
+  }
+
+  private static Set<String> listJobRetentionKeys(TableMetadata metadata) {
+    return metadata.properties().keySet().stream()
+        .filter(key -> key.startsWith(JOB_RETENTION_PREFIX))
+        .collect(Collectors.toSet());
+  }
+
+  private static long parseMillis(String key, String text) {
     Long millis = Longs.tryParse(text);
     checkArgument(
         millis != null && millis >= 0,
         "the table property %s is \"%s\"; expected a number of milliseconds",
-        RETENTION_KEY,
+        key,
         text);
     return millis;
   }

@@ -5,9 +5,11 @@ import io.epochlog.client.connector.TableProgress;
 import io.epochlog.core.id.SinkId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
@@ -16,6 +18,7 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,6 +108,9 @@ final class ProgressFinder {
     if (lastCommit == null) {
       return Objects.requireNonNull(held);
     }
+    if (held == null) {
+      held = findMarkerOfCommonAncestor(metadata, head);
+    }
     if (held == null
         && maxHistoryBytes == UNLIMITED_BYTES
         && containsCommit(metadata, lastCommit)) {
@@ -134,6 +140,31 @@ final class ProgressFinder {
       return derivedMarker;
     }
     return SnapshotHistory.isFirstSnapshot(snapshot) ? ProgressMarker.NONE : null;
+  }
+
+  /**
+   * Returns the confirmed progress, if its snapshot shares an ancestor with {@code head} and the
+   * sink has no commit between them, as after a rollback of other writers' commits.
+   *
+   * @param head a snapshot of which no ancestor in {@code metadata} has progress of its own
+   */
+  private @Nullable ProgressMarker findMarkerOfCommonAncestor(
+      TableMetadata metadata, Snapshot head) {
+    ProgressMarker confirmed = findMarker(metadata.properties(), keys.confirmedProgress());
+    if (confirmed == null || metadata.snapshot(confirmed.snapshotId()) == null) {
+      return null;
+    }
+    Set<Long> ancestorIds = new HashSet<>(SnapshotUtil.ancestorIds(head, metadata::snapshot));
+    for (Snapshot snapshot : SnapshotUtil.ancestorsOf(confirmed.snapshotId(), metadata::snapshot)) {
+      if (ancestorIds.contains(snapshot.snapshotId())) {
+        return confirmed;
+      }
+      if (findMarker(snapshot.summary(), keys.progress()) != null
+          || mayRepeatCommit(metadata, snapshot)) {
+        break;
+      }
+    }
+    return null;
   }
 
   /** A cherry-pick adds the files of its source without the summary. */

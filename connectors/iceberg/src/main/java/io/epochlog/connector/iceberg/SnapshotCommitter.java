@@ -50,9 +50,9 @@ final class SnapshotCommitter {
   private boolean hasDeletionFailed;
 
   SnapshotCommitter(
-      Table table, String tableName, PropertyKeys keys, long heapBytes, Runnable progressListener) {
+      Table table, TableOwner owner, PropertyKeys keys, long heapBytes, Runnable progressListener) {
     this.heapBytes = heapBytes;
-    this.cleaner = new MetadataCleaner(table.io(), tableName, keys, progressListener);
+    this.cleaner = new MetadataCleaner(table.io(), owner, keys, progressListener);
     this.progressListener = progressListener;
     this.table = table;
     this.operations = ((HasTableOperations) table).operations();
@@ -88,13 +88,14 @@ final class SnapshotCommitter {
   void storeRetention() {
     try {
       cleaner.observeBatches(operations.current());
-      if (retention != null
-          && MetadataCleaner.needsLongerRetention(operations.current(), retention)) {
-        setProperty(MetadataCleaner.RETENTION_KEY, Long.toString(retention.toMillis()));
+      Duration required = retention;
+      if (required != null
+          && MetadataCleaner.needsLongerRetention(operations.current(), required)) {
+        updateMetadata((base, commit) -> MetadataCleaner.raiseRetention(base, commit, required));
       }
     } catch (RuntimeException failure) {
       // The next read or commit tries again.
-      LOG.debug("cannot set {}: {}", MetadataCleaner.RETENTION_KEY, failure.getClass().getName());
+      LOG.debug("cannot store the retention: {}", failure.getClass().getName());
     }
   }
 
@@ -247,7 +248,10 @@ final class SnapshotCommitter {
           TableMetadata base = operations.refresh();
           TableMetadata.Builder commit = CommitClock.startCommit(base);
           change.accept(base, commit);
-          operations.commit(base, commit.build());
+          TableMetadata changed = commit.build();
+          if (!changed.changes().isEmpty()) {
+            operations.commit(base, changed);
+          }
         });
   }
 

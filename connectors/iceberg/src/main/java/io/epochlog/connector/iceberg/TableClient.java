@@ -52,8 +52,7 @@ final class TableClient implements AutoCloseable {
   /** Creates or refreshes the table, and calls {@link TableSchemas#prepareTable}. */
   Map<String, Integer> prepareTable() throws SinkException {
     if (table == null) {
-      table =
-          TableSchemas.openTable(getCatalog(), options.table(), schema, options.partitionTerms());
+      table = TableSchemas.openTable(getCatalog(), options, schema);
     } else {
       table.refresh();
     }

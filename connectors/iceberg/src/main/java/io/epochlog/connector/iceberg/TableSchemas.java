@@ -69,14 +69,14 @@ final class TableSchemas {
   }
 
   /** Loads the table. Lanes race to create it, and the losers load the winner's. */
-  static Table openTable(
-      Catalog catalog, TableIdentifier name, Schema schema, List<String> partitionTerms) {
+  static Table openTable(Catalog catalog, IcebergOptions options, Schema schema) {
+    TableIdentifier name = options.table();
     try {
       return catalog.loadTable(name);
     } catch (NoSuchTableException | NoSuchNamespaceException missing) {
       try {
         createNamespace((SupportsNamespaces) catalog, name.namespace());
-        return createTable(catalog, name, convertSchema(schema), partitionTerms);
+        return createTable(catalog, options, convertSchema(schema));
       } catch (RuntimeException failure) {
         if (!catalog.tableExists(name)) {
           throw failure;
@@ -277,13 +277,11 @@ final class TableSchemas {
   }
 
   private static Table createTable(
-      Catalog catalog,
-      TableIdentifier name,
-      org.apache.iceberg.Schema schema,
-      List<String> partitionTerms) {
+      Catalog catalog, IcebergOptions options, org.apache.iceberg.Schema schema) {
     return catalog
-        .buildTable(name, schema)
-        .withPartitionSpec(PartitionTerms.buildSpec(partitionTerms, schema))
+        .buildTable(options.table(), schema)
+        .withPartitionSpec(PartitionTerms.buildSpec(options.partitionTerms(), schema))
+        .withProperties(TableOwner.createOwner(options).getProperties())
         .withProperty(TableProperties.FORMAT_VERSION, "2")
         .withProperty(MetadataCleaner.RETENTION_KEY, "0")
         .create();

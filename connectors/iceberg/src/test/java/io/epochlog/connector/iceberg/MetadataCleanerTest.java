@@ -13,13 +13,16 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.SinkDriver;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
@@ -37,6 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table of the sink, whose metadata log has 4 entries instead of 100. */
 class MetadataCleanerTest {
+  private static final String SINK_RETENTION_PREFIX = "epochlog.metadata-job-retention-ms.";
   private static final int LOG_SIZE = 4;
   private static final int COMMIT_COUNT = 4 * LOG_SIZE;
 
@@ -99,8 +103,46 @@ class MetadataCleanerTest {
   void storesTheRaisedRetentionOfAnIdleSink() throws Exception {
     commitRows(driver, Duration.ofHours(1), 0);
 
-    assertThat(fixture.loadTable().properties())
-        .containsEntry(MetadataCleaner.RETENTION_KEY, "3600000");
+    assertThat(fixture.loadTable().properties()).containsKey(SINK_RETENTION_PREFIX + "3600000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsTheRetentionThatAUserSetsDuringARaiseInARestCatalog(boolean isRemoved)
+      throws Exception {
+    try (RestCatalogServer server = openRestCatalog()) {
+      server.interceptNextCommit(
+          commit -> {
+            if (isRemoved) {
+              fixture.loadTable().updateProperties().remove(MetadataCleaner.RETENTION_KEY).commit();
+            } else {
+              setProperty(MetadataCleaner.RETENTION_KEY, "3600000");
+            }
+            return commit.get();
+          });
+      Path backupFile = Path.of(loadMetadata().metadataFileLocation());
+
+      commitRows(driver, Duration.ofMillis(1), COMMIT_COUNT);
+
+      assertThat(backupFile).exists();
+    }
+  }
+
+  @Test
+  void keepsTheRetentionThatAnotherSinkStoresDuringARaiseInARestCatalog() throws Exception {
+    try (RestCatalogServer server = openRestCatalog();
+        SinkDriver other = openOtherSink()) {
+      server.interceptNextCommit(
+          commit -> {
+            commitRows(other, Duration.ofHours(1), 0);
+            return commit.get();
+          });
+      Path backupFile = Path.of(loadMetadata().metadataFileLocation());
+
+      commitRows(driver, Duration.ofMillis(1), COMMIT_COUNT);
+
+      assertThat(backupFile).exists();
+    }
   }
 
   @Test
@@ -117,7 +159,7 @@ class MetadataCleanerTest {
     MetadataCleaner cleaner =
         new MetadataCleaner(
             new LocalFileIo(),
-            "lake.events",
+            fixture.getOwner(),
             new PropertyKeys(fixture.getSinkId()),
             searchCount::incrementAndGet);
     PropertyKeys otherKeys = new PropertyKeys(new SinkId(new UUID(1, 1)));
@@ -156,7 +198,8 @@ class MetadataCleanerTest {
     commitRows(driver, Duration.ofMinutes(1), 1);
 
     assertThat(fixture.loadTable().properties())
-        .containsEntry(MetadataCleaner.RETENTION_KEY, "60000")
+        .containsEntry(MetadataCleaner.RETENTION_KEY, "0")
+        .containsKey(SINK_RETENTION_PREFIX + "60000")
         .doesNotContainKey(METADATA_DELETE_AFTER_COMMIT_ENABLED);
   }
 
@@ -173,7 +216,7 @@ class MetadataCleanerTest {
     commitRows(driver, Duration.ZERO, COMMIT_COUNT);
     assertThat(listMetadataFiles()).containsAll(earlierFiles);
 
-    setProperty(MetadataCleaner.RETENTION_KEY, "0");
+    fixture.loadTable().updateProperties().remove(SINK_RETENTION_PREFIX + "3600000").commit();
     commitRows(driver, Duration.ZERO, COMMIT_COUNT);
     assertThat(listMetadataFiles()).doesNotContainAnyElementsOf(earlierFiles);
   }
@@ -236,6 +279,68 @@ class MetadataCleanerTest {
     assertThat(fixture.readColumn("id")).hasSize(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void deletesOnlyItsOwnFilesInACopyOfTheSameNameInAnotherCatalog(int commitCount)
+      throws Exception {
+    commitRows(driver, Duration.ZERO, commitCount);
+    List<String> originalFiles = listMetadataFiles();
+    try (TableFixture copy = registerCopyInAnotherCatalog()) {
+      commitRows(copy.openDriver(SCHEMA), Duration.ZERO, COMMIT_COUNT);
+    }
+
+    assertThat(listMetadataFiles())
+        .containsAll(originalFiles)
+        .hasSizeLessThan(originalFiles.size() + COMMIT_COUNT);
+  }
+
+  @Test
+  void deletesFilesWhileTwoSinksSpellTheCatalogDifferently() throws Exception {
+    fixture.setOption("uri", "jdbc:sqlite:file:" + directory.resolve("catalog.db"));
+    try (SinkDriver other = openOtherSink()) {
+      for (int round = 0; round < COMMIT_COUNT; round++) {
+        commitRows(round % 2 == 0 ? driver : other, Duration.ZERO, 1);
+      }
+      List<String> earlierFiles = listMetadataFiles();
+      for (int round = 0; round < LOG_SIZE; round++) {
+        commitRows(round % 2 == 0 ? driver : other, Duration.ZERO, 1);
+      }
+
+      assertThat(earlierFiles).isNotEmpty().anyMatch(Predicate.not(listMetadataFiles()::contains));
+    }
+  }
+
+  /** Registering writes only the other catalog; see journal/bug-iceberg-metadata-growth.md. */
+  @Test
+  void keepsTheFileOfARegisteredCopyWithoutACommit() throws Exception {
+    Path registeredFile = Path.of(loadMetadata().metadataFileLocation());
+    List<String> earlierFiles = listMetadataFiles();
+    registerCopyInAnotherCatalog().close();
+    assertThat(listMetadataFiles()).hasSameElementsAs(earlierFiles);
+
+    commitRows(driver, Duration.ZERO, COMMIT_COUNT);
+
+    ExpectedFailure.assertFailsWith("to exist", () -> assertThat(registeredFile).exists());
+  }
+
+  @Test
+  void keepsTheProgressOfAPausedSinkAfterARollbackToBeforeItsConfirmation() throws Exception {
+    try (SinkDriver paused = openOtherSink()) {
+      commitRows(paused, Duration.ZERO, 1);
+    }
+    fixture.loadTable().newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+    commitRows(driver, Duration.ZERO, 1);
+    fixture.loadTable().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+    long earlierSnapshotId = fixture.loadTable().currentSnapshot().snapshotId();
+    commitRows(driver, Duration.ZERO, COMMIT_COUNT);
+
+    fixture.loadTable().manageSnapshots().rollbackTo(earlierSnapshotId).commit();
+
+    try (SinkDriver resumed = openOtherSink()) {
+      assertThat(resumed.getCommittedRowCount()).isEqualTo(1);
+    }
+  }
+
   @Test
   void keepsTheProgressOfAPausedSinkWhoseSnapshotAndFilesAreGone() throws Exception {
     try (SinkDriver paused = openOtherSink()) {
@@ -264,6 +369,22 @@ class MetadataCleanerTest {
 
     assertThatThrownBy(() -> fixture.openDriver(SCHEMA))
         .hasMessageContaining("metadata_location in it to the newest metadata file");
+  }
+
+  /** Replaces {@link #driver} with one that reaches the table through the returned server. */
+  private RestCatalogServer openRestCatalog() throws Exception {
+    RestCatalogServer server = new RestCatalogServer(fixture.getCatalog(), IcebergContract.TABLE);
+    fixture.getCatalog().dropTable(IcebergContract.TABLE);
+    fixture.setOption("uri", server.getUri());
+    driver = fixture.openDriver(SCHEMA);
+    setProperty(METADATA_PREVIOUS_VERSIONS_MAX, Integer.toString(LOG_SIZE));
+    return server;
+  }
+
+  private TableFixture registerCopyInAnotherCatalog() throws IOException {
+    TableFixture copy = new TableFixture(Files.createDirectory(directory.resolve("copy")));
+    copy.getCatalog().registerTable(IcebergContract.TABLE, loadMetadata().metadataFileLocation());
+    return copy;
   }
 
   private SinkDriver openOtherSink() throws SinkException {

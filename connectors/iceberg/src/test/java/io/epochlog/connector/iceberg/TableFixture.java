@@ -76,6 +76,10 @@ final class TableFixture implements AutoCloseable {
     return sinkId;
   }
 
+  TableOwner getOwner() {
+    return TableOwner.createOwner(IcebergOptions.parse(options));
+  }
+
   void setOption(String key, String value) {
     options = options.withOption(key, value);
   }

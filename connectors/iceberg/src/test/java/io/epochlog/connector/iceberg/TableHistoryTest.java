@@ -78,6 +78,8 @@ class TableHistoryTest {
         "deleteRow expire clearParents append expire clearParents",
         "deleteRow append expire read deleteMetadataLog",
         "append append compact rollBackOnce expire",
+        "deleteRow append expire append read deleteMetadataLog rollBackOnce",
+        "deleteRow append expire append read deleteMetadataLog rollBackOnce append",
         "rollBack restore append append expire"
       })
   void continuesOnIntactTable(String steps) throws Exception {
@@ -146,6 +148,28 @@ class TableHistoryTest {
   }
 
   @Test
+  void appliesNoConfirmationAcrossACommitOfTheSink() throws Exception {
+    runSteps("deleteRow append expire read deleteMetadataLog");
+    long earlierSnapshotId = fixture.loadTable().currentSnapshot().snapshotId();
+    driver.addRow(0, 4, "a").commitRows();
+    runSteps("append");
+    ProgressMarker confirmed =
+        new ProgressMarker(
+            getTableConnection(driver).readProgress(),
+            0,
+            fixture.loadTable().currentSnapshot().snapshotId());
+    fixture
+        .loadTable()
+        .updateProperties()
+        .set(new PropertyKeys(fixture.getSinkId()).confirmedProgress(), confirmed.formatText())
+        .commit();
+
+    fixture.loadTable().manageSnapshots().rollbackTo(earlierSnapshotId).commit();
+
+    assertThatThrownBy(() -> fixture.openDriver(SCHEMA)).hasMessageContaining("cannot determine");
+  }
+
+  @Test
   void resumesOnceThePropertyThatTheErrorNamesIsSet() throws Exception {
     runSteps("deleteRow append expire deleteMetadataLog");
     SinkException stop =
@@ -195,7 +219,7 @@ class TableHistoryTest {
     SnapshotCommitter committer =
         new SnapshotCommitter(
             fixture.loadTable(),
-            "lake.events",
+            fixture.getOwner(),
             new PropertyKeys(fixture.getSinkId()),
             24 << 10,
             () -> {});
