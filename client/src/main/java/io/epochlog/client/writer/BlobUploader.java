@@ -46,6 +46,12 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   /** Lets a checkpoint finish before the allocation and the TLS handshakes of a rotation start. */
   private static final Duration ROTATION_DELAY = Duration.ofMillis(100);
 
+  /**
+   * Without a standby, a blob grows to this multiple of its maximum size. A larger one could take
+   * so much of a node that no move of replicas evens out the disks.
+   */
+  private static final int MAX_OVERSIZE_FACTOR = 4;
+
   private final WriterContext context;
   private final UploadOptions options;
   private final GuardedLoop loop;
@@ -193,9 +199,11 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     listener.handleFenced();
   }
 
-  /** Without a standby, a blob that is due for rotation stays open, so that nothing stalls. */
+  /** Without a standby, a blob that is due for rotation stays open until it is oversized. */
   private @Nullable TargetBlob findOpenBlob() {
-    if (openBlob != null && isRotationDue(openBlob) && !standbys.isEmpty()) {
+    if (openBlob != null
+        && isRotationDue(openBlob)
+        && (!standbys.isEmpty() || openBlob.sentLength / MAX_OVERSIZE_FACTOR >= maxBlobBytes)) {
       endOpenBlob();
     }
     if (openBlob == null) {

@@ -34,6 +34,23 @@ class BlobRotationTest {
   }
 
   @Test
+  void boundsTheSizeOfABlobWhileAllocationsAreSlow() {
+    try (WriterFixture fixture = createFixture(4, 10_000, 256)) {
+      fixture
+          .cluster
+          .getNetwork()
+          .setInterceptor(
+              message -> Duration.ofMillis(message.request().hasAllocateBlobs() ? 50 : 0));
+      fixture.appendBlocks(100);
+
+      CutReport report = fixture.completeCheckpoint(Duration.ofSeconds(5));
+
+      // Four times the limit, and one append.
+      assertThat(report.getExtentsList()).allMatch(extent -> extent.getLength() < 60_000);
+    }
+  }
+
+  @Test
   void copiesEarlierIndexesOnlyIntoTheCutAtTheLimit() {
     try (WriterFixture fixture = createFixture(4, 1 << 20, 3)) {
       List<CutIndex> indexes = new ArrayList<>();
