@@ -14,6 +14,7 @@ final class ScriptedLog implements ReplicatedLog {
   private boolean deposed;
   private boolean lossAccepted;
   private long appliedIndex = 1;
+  private CompletableFuture<Void> nextConfirmationDelay = CompletableFuture.completedFuture(null);
 
   ScriptedLog(InMemoryLog local) {
     this.local = local;
@@ -38,6 +39,12 @@ final class ScriptedLog implements ReplicatedLog {
     return appliedIndex;
   }
 
+  /** Holds the next confirmation of the leadership until the result is completed. */
+  CompletableFuture<Void> delayNextConfirmation() {
+    nextConfirmationDelay = new CompletableFuture<>();
+    return nextConfirmationDelay;
+  }
+
   void deposeLeader() {
     deposed = true;
   }
@@ -51,9 +58,11 @@ final class ScriptedLog implements ReplicatedLog {
 
   @Override
   public CompletableFuture<Void> confirmLeadership() {
+    CompletableFuture<Void> delay = nextConfirmationDelay;
+    nextConfirmationDelay = CompletableFuture.completedFuture(null);
     return deposed
         ? CompletableFuture.failedFuture(Term.createNotLeaderError())
-        : local.confirmLeadership();
+        : delay.thenCompose(_ -> local.confirmLeadership());
   }
 
   @Override

@@ -3,6 +3,8 @@ package io.epochlog.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.LaneMessages;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -19,8 +21,10 @@ import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.WriterPosition;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Answers of a leader that is deposed, or whose state has changed while it held the request. */
@@ -65,6 +69,39 @@ class StaleAnswerTest {
     assertRedirected(
         LaneMessages.createReportRequest(
             ReportLaneRequest.newBuilder().setLane(lane).setState(LaneState.LANE_PAUSED)));
+  }
+
+  /** The lane got its verdict from another copy of the report, and has committed rows since. */
+  @Test
+  void claimWhoseReviewIsLateContradictsNoLaterTruncation() {
+    // ScriptedCoordinator.commitBlob adds a row to the first vnode of worker-0's writer.
+    int vnode = coordinator.getAssignments("worker-0").getWriters(0).getVnodes().getStart();
+    LaneId owner =
+        Stream.of("worker-0", "worker-1")
+            .flatMap(
+                nodeId ->
+                    coordinator.getAssignments(nodeId).getReadersList().stream()
+                        .map(reader -> ScriptedCoordinator.getLaneId(nodeId, reader)))
+            .filter(id -> id.getFirstVnode() == vnode)
+            .findFirst()
+            .orElseThrow();
+    ReportLaneRequest.Builder report = ReportLaneRequest.newBuilder().setLane(owner);
+    report.getClaimBuilder().addAllNextSequences(Collections.nCopies(2, 0L));
+    CompletableFuture<Void> confirmation = coordinator.getLog().delayNextConfirmation();
+    CompletableFuture<Response> late =
+        coordinator.sendRequest(LaneMessages.createReportRequest(report));
+    coordinator.call(LaneMessages.createReportRequest(report));
+    coordinator.startDelivery();
+    coordinator.commitBlob(100);
+    coordinator.runFor(Duration.ofMillis(500));
+    assertThat(coordinator.getJob().getSinks(0).getCommittedRows()).isEqualTo(1);
+
+    confirmation.complete(null);
+    coordinator.runFor(Duration.ofMillis(10));
+
+    SinkState sink = coordinator.getState().getJob("job").findSink(ScriptedCoordinator.SINK_ID);
+    assertThat(sink.getClaims().hasContradiction(new VnodeRange(0, 8))).isFalse();
+    assertFailure(late, ErrorCode.FAILED_PRECONDITION);
   }
 
   @Test

@@ -35,8 +35,22 @@ final class ClaimRecorder {
   /** Returns the verdict on a claim, and fails if {@code vnodes} get another owner meanwhile. */
   CompletableFuture<ClaimVerdict> reviewClaim(
       Generation generation, VnodeRange vnodes, ClaimReport claim) {
+    return reviewClaim(generation, vnodes, claim, () -> {});
+  }
+
+  /**
+   * Like the other overload, for a lane that may get its verdict from a copy of the request.
+   *
+   * @param checkCurrent runs just before the review, and throws if the lane has gone on
+   */
+  CompletableFuture<ClaimVerdict> reviewClaim(
+      Generation generation, VnodeRange vnodes, ClaimReport claim, Runnable checkCurrent) {
     // A deposed leader has old truncation points, and would accept progress that has gone back.
-    return term.readLinearizably(() -> createReview(generation, vnodes, claim))
+    return term.readLinearizably(
+            () -> {
+              checkCurrent.run();
+              return createReview(generation, vnodes, claim);
+            })
         .thenCompose(review -> recordClaim(generation, vnodes, claim, review))
         .thenApply(verdict -> recordGap(vnodes, claim, verdict));
   }

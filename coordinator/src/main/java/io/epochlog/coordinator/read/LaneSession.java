@@ -20,6 +20,7 @@ import io.epochlog.rpc.AssignmentPager;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.Actor;
+import io.epochlog.rpc.proto.ClaimReport;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.FormerSinkMessage;
 import io.epochlog.rpc.proto.JobSpec;
@@ -59,6 +60,7 @@ final class LaneSession {
   private final long startActiveNanos;
   private LaneProgress progress = LaneProgress.getDefaultInstance();
   private LaneState state = LaneState.LANE_STARTING;
+  private @Nullable ClaimReport lastClaim;
   private String error = "";
   private String truncationError = "";
   private long lastReportActiveNanos;
@@ -198,13 +200,24 @@ final class LaneSession {
     return lastSentAtNanos.isPresent() && progress.getUncommittedMs() < MAX_DISCARDED_WORK_MILLIS;
   }
 
-  void recordReport(ReportLaneRequest report, CommandQueue commands) {
-    // A delayed claim would contradict the truncation points that its lane has reported since.
+  /** Throws unless the lane still waits for a verdict on {@code claim}, which it then repeats. */
+  void checkClaimIsCurrent(ClaimReport claim) {
+    requireNoLaterReport(claim.equals(lastClaim));
+  }
+
+  /** A delayed claim would contradict the truncation points that its lane has reported since. */
+  private void requireNoLaterReport(boolean condition) {
     require(
-        lastSentAtNanos.isEmpty() || report.getSentAtNanos() - lastSentAtNanos.getAsLong() >= 0,
+        condition,
         ErrorCode.FAILED_PRECONDITION,
         "the lane of vnodes %s has sent a later report",
         getRange());
+  }
+
+  void recordReport(ReportLaneRequest report, CommandQueue commands) {
+    requireNoLaterReport(
+        lastSentAtNanos.isEmpty() || report.getSentAtNanos() - lastSentAtNanos.getAsLong() >= 0);
+    lastClaim = report.hasClaim() ? report.getClaim() : null;
     lastSentAtNanos = OptionalLong.of(report.getSentAtNanos());
     state = report.getState();
     connectionFailed = report.getConnectionFailed();

@@ -351,7 +351,10 @@ public final class ReaderController {
     }
     return claims
         .reviewClaim(
-            new Generation(lane.getLane().generation()), lane.getRange(), report.getClaim())
+            new Generation(lane.getLane().generation()),
+            lane.getRange(),
+            report.getClaim(),
+            () -> lane.checkClaimIsCurrent(report.getClaim()))
         .thenApply(
             verdict ->
                 createLaneResponse(getLane(report.getLane())).setClaimVerdict(verdict).build());
