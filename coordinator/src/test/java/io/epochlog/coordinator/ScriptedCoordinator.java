@@ -57,6 +57,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -232,6 +233,16 @@ final class ScriptedCoordinator {
   void stopNode(String nodeId) {
     liveWorkers.remove(nodeId);
     liveBlobNodes.remove(nodeId);
+  }
+
+  /** Stops the heartbeats of {@code nodeIds} while {@code action} runs. */
+  void runWithoutHeartbeats(List<String> nodeIds, Runnable action) {
+    Set<String> workerIds = Set.copyOf(liveWorkers);
+    Map<String, BlobHeartbeatRequest.Builder> blobNodes = Map.copyOf(liveBlobNodes);
+    nodeIds.forEach(this::stopNode);
+    action.run();
+    liveWorkers.addAll(workerIds);
+    liveBlobNodes.putAll(blobNodes);
   }
 
   BlobHeartbeatRequest.Builder getHeartbeat(String nodeId) {

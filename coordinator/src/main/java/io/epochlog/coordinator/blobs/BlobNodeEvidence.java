@@ -106,11 +106,16 @@ final class BlobNodeEvidence {
   /** Records a probe, and returns whether it has passed. */
   boolean recordProbe(BlobProbeResult probe, WorkerIdentity reporter, int minReporterCount) {
     String nodeId = probe.getNodeId();
+    Examination examination = examinations.get(nodeId);
+    // An observer's own packet loss delays a different node in each probe.
+    long peerMicros =
+        examination == null
+            ? probe.getPeerDurationMicros()
+            : examination.maxPeerMicros.merge(reporter, probe.getPeerDurationMicros(), Math::max);
     boolean passed =
         // A timeout shows nothing beyond its duration, which slow peers may nearly have reached.
         (probe.getError().isEmpty() || probe.getError().equals(ErrorCode.TIMEOUT.name()))
-            && probe.getDurationMicros() <= 2 * probe.getPeerDurationMicros() + PROBE_MARGIN_MICROS;
-    Examination examination = examinations.get(nodeId);
+            && probe.getDurationMicros() <= 2 * peerMicros + PROBE_MARGIN_MICROS;
     if (examination == null) {
       health.recordProbeResult(nodeId, passed);
       return passed;
@@ -169,6 +174,9 @@ final class BlobNodeEvidence {
 
     /** The process of each failed probe. */
     final Multiset<WorkerIdentity> failedReporters = HashMultiset.create();
+
+    /** By observer, the longest time that a peer has taken for one of its probes. */
+    final Map<WorkerIdentity, Long> maxPeerMicros = new HashMap<>();
 
     int passCount;
 

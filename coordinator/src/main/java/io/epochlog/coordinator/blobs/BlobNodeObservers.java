@@ -28,6 +28,9 @@ final class BlobNodeObservers {
 
   private static final Duration MIN_PROBE_INTERVAL = Duration.ofMillis(400);
 
+  /** Exceeds the longest interval between the reports of a process with writers. */
+  private static final Duration WRITER_ABSENCE = Duration.ofSeconds(25);
+
   private final Term term;
   private final BlobNodeRegistry nodes;
   private final BlobNodeEvidence evidence;
@@ -41,6 +44,8 @@ final class BlobNodeObservers {
   /** The nodes whose last probe has passed. */
   private final Set<String> passingNodeIds = new HashSet<>();
 
+  private long lastReportActiveNanos;
+
   BlobNodeObservers(Term term, BlobNodeRegistry nodes, BlobNodeEvidence evidence) {
     this.term = term;
     this.nodes = nodes;
@@ -49,6 +54,7 @@ final class BlobNodeObservers {
 
   /** Records what a process has seen, and returns its tasks. */
   ReportBlobNodesResponse recordReport(ReportBlobNodesRequest report) {
+    lastReportActiveNanos = term.getActiveNanos();
     WorkerIdentity reporter = report.getWorker();
     boolean isObserver = updateObservers(reporter);
     int minReporterCount = Math.clamp(reportActiveNanos.size(), 1, 2);
@@ -72,6 +78,16 @@ final class BlobNodeObservers {
       }
     }
     return response.build();
+  }
+
+  /**
+   * Counts a heartbeat as a passed probe while no writer exists to run one. An excluded node would
+   * otherwise never return, and blobs that lack its failure domain would get no replica there.
+   */
+  void recordHeartbeat(String nodeId) {
+    if (term.hasElapsed(lastReportActiveNanos, WRITER_ABSENCE) && nodes.isUp(nodeId)) {
+      term.getHealth().recordProbeResult(nodeId, true);
+    }
   }
 
   /** Returns whether {@code reporter} is an observer. */

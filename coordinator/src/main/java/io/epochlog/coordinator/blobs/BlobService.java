@@ -129,6 +129,7 @@ public final class BlobService {
 
   /** Answers a blob node with its deletions and repairs. */
   public BlobHeartbeatResponse recordHeartbeat(BlobHeartbeatRequest heartbeat) {
+    observers.recordHeartbeat(heartbeat.getNode().getNodeId());
     return nodes
         .recordHeartbeat(heartbeat)
         .addAllRepairs(repairer.getTasks(heartbeat.getNode().getNodeId()))

@@ -85,6 +85,7 @@ public final class NodeHealth {
   private long version;
   private boolean leaderCutOff;
   private long shortageEndNanos;
+  private long firstHeartbeatNanos = Long.MAX_VALUE;
 
   /** Creates a model in which every node is healthy. {@code clock} omits the leader's pauses. */
   public NodeHealth(LongSupplier clock, Consumer<String> eventListener) {
@@ -109,6 +110,14 @@ public final class NodeHealth {
   /** Records that a node is alive. */
   public void recordHeartbeat(String nodeId) {
     heartbeatNanos.put(nodeId, getNanoTime());
+    if (!isExcluded(nodeId)) {
+      firstHeartbeatNanos = Math.min(firstHeartbeatNanos, getNanoTime());
+    }
+  }
+
+  /** Returns whether {@code duration} has passed since a node that is not excluded first polled. */
+  public boolean hasElapsedSinceFirstHeartbeat(Duration duration) {
+    return getNanoTime() - duration.toNanos() >= firstHeartbeatNanos;
   }
 
   /** Returns the time since a node's last heartbeat, or since the start of the term. */

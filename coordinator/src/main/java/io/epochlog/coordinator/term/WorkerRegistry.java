@@ -308,6 +308,12 @@ public final class WorkerRegistry {
             .filter(id -> !sessions.containsKey(id))
             .distinct()
             .count();
+    // Nodes stay with a deposed leader while it answers, and one with a bad link leaves it first.
+    if (missingCount > 0
+        && sessions.keySet().stream().allMatch(health::isExcluded)
+        && !health.hasElapsedSinceFirstHeartbeat(term.getOptions().workerTimeout())) {
+      return true;
+    }
     boolean isMajorityKnown = sessions.size() > missingCount;
     boolean arrivalsHaveEnded =
         isMajorityKnown && term.hasElapsed(lastArrivalActiveNanos, MAX_ARRIVAL_GAP);
