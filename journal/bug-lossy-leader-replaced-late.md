@@ -12,6 +12,10 @@ On real processes, at a load average of 110, a leader that dropped large packets
 
 **Cost.** Four times the reports, and about 130 kB/s on each link of the leader. A link between the leader and a worker that drops only large packets is not examined.
 
-**Regression, not fixed.** If all links between coordinators drop large packets, every member counts the others as cut. An independent model tester saw six elections in 25 s and checkpoints of 4.3 s, where `f5ba216e` ran a small job undisturbed. The padding stays, because such a group cannot replicate a larger entry either, and one bad link is the likelier fault. Sending it on a connection of its own, and comparing the members' results, was not tried. Expected failure: `TimeBoundIssuesTest.keepsTheLeaderIfEveryLinkDropsLargePackets`.
+**Regression.** If all links between coordinators dropped large packets, the padding blocked the connection of the small reports too, and every member counted the others as cut. An independent model tester saw six elections in 25 s and checkpoints of 4.3 s, where `f5ba216e` ran a small job undisturbed.
 
-**Tests.** `DegradationDeadlineTest.replacesALeaderThatLosesThreePercentOfItsPacketsWithinNineSeconds`, `replacesALeaderThatDropsOnlyLargePackets`; `DegradedLeadership`.
+The padded report now has its own connections (`PaddedReportSender`), and counts only as a round trip. Such a link is therefore slow, and the leadership moves only to a member with faster links. On real processes, at a load average above 100, the tester's script had no election and checkpoints of at most 258 ms. A leader that alone dropped large packets was replaced after 1.9 s (inbound). The outbound case ran only in the simulator, because the machine's load moved that leader first.
+
+This costs one thread and one more report in each interval. Like any slow link, it moves no leader in the first 5 s of its term, or 20 s if it is busy.
+
+**Tests.** `DegradationDeadlineTest.replacesALeaderThatLosesThreePercentOfItsPacketsWithinNineSeconds`, `replacesALeaderThatDropsOnlyLargePackets`, `keepsTheLeaderIfEveryLinkDropsLargePackets`; `DegradedLeadership`.

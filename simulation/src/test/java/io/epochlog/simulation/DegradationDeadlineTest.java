@@ -35,6 +35,13 @@ class DegradationDeadlineTest {
         seed -> Simulation.runWorld(seed, RaftSimulation::runLeaderThatDropsLargePackets));
   }
 
+  @Test
+  void keepsTheLeaderIfEveryLinkDropsLargePackets() {
+    assertNoViolation(
+        LongStream.range(0, 50),
+        seed -> Simulation.runWorld(seed, RaftSimulation::runGroupThatDropsLargePackets));
+  }
+
   private static void assertNoViolation(LongStream seeds, LongFunction<SeedResult> runner) {
     assertThat(LongStream.of(seeds.toArray()).parallel().mapToObj(runner).toList())
         .filteredOn(result -> result.violation() != null)

@@ -121,14 +121,6 @@ class TimeBoundIssuesTest {
   }
 
   @Test
-  void keepsTheLeaderIfEveryLinkDropsLargePackets() {
-    assertViolation(
-        "LeadershipIsStable",
-        LongStream.range(0, 10),
-        seed -> Simulation.runWorld(seed, RaftSimulation::runGroupThatDropsLargePackets));
-  }
-
-  @Test
   void electsALeaderAfterACrashInABareMajority() {
     assertViolation(
         "after a crash in a bare majority",

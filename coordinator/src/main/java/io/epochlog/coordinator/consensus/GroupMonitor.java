@@ -2,7 +2,6 @@ package io.epochlog.coordinator.consensus;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
-import com.google.protobuf.ByteString;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.rpc.Endpoint;
@@ -59,17 +58,12 @@ public final class GroupMonitor {
   private static final long LAST_ENTRY_TIMEOUT_NANOS = Duration.ofMillis(200).toNanos();
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
 
-  /** A link that drops only large packets would stall Raft and pass every unpadded report. */
-  private static final ByteString PADDING = ByteString.copyFrom(new byte[9000]);
-
-  /**
-   * Small round trips follow each padded one, so that a loss of 3% shows within a second or two.
-   * TCP repairs most losses in a padded report without a timeout.
-   */
+  /** Follow each periodic report, so that a loss of 3% shows within a second or two. */
   private static final int EXTRA_ROUND_TRIP_COUNT = 3;
 
   private final Membership membership;
   private final PeerClient peers;
+  private final PaddedReportSender paddedReports;
   private final EventLoop loop;
   private final RaftEngine engine;
   private final VoteGuard voteGuard;
@@ -111,6 +105,7 @@ public final class GroupMonitor {
     membership = context.membership();
     voteGuard = context.voteGuard();
     peers = new PeerClient(membership, endpoint, context.bootId());
+    paddedReports = new PaddedReportSender(context, runtime);
     loop = endpoint.getLoop();
     random = runtime.createRandom();
     sampler = new MemberSampler(context.loop(), engine, cpu, runtime.getProcessorCount());
@@ -542,21 +537,25 @@ public final class GroupMonitor {
           session.sampleOpenRoundTrip(loop.getNanoTime());
           if (!stopped && (broadcasting || due || sampling)) {
             session.recordSend(loop.getNanoTime());
-            sendReport(
-                peer, measuring && isConnected(session), due, due ? EXTRA_ROUND_TRIP_COUNT : 0);
+            sendReport(peer, measuring && isConnected(session), due ? EXTRA_ROUND_TRIP_COUNT : 0);
           }
         });
   }
 
-  private void sendReport(NodeId peer, boolean measuring, boolean padded, int extraCount) {
+  private void sendReport(NodeId peer, boolean measuring, int extraCount) {
     PeerSession session = getSession(peer);
     long sendNanos = loop.getNanoTime();
     RaftRequest.Builder request =
-        peers
-            .createRequest(RaftRequest.Kind.GET_TERM)
-            .setReport(ownReport.toBuilder().setPadding(padded ? PADDING : ByteString.EMPTY));
+        peers.createRequest(RaftRequest.Kind.GET_TERM).setReport(ownReport);
     if (measuring) {
-      session.startRoundTrip(sendNanos, request);
+      session.startRoundTrip(sendNanos);
+      session.reportRoundTrips(request);
+    }
+    if (measuring && extraCount == EXTRA_ROUND_TRIP_COUNT) {
+      session.startRoundTrip(sendNanos);
+      paddedReports
+          .sendReport(peer, ownReport, REPORT_TIMEOUT)
+          .whenComplete((_, _) -> finishRoundTrip(session, sendNanos));
     }
     peers
         .queryPeer(peer, request, REPORT_TIMEOUT)
@@ -564,12 +563,12 @@ public final class GroupMonitor {
             (response, failure) -> {
               synchronized (this) {
                 if (measuring) {
-                  session.finishRoundTrip(loop.getNanoTime(), sendNanos);
+                  finishRoundTrip(session, sendNanos);
                 }
                 if (failure == null) {
                   recordReport(peer, response.getBootId(), extractReport(peer, response));
                   if (measuring && extraCount > 0 && !stopped) {
-                    sendReport(peer, isConnected(session), false, extraCount - 1);
+                    sendReport(peer, isConnected(session), extraCount - 1);
                   }
                 } else if (RpcException.convertFailure(failure).getCode()
                     == ErrorCode.UNAVAILABLE) {
@@ -578,6 +577,10 @@ public final class GroupMonitor {
                 }
               }
             });
+  }
+
+  private synchronized void finishRoundTrip(PeerSession session, long sendNanos) {
+    session.finishRoundTrip(loop.getNanoTime(), sendNanos);
   }
 
   /** A member of an earlier version sends no report, and holds elections on its own timeout. */

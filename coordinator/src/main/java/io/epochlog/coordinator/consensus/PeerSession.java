@@ -64,9 +64,12 @@ final class PeerSession {
     lastSendNanos = nowNanos;
   }
 
-  /** Starts to time a round trip, and adds the earlier ones to {@code request}. */
-  void startRoundTrip(long nowNanos, RaftRequest.Builder request) {
+  void startRoundTrip(long nowNanos) {
     openSendNanos.add(nowNanos);
+  }
+
+  /** Adds the longest round trip since the last call to {@code request}. */
+  void reportRoundTrips(RaftRequest.Builder request) {
     if (unreportedRoundTripNanos != NO_SAMPLE) {
       request.setRoundTripMs((int) TimeUnit.NANOSECONDS.toMillis(unreportedRoundTripNanos));
       unreportedRoundTripNanos = NO_SAMPLE;
