@@ -13,3 +13,5 @@
 **Test.** `ConnectRecordTest.deletesOnlyTheRowThatTheRecordKeyNames` and `scalarTombstoneDeletesNothingUnderFullBefore`.
 
 **Regression.** An independent model tester showed that a quoted key stopped at each update. The comparison now reads it as JSON. Test: `comparesAQuotedRecordKeyWithoutAKeyFormat`.
+
+A model's review showed that a single value that cannot be compared (a date or `bytea` from `StringConverter`, text with a leading quote) stopped with the claim that the schema's key is not the table's. The error now names both causes and the option for each. The stop stays, since such a key equals that of another column. Test: `namesTheOptionForARecordKeyThatCannotBeCompared`.

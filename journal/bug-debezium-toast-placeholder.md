@@ -21,3 +21,5 @@ For several array types Debezium sends null in place of a placeholder. That even
 An independent model tester showed that a new partition started without those columns, so 10 of 12 arrays became null after a growth. `job update` now gives every partition the columns of all. Test: `LateKeyMoveTest.newPartitionKnowsTheLargeColumnsOfTheOldOnes`.
 
 **Still open.** A flattened event, and a value that the job has never read or that is small in a wide row. The job's records then equal those of a real null.
+
+The reverse is a false stop: a real null in a text column that has held 1,000 characters like base64. A `bytea` under `binary.handling.mode=base64` has the same schema and the same events, and there the null is false, so no rule passes one and stops the other. Expected failure: `realNullAfterLongTextThatResemblesBase64IsApplied`.

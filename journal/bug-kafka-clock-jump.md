@@ -10,6 +10,8 @@
 
 **Cost.** After a lasting correction of a clock, gaps stop earlier by its size until the job's writers restart.
 
-**Still open.** A clock that is already wrong when the source starts. The saved time then equals that of a job that really caught up later, and Kafka's protocol gives a consumer no time of the broker. The check is late by the clock's error.
+**A clock that is wrong from the start.** This entry first claimed that Kafka tells a client no time. That was wrong: `DescribeQuorum` reports the active controller's present time as that of its own last fetch. For a compacted topic each fetch session and the submission now ask once, and that time joins the two bounds. It costs a connection and up to 3 s before the first fetch, and if the controller's clock and a worker's differ, gaps stop earlier by the difference. Test: `KeyOrderTest.savesTheControllersTimeIfTheWorkersClockIsAhead`.
+
+**Still open.** That request needs `Describe` on the cluster and a KRaft controller that answers. Without it the saved time equals that of a job that really caught up later. A record's timestamp is no substitute: it may be any event time, and an idle partition has none. The check is then late by the clock's error.
 
 **Test.** `ClockJumpTest`, with the open case as an expected failure.

@@ -12,10 +12,10 @@
 
 An independent model tester showed that the first version ignored a rejected record, so 20 of 20 keys ended stale once a column made it valid. Such a record now counts by its record key, and without one the update refuses to release it after a later row.
 
-The same tester saw stalls of 16 to 32 s while one bootstrap server was silent, because each scan has new clients. They now connect to the leaders that the previous scan found. Only that tester's script covers this.
+The same tester saw stalls of 16 to 32 s while one bootstrap server was silent, because each scan has new clients. They now connect to the leaders that the previous scan found. Test: `watchContinuesWhileItsBootstrapServerIsSilent`.
 
 **Cost.** For 11 minutes or 10 million records, each worker with a partition of the topic reads all of it on one thread, with a table of up to 32 MiB, and rows wait for the next scan, which starts 200 ms after the last. With three workers on a loaded machine, 2 million records were saved 1.3 s after their producer had finished before the growth, and 2.2 s and 2.4 s after it during the watch; the producer limited the rate to about 130,000 a second. Three stored options, and a prefix of format version 4 in the offsets.
 
-**Still open.** A key that moves after the watch, or beyond its 750,000 keys. Watching for ever would multiply the topic's traffic by the workers and need memory for every key; the two records alone equal those of two unrelated keys for each reader.
+**Still open.** A key that moves after the watch, or beyond its 750,000 keys. `bug-kafka-partitioner-change.md` has the fix for standard partitioners, and the failed attempt to watch for ever.
 
 **Test.** `LateKeyMoveTest`; `expectedFailureProducerMovesAKeyAfterTheWatch` is the open case.

@@ -15,9 +15,9 @@ Each has an expected failure.
 
 **A broker loses an abort marker.** The producer's next commit marker then ends both transactions, and the broker lists neither as aborted. A committed transaction yields the same fetch response: a transactional batch below the last stable offset, with no entry among the aborted transactions. So no rule on that response rejects one and accepts the other. Under the transaction protocol that raises the producer's epoch for each transaction, a later batch would show the missing marker, but only after the rows are saved, and not for older producers; that was not built. Test: `BatchDecoderTest.expectedFailureBrokerHasLostAnAbortMarker`, on a constructed response.
 
-**Timestamps misorder a key that moved between two old partitions.** Kafka keeps no order between partitions, and does not record the offsets of a growth. Under an unknown partitioner, "version 1 in partition 0 from a fast clock, then version 2 in partition 1" and "version 2 in partition 1, then version 1 in partition 0, from right clocks" leave the same records. Refusing both would refuse every growth that moves a key between old partitions. For the three standard partitioners the hash could decide; that was not built. Test: `KeyOrderTest.expectedFailureProducersTimestampsMisorderAKey`.
+**Timestamps misorder a key that moved between two old partitions.** Kafka keeps no order between partitions, and does not record the offsets of a growth. Under an unknown partitioner, "version 1 in partition 0 from a fast clock, then version 2 in partition 1" and "version 2 in partition 1, then version 1 in partition 0, from right clocks" leave the same records. Refusing both would refuse every growth that moves a key between old partitions. For the three standard partitioners, see `bug-kafka-skewed-timestamps.md`. Test: `KeyOrderTest.expectedFailureProducersTimestampsMisorderAKey`.
 
-**A sharded sink reads a topic that grew under a custom partitioner, before any key had moved.** At the submission its records equal those of a topic that never grew and has an unused partition. The move can only be seen later, when the key's first row is in another shard. Test: `KeyOrderTest.expectedFailureKeyMovesForAShardedSinkUnderACustomPartitioner`.
+**A sharded sink reads a topic that grew under a custom partitioner, before any key had moved.** At the submission its records equal those of a topic that never grew and has an unused partition. The move can only be seen later, when the key's first row is in another shard; `bug-kafka-partitioner-change.md` has the part that is fixed, and the failed attempt at the rest. Test: `KeyOrderTest.expectedFailureKeyMovesForAShardedSinkUnderACustomPartitioner`.
 
 **A producer moves a key after the submission or the `job update`.** See `bug-kafka-late-producer.md`.
 

@@ -74,6 +74,7 @@ final class FetchSession implements AutoCloseable {
   private final Map<Node, FetchedRecords> checkedResponses = new LinkedHashMap<>();
   private @Nullable CleanupConfig cleanup;
   private long configDueNanos = System.nanoTime();
+  private boolean hasRequestedClusterTime;
   private int checkedMetadataVersion = -1;
   private int partitionCount;
   private int leaderCount = 1;
@@ -214,7 +215,7 @@ final class FetchSession implements AutoCloseable {
     }
   }
 
-  private void handleConfig(ClientResponse response) throws TopicChangeException {
+  private void handleConfig(ClientResponse response) throws IOException {
     if (response.responseBody() instanceof DescribeConfigsResponse body) {
       cleanup = CleanupConfig.parseResponse(options, body).orElse(cleanup);
     } else if (response.versionMismatch() != null) {
@@ -222,6 +223,13 @@ final class FetchSession implements AutoCloseable {
     }
     if (cleanup != null) {
       guard.checkCleanupConfig(cleanup);
+      if (cleanup.compacted()
+          && !hasRequestedClusterTime
+          && GapPolicy.needsTombstones(options, guard.requirements())) {
+        hasRequestedClusterTime = true;
+        TopicAdmin.runQuery(options, TopicAdmin::fetchClusterMillis)
+            .ifPresent(fetcher.getClock()::setClusterMillis);
+      }
     }
   }
 

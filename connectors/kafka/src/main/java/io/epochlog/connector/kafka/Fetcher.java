@@ -22,7 +22,7 @@ final class Fetcher {
 
   private final KafkaOptions options;
   private final TopicGuard guard;
-  private final MonotonicClock clock = new MonotonicClock();
+  private final MonotonicClock clock;
   private final long maxBufferedBytes;
   private final Set<ChunkQueue> queues = new LinkedHashSet<>();
   private long bufferedBytes;
@@ -35,6 +35,11 @@ final class Fetcher {
   private volatile MemoryAccount account = MemoryAccount.UNLIMITED;
 
   Fetcher(TopicGuard guard) {
+    this(guard, new MonotonicClock());
+  }
+
+  Fetcher(TopicGuard guard, MonotonicClock clock) {
+    this.clock = clock;
     this.guard = guard;
     options = guard.options();
     maxBufferedBytes =

@@ -4,7 +4,6 @@ import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -128,12 +127,7 @@ final class HistoryCheck {
     models.add(model);
     return (partition, chunk, index) -> {
       RecordChunk.Entry entry = chunk.getEntry(index);
-      model.addRecord(
-          partition,
-          Arrays.copyOfRange(
-              chunk.getData(),
-              entry.keyStart(),
-              entry.keyStart() + Math.max(0, entry.keyLength())));
+      model.addRecord(partition, chunk.copyKey(index));
       // An update that may make a rejected record valid checks again, but a correction does not.
       if (!hasher.addKeys(keys, firstIndex, ordersAllKeys, partition, chunk, index)
           && entry.keyLength() > 0

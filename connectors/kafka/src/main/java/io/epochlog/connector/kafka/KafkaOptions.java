@@ -53,6 +53,7 @@ record KafkaOptions(
     Duration timeout,
     int declaredPartitionCount,
     boolean trustsTimestamps,
+    boolean trustsPartitioner,
     boolean isPartitionedByKey,
     Stage stage,
     List<Long> barrierOffsets,
@@ -156,6 +157,7 @@ record KafkaOptions(
         timeout,
         (int) options.getLong(PARTITIONS, 0, 0, Integer.MAX_VALUE),
         options.getBoolean("trust_timestamps", false),
+        options.getBoolean("trust_partitioner", false),
         options.getBoolean("partitioned_by_key", false),
         new Stage(
             parseResolvedNumbers(options, Stage.END_OFFSETS),
@@ -201,6 +203,21 @@ record KafkaOptions(
       return List.of();
     }
     return stage.isOpen() ? stage.endOffsets() : barrierOffsets;
+  }
+
+  /** Returns the offset of the last order barrier that follows the history or a stage. */
+  long getOrderedOffset(int partition) {
+    return Math.max(
+        Math.max(getStartPosition(partition).offset(), getOrZero(barrierOffsets, partition)),
+        Math.max(baseline.getEndOffset(partition), getOrZero(stage.watchOffsets(), partition)));
+  }
+
+  /** Returns whether records of several partitions precede the submission or the acceptance. */
+  boolean hasHistory() {
+    List<Long> ends = baseline.endOffsets();
+    return ends.size() > 1
+        && IntStream.range(0, ends.size())
+            .anyMatch(partition -> ends.get(partition) > getStartPosition(partition).offset());
   }
 
   boolean isBounded() {

@@ -8,6 +8,7 @@ import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Releases the records that follow a growth's {@code job update} only while no key among them is in
  * two partitions, as it is when a producer adopts the new count late. Each worker reads all
  * partitions for this, because a stop in the old partition alone would let the new one save the
- * key's later record first. Thread-safe.
+ * key's later record first. A {@link TriggeredWatch} starts one at any other time. Thread-safe.
  */
 final class KeyMoveWatch {
   /** The slowest of the common clients refreshes its metadata every 10 minutes by default. */
@@ -44,6 +45,8 @@ final class KeyMoveWatch {
   private final KafkaOptions options;
   private final Schema schema;
   private final MonotonicClock clock = new MonotonicClock();
+  private final long endMillis;
+  private final TopicAdmin.Query<List<Long>> startQuery;
   private final Set<Runnable> listeners = new LinkedHashSet<>();
   private boolean isScanning;
 
@@ -51,23 +54,40 @@ final class KeyMoveWatch {
   private @Nullable KeyLocations keys;
 
   private @Nullable RecordKeys hasher;
-  private List<Long> scannedOffsets;
+  private List<Long> scannedOffsets = List.of();
   private long recordCount;
   private KafkaOptions scanOptions;
 
   private volatile List<Long> releasedOffsets;
   private volatile boolean isFinished;
+  private volatile boolean hasConflict;
   private volatile @Nullable SplitError error;
 
-  /** Creates a watch whose scans use the fetch sizes of {@code selected}. */
-  KeyMoveWatch(ConnectorOptions selected, Set<InputRequirement> requirements, Schema schema) {
+  /**
+   * Creates a watch whose scans use the fetch sizes of {@code selected}.
+   *
+   * @param startQuery the start offsets of a watch that begins now, or null for the stored watch
+   */
+  KeyMoveWatch(
+      ConnectorOptions selected,
+      Set<InputRequirement> requirements,
+      Schema schema,
+      TopicAdmin.@Nullable Query<List<Long>> startQuery) {
     this.selected = selected;
     guard = new TopicGuard(KafkaOptions.parse(selected), requirements);
     this.schema = schema;
     options = guard.options();
     scanOptions = options;
-    scannedOffsets = options.stage().watchOffsets();
-    releasedOffsets = scannedOffsets;
+    if (startQuery == null) {
+      List<Long> starts = options.stage().watchOffsets();
+      this.startQuery = _ -> starts;
+      endMillis = options.stage().watchEndMillis();
+      releasedOffsets = starts;
+    } else {
+      this.startQuery = startQuery;
+      endMillis = clock.milliseconds() + DURATION.toMillis();
+      releasedOffsets = Collections.nCopies(options.getPartitionCount(), 0L);
+    }
   }
 
   /** Returns whether a key is in two partitions, among at least the records that a watch reads. */
@@ -127,7 +147,12 @@ final class KeyMoveWatch {
   }
 
   boolean isExpired() {
-    return clock.getEarliestMillis() > options.stage().watchEndMillis();
+    return clock.getEarliestMillis() > endMillis;
+  }
+
+  /** Returns whether the last complete scan has found a key in two partitions. */
+  boolean hasConflict() {
+    return hasConflict;
   }
 
   /** Returns whether the records below {@code endOffset} may be saved. */
@@ -196,6 +221,9 @@ final class KeyMoveWatch {
         TopicAdmin.runQuery(
             scanOptions,
             admin -> {
+              if (scannedOffsets.isEmpty()) {
+                scannedOffsets = startQuery.fetchResult(admin);
+              }
               released.addAll(admin.fetchHighWatermarks(scannedOffsets.size()));
               for (long watermark : admin.fetchHighWatermarks(scannedOffsets.size())) {
                 ends.add(Math.min(watermark, options.getEndOffset(ends.size())));
@@ -226,8 +254,9 @@ final class KeyMoveWatch {
       hasher = null;
       isFinished = conflict.isEmpty();
     }
+    hasConflict = conflict.isPresent();
     if (conflict.isPresent()) {
-      scannedOffsets = options.stage().watchOffsets();
+      scannedOffsets = List.of();
       recordCount = 0;
       KeyLocations.Location moved = conflict.orElseThrow().second();
       throw new TopicChangeException(

@@ -14,6 +14,9 @@ final class MonotonicClock implements Time {
   private final long startMillis;
   private final long startNanos = System.nanoTime();
 
+  /** How far the clock of Kafka's controller is ahead of {@link #milliseconds}; 0 if unknown. */
+  private volatile long clusterSkewMillis;
+
   MonotonicClock() {
     this(System::currentTimeMillis);
   }
@@ -23,14 +26,19 @@ final class MonotonicClock implements Time {
     startMillis = wallClock.getAsLong();
   }
 
+  /** Adds a third clock to the bounds, in case the wall clock was wrong from the start. */
+  void setClusterMillis(long clusterMillis) {
+    clusterSkewMillis = clusterMillis - milliseconds();
+  }
+
   /** Returns a time that is not after the true one, whether a jump was an error or a correction. */
   long getEarliestMillis() {
-    return Math.min(milliseconds(), wallClock.getAsLong());
+    return Math.min(milliseconds() + Math.min(0, clusterSkewMillis), wallClock.getAsLong());
   }
 
   /** Like {@link #getEarliestMillis}, but not before the true time. */
   long getLatestMillis() {
-    return Math.max(milliseconds(), wallClock.getAsLong());
+    return Math.max(milliseconds() + Math.max(0, clusterSkewMillis), wallClock.getAsLong());
   }
 
   @Override

@@ -14,12 +14,19 @@ import java.io.UncheckedIOException;
 final class PartitionHistory {
   static final long NO_GAP = Long.MAX_VALUE;
   private static final byte FORMAT_VERSION = 4;
+  private static final long NO_MOVED_KEY = -1;
 
   private final FieldHistory fields = new FieldHistory();
   private boolean hasCoarseKey;
   private long gapOffset = NO_GAP;
   private int gapLossCount;
   private long watchEndMillis;
+  private int hashMask;
+  private boolean hasMixedPlacement;
+
+  /** The {@code watchEndMillis} of the options under which a key has moved; a new plan ends it. */
+  private long movedKeyPlanMillis = NO_MOVED_KEY;
+
   private ByteString remainder;
 
   /** Reads the prefix of a split's offset, if it has one. */
@@ -36,6 +43,11 @@ final class PartitionHistory {
       gapLossCount = input.readInt32();
       watchEndMillis = input.readInt64();
       remainder = input.readBytes();
+      if (!input.isAtEnd()) {
+        hashMask = input.readInt32();
+        hasMixedPlacement = input.readBool();
+        movedKeyPlanMillis = input.readSInt64();
+      }
     } catch (IOException e) {
       throw new IllegalArgumentException(
           "a Kafka offset of format version " + FORMAT_VERSION + " is truncated", e);
@@ -47,9 +59,14 @@ final class PartitionHistory {
     return new PartitionHistory(offset).remainder;
   }
 
-  /** Returns the split's offset, which ends with {@code offset}. */
+  /** Returns the split's offset, which contains {@code offset}. */
   ByteString addPrefix(ByteString offset) {
-    if (fields.isEmpty() && !hasCoarseKey && gapOffset == NO_GAP && watchEndMillis == 0) {
+    boolean hasPlacement = hashMask != 0 || hasMixedPlacement || movedKeyPlanMillis != NO_MOVED_KEY;
+    if (fields.isEmpty()
+        && !hasCoarseKey
+        && gapOffset == NO_GAP
+        && watchEndMillis == 0
+        && !hasPlacement) {
       return offset;
     }
     ByteString.Output encoded = ByteString.newOutput();
@@ -62,6 +79,11 @@ final class PartitionHistory {
       output.writeInt32NoTag(gapLossCount);
       output.writeInt64NoTag(watchEndMillis);
       output.writeBytesNoTag(offset);
+      if (hasPlacement) {
+        output.writeInt32NoTag(hashMask);
+        output.writeBoolNoTag(hasMixedPlacement);
+        output.writeSInt64NoTag(movedKeyPlanMillis);
+      }
       output.flush();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -102,5 +124,39 @@ final class PartitionHistory {
 
   void setWatchEndMillis(long endMillis) {
     watchEndMillis = endMillis;
+  }
+
+  /** Returns the standard hashes that {@link PlacementCheck} expects to place each record, or 0. */
+  int getHashMask() {
+    return hashMask;
+  }
+
+  void setHashMask(int mask) {
+    hashMask = mask;
+  }
+
+  /** Returns whether a record has failed to match those hashes although no key had moved. */
+  boolean hasMixedPlacement() {
+    return hasMixedPlacement;
+  }
+
+  void markMixedPlacement() {
+    hasMixedPlacement = true;
+  }
+
+  /** Returns whether a {@link TriggeredWatch} has found a moved key since the last plan. */
+  boolean hasMovedKey(KafkaOptions.Stage stage) {
+    return !stage.isOpen() && movedKeyPlanMillis == stage.watchEndMillis();
+  }
+
+  void markMovedKey(KafkaOptions.Stage stage) {
+    movedKeyPlanMillis = stage.watchEndMillis();
+  }
+
+  /** Returns whether there was a mark. */
+  boolean clearMovedKey() {
+    boolean wasMarked = movedKeyPlanMillis != NO_MOVED_KEY;
+    movedKeyPlanMillis = NO_MOVED_KEY;
+    return wasMarked;
   }
 }

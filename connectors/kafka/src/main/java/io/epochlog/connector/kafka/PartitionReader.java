@@ -9,6 +9,8 @@ import io.epochlog.connector.kafka.format.DecoderUnavailableException;
 import io.epochlog.connector.kafka.format.RecordFormat;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.core.row.RowBatch;
+import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,12 @@ final class PartitionReader {
   private final PendingLetters letters;
   private final PartitionHistory history;
   private final KeyMoveWatch watch;
+  private final PlacementCheck placement;
+
+  /** Null unless the partition's first change event needs the columns of the topic's snapshot. */
+  private @Nullable SnapshotSample snapshotSample;
+
+  private @Nullable CompletableFuture<BitSet> snapshotColumns;
 
   /** Null if no sink needs it. */
   private final @Nullable RecordKeySample keySample;
@@ -68,6 +76,8 @@ final class PartitionReader {
       RecordHandler handler,
       PendingLetters letters,
       KeyMoveWatch watch,
+      TriggeredWatch triggeredWatch,
+      SnapshotSample snapshotSample,
       @Nullable RecordKeySample keySample) {
     options = guard.options();
     this.split = split;
@@ -87,6 +97,22 @@ final class PartitionReader {
     encodedOffset = split.offset();
     position = options.getPosition(split);
     limitOffset = Math.min(endOffset, options.stage().getEndOffset(partition));
+    placement =
+        new PlacementCheck(
+            guard,
+            partition,
+            position.offset(),
+            history,
+            () -> encodedOffset = null,
+            triggeredWatch);
+    long startOffset = options.getStartPosition(partition).offset();
+    // The snapshot's columns were checked in the old partitions before a new one is added.
+    boolean needsSample =
+        options.format().hasChangeEvents()
+            && position.offset() == startOffset
+            && partition < options.startOffsets().size()
+            && (options.startOffsets().size() > 1 || startOffset > 0);
+    this.snapshotSample = needsSample ? snapshotSample : null;
   }
 
   String getSplitId() {
@@ -126,8 +152,8 @@ final class PartitionReader {
       return position.offset() >= endOffset ? null : STAGE_END;
     }
     SplitError fetchError = queue == null ? null : queue.getError();
-    if (fetchError == null && isWaitingForWatch) {
-      return watch.getError();
+    if (fetchError == null && (isWaitingForWatch || placement.isStopped())) {
+      return isWatched() && !placement.isStopped() ? watch.getError() : placement.getError();
     }
     return rejection == null || (fetchError != null && fetchError.inputRejected())
         ? fetchError
@@ -150,7 +176,8 @@ final class PartitionReader {
       encodedOffset = null;
     }
     finishWatch(inputListener);
-    if (lacksKeys()) {
+    placement.pollWatch(inputListener);
+    if (lacksKeys() || placement.isStopped()) {
       closeQueue();
       return 0;
     }
@@ -213,11 +240,32 @@ final class PartitionReader {
       watch.requestScan(inputListener);
       return false;
     }
+    isWaitingForWatch = !placement.admitChunk(chunk, limitOffset, isWatched(), inputListener);
+    if (isWaitingForWatch || !addSnapshotColumns(chunk, inputListener)) {
+      return false;
+    }
     if (keySample != null && chunk.getNewGapOffset() < Math.min(limitOffset, getGapOffset())) {
       history.addGap(chunk.getNewGapOffset(), options.baseline().getLossCount());
       encodedOffset = null;
     }
     return !lacksKeys();
+  }
+
+  /** Returns false while the sample is being read. */
+  private boolean addSnapshotColumns(RecordChunk chunk, Runnable inputListener) {
+    if (snapshotSample == null || chunk.getRecordCount() == 0) {
+      return true;
+    }
+    if (snapshotColumns == null) {
+      snapshotColumns = snapshotSample.requestColumns();
+      var _ = snapshotColumns.thenRun(inputListener);
+    }
+    if (!snapshotColumns.isDone()) {
+      return false;
+    }
+    history.getFields().getSnapshotColumns().or(snapshotColumns.join());
+    snapshotSample = null;
+    return true;
   }
 
   private boolean isWatched() {

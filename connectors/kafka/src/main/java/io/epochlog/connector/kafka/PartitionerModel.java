@@ -26,6 +26,9 @@ final class PartitionerModel {
           PartitionerModel::computeCrc32,
           PartitionerModel::computeFnv1a);
 
+  /** The mask that has the bit of each hash. */
+  static final int ALL_HASHES = (1 << HASHES.size()) - 1;
+
   /** What the records that do not fit the present count say about one hash. */
   private static final class Evidence {
     /** Stops growing at {@link #MIN_KEY_COUNT}. */
@@ -41,6 +44,18 @@ final class PartitionerModel {
 
   PartitionerModel(int partitionCount) {
     this.partitionCount = partitionCount;
+  }
+
+  /** Returns the bits of {@code hashMask} whose hashes put {@code key} into {@code partition}. */
+  static int findMatchingHashes(int hashMask, byte[] key, int partition, int partitionCount) {
+    int mask = hashMask;
+    for (int index = 0; index < HASHES.size(); index++) {
+      if ((mask & (1 << index)) != 0
+          && HASHES.get(index).applyAsLong(key) % partitionCount != partition) {
+        mask &= ~(1 << index);
+      }
+    }
+    return mask;
   }
 
   void addRecord(int partition, byte[] key) {
@@ -74,6 +89,15 @@ final class PartitionerModel {
       merged.formerCount = Math.max(merged.formerCount, other.evidence.get(index).formerCount);
       merged.formerHashes.addAll(other.evidence.get(index).formerHashes);
     }
+  }
+
+  /** Returns the mask of the hashes that explain each record by the present or a lower count. */
+  int getFittingHashes() {
+    int mask = 0;
+    for (int index = 0; index < HASHES.size() && !hasUnkeyedRecord; index++) {
+      mask |= evidence.get(index).formerCount < partitionCount ? 1 << index : 0;
+    }
+    return mask;
   }
 
   /** Returns a former count, if lower counts explain every record that the present one does not. */

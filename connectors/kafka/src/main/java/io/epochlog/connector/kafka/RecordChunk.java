@@ -3,6 +3,7 @@ package io.epochlog.connector.kafka;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -71,6 +72,13 @@ final class RecordChunk {
 
   Entry getEntry(int index) {
     return entries.get(index);
+  }
+
+  /** Returns a copy of a record's key, which is empty for a null key. */
+  byte[] copyKey(int index) {
+    Entry entry = entries.get(index);
+    return Arrays.copyOfRange(
+        data, entry.keyStart(), entry.keyStart() + Math.max(0, entry.keyLength()));
   }
 
   /** Returns copies of a record's headers, in their order. */

@@ -16,16 +16,31 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Kafka does not record at which offsets a topic grew, and each producer adopts the new count at
  * its own time. So a key's records are ordered by their timestamps, and each range ends at the
- * first record whose key has an earlier unread record in another partition. An instance serves one
- * call.
+ * first record whose key has an earlier unread record in another partition. A standard
+ * partitioner's hash also suggests an order, and the operator decides if the two disagree. An
+ * instance serves one call.
  */
 final class StagePlanner {
   /** Bounds the heap at about 300 MB. More keys take more stages. */
   private static final int MAX_KEY_COUNT = 2_000_000;
 
-  /** A record's position in the order of its key. */
-  private record Rank(long timestampMillis, int partition, long offset) {
+  /**
+   * A record's position in the order of its key.
+   *
+   * @param isFormer whether the {@link PresentPartitioner} puts the key into another partition
+   * @param trustsPartitioner whether that takes precedence over the timestamps
+   */
+  private record Rank(
+      long timestampMillis,
+      int partition,
+      long offset,
+      boolean isFormer,
+      boolean trustsPartitioner) {
     boolean precedes(Rank other) {
+      if (isFormer != other.isFormer
+          && (trustsPartitioner || timestampMillis == other.timestampMillis)) {
+        return isFormer;
+      }
       return timestampMillis == other.timestampMillis
           ? partition < other.partition
           : timestampMillis < other.timestampMillis;
@@ -37,6 +52,7 @@ final class StagePlanner {
     private Rank first;
     private @Nullable Rank second;
     private Rank inLowestPartition;
+    private @Nullable Rank inFormerPartition;
     private boolean hasDelete;
 
     EarliestRecords(Rank rank) {
@@ -45,6 +61,9 @@ final class StagePlanner {
     }
 
     void addRecord(Rank rank) {
+      if (rank.isFormer()) {
+        inFormerPartition = rank;
+      }
       if (rank.partition() < inLowestPartition.partition()) {
         inLowestPartition = rank;
       }
@@ -64,11 +83,13 @@ final class StagePlanner {
 
   private final KafkaOptions options;
   private final RecordKeys keys;
+  private final PresentPartitioner partitioner;
   private final Map<Long, EarliestRecords> recordsByKeyHash = new HashMap<>();
   private String blockedPair = "";
 
-  StagePlanner(KafkaOptions options, Schema schema) {
+  StagePlanner(KafkaOptions options, Schema schema, PresentPartitioner partitioner) {
     this.options = options;
+    this.partitioner = partitioner;
     keys = new RecordKeys(options, schema);
   }
 
@@ -82,6 +103,12 @@ final class StagePlanner {
     List<Long> limits = collectKeys(starts, ends);
     if (limits.equals(ends) && recordsByKeyHash.values().stream().noneMatch(this::needsOrder)) {
       return List.of();
+    }
+    if (options.trustsPartitioner() && !partitioner.isKnown()) {
+      throw new InvalidOptionException(
+          "trust_partitioner",
+          "the last records of topic %s have too few record keys, or fit no single standard partitioner; remove this key, which orders them by their timestamps"
+              .formatted(options.topic()));
     }
     List<Long> stageEnds = new ArrayList<>(limits);
     boolean[] hasRecord = {false};
@@ -170,30 +197,50 @@ final class StagePlanner {
         return false;
       }
       int oldCount = options.stage().previousPartitionCount();
+      Rank former = records.inFormerPartition;
+      if (options.trustsPartitioner() && rank.isFormer() != other.isFormer()) {
+        continue;
+      }
       if (other.timestampMillis() == rank.timestampMillis()) {
-        checkTrust(describePair(rank, other) + " do not show their order");
+        checkTrust(
+            describePair(rank, other) + " do not show their order",
+            rank.isFormer() != other.isFormer());
+      } else if (!rank.isFormer() && former != null && former.partition() != rank.partition()) {
+        checkTrust(
+            describePair(rank, former)
+                + " put the key's present partition before its former one, as when the producers' clocks differ, or one producer adopted the count later than another",
+            /* differsInPlacement= */ true);
       } else if (rank.partition() >= oldCount && records.inLowestPartition.partition() < oldCount) {
         checkTrust(
             describePair(rank, records.inLowestPartition)
-                + " put the new partition before the old one, which is expected only if the topic grew more than once");
+                + " put the new partition before the old one, which is expected only if the topic grew more than once",
+            /* differsInPlacement= */ false);
       }
     }
     return true;
   }
 
-  private void checkTrust(String ambiguity) {
+  private void checkTrust(String ambiguity, boolean differsInPlacement) {
     if (!options.trustsTimestamps()) {
       throw new InvalidOptionException(
           KafkaOptions.PARTITIONS,
           ambiguity
               + "; set trust_timestamps: true to order such records by timestamp and then by partition"
+              + (differsInPlacement
+                  ? "; or, if no key has returned to its former partition, set trust_partitioner: true to put that partition's records first"
+                  : "")
               + options.describeVersionAlternative());
     }
   }
 
-  private static Rank rankRecord(int partition, RecordChunk chunk, int index) {
+  private Rank rankRecord(int partition, RecordChunk chunk, int index) {
     RecordChunk.Entry entry = chunk.getEntry(index);
-    return new Rank(entry.timestampMillis(), partition, entry.offset());
+    return new Rank(
+        entry.timestampMillis(),
+        partition,
+        entry.offset(),
+        partitioner.isFormerPartition(partition, chunk, index),
+        options.trustsPartitioner());
   }
 
   /** Returns nothing for a skipped record. A rejected one has no known key, and ends a plan. */

@@ -19,14 +19,21 @@ final class SupersededRecordCheck {
   /** Bounds the heap. The first unread records are the ones that the others have overtaken. */
   private static final int MAX_KEY_COUNT = 2_000_000;
 
-  private record UnreadRecord(int partition, long offset, long timestampMillis, boolean isDelete) {}
+  private record UnreadRecord(
+      int partition, long offset, long timestampMillis, boolean isDelete, boolean isFormer) {}
 
   private final KafkaOptions options;
   private final RecordKeys keys;
   private final List<PartitionPosition> positions;
+  private final PresentPartitioner partitioner;
   private final Map<Long, UnreadRecord> earliestByKeyHash = new HashMap<>();
 
-  SupersededRecordCheck(KafkaOptions options, Schema schema, List<PartitionPosition> positions) {
+  SupersededRecordCheck(
+      KafkaOptions options,
+      Schema schema,
+      List<PartitionPosition> positions,
+      PresentPartitioner partitioner) {
+    this.partitioner = partitioner;
     this.options = options;
     this.positions = positions;
     keys = new RecordKeys(options, schema);
@@ -78,7 +85,11 @@ final class SupersededRecordCheck {
         earliestByKeyHash.merge(
             hashes[row],
             new UnreadRecord(
-                partition, entry.offset(), entry.timestampMillis(), keys.isDelete(row)),
+                partition,
+                entry.offset(),
+                entry.timestampMillis(),
+                keys.isDelete(row),
+                partitioner.isFormerPartition(partition, chunk, index)),
             (known, added) -> added.timestampMillis() < known.timestampMillis() ? added : known);
       }
     }
@@ -91,25 +102,43 @@ final class SupersededRecordCheck {
       UnreadRecord unread = earliestByKeyHash.get(hashes[row]);
       if (unread != null
           && unread.partition() != partition
-          && precedesRecord(unread, partition, entry)
+          && precedesRecord(unread, partition, chunk, index)
           && (options.ordersAllKeys() || unread.isDelete() || keys.isDelete(row))) {
         throw new InvalidOptionException(
             KafkaOptions.PARTITIONS,
-            "%s is unread, and the job has saved a later record of its key (partition %d, offset %d), which it would overwrite; first let the job pass it under its present options, with job skip if it is rejected, or else load the topic with a new job. If no sink needs key order, remove partitions and partitioned_by_key. Otherwise, %s"
+            "%s is unread, and the job has saved a later record of its key (partition %d, offset %d), which it would overwrite; first let the job pass it under its present options, with job skip if it is rejected, or else load the topic with a new job. If no sink needs key order, remove partitions and partitioned_by_key.%s Otherwise, %s"
                 .formatted(
                     options.describePosition(unread.partition(), unread.offset()),
                     partition,
                     entry.offset(),
+                    describeTrust(
+                        unread, entry, partitioner.isFormerPartition(partition, chunk, index)),
                     options.describeAcceptance("reload the keys that have moved")));
       }
     }
     return true;
   }
 
-  private boolean precedesRecord(UnreadRecord unread, int partition, RecordChunk.Entry saved) {
-    return unread.timestampMillis() == saved.timestampMillis()
+  private boolean precedesRecord(UnreadRecord unread, int partition, RecordChunk chunk, int index) {
+    long savedMillis = chunk.getEntry(index).timestampMillis();
+    boolean isTie = unread.timestampMillis() == savedMillis;
+    if (unread.isFormer() != partitioner.isFormerPartition(partition, chunk, index)
+        && (options.trustsPartitioner() || (isTie && options.trustsTimestamps()))) {
+      return unread.isFormer();
+    }
+    return isTie
         ? !options.trustsTimestamps() || unread.partition() < partition
-        : unread.timestampMillis() < saved.timestampMillis();
+        : unread.timestampMillis() < savedMillis;
+  }
+
+  /** Returns the option, if any, under which the saved record counts as the earlier one. */
+  private String describeTrust(UnreadRecord unread, RecordChunk.Entry saved, boolean isFormer) {
+    if (isFormer && !unread.isFormer()) {
+      return " The saved record is in the key's former partition; if it is the earlier one despite its timestamp, set trust_partitioner: true.";
+    }
+    return unread.timestampMillis() == saved.timestampMillis() && !options.trustsTimestamps()
+        ? " Their timestamps are equal; if the lower partition has the earlier record, set trust_timestamps: true."
+        : "";
   }
 
   private long[] hashKeys(int partition, RecordChunk chunk, int index) {

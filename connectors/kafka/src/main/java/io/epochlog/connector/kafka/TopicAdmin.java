@@ -9,15 +9,18 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.DescribeMetadataQuorumOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.QuorumInfo;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -38,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 final class TopicAdmin implements AutoCloseable {
+  private static final int CLOCK_TIMEOUT_MILLIS = 3000;
+
   private final KafkaOptions options;
   private final Admin client;
 
@@ -109,6 +114,28 @@ final class TopicAdmin implements AutoCloseable {
       }
     }
     return values;
+  }
+
+  /**
+   * Returns the time of Kafka's active controller, which reports it as that of its own last fetch.
+   * Returns nothing without {@code Describe} on the cluster, or without a KRaft controller.
+   */
+  OptionalLong fetchClusterMillis() {
+    try {
+      QuorumInfo quorum =
+          waitForResult(
+              client
+                  .describeMetadataQuorum(
+                      new DescribeMetadataQuorumOptions().timeoutMs(CLOCK_TIMEOUT_MILLIS))
+                  .quorumInfo());
+      return quorum.voters().stream()
+          .filter(voter -> voter.replicaId() == quorum.leaderId())
+          .flatMapToLong(voter -> voter.lastFetchTimestamp().stream())
+          .filter(millis -> millis > 0)
+          .findFirst();
+    } catch (CompletionException _) {
+      return OptionalLong.empty();
+    }
   }
 
   /** Returns whether {@code topic}, which is in this cluster, has an end and was deleted. */

@@ -79,7 +79,7 @@ record TopicBaseline(
       throws IOException {
     KafkaOptions options = KafkaOptions.parse(resolved);
     CleanupConfig cleanup = admin.fetchCleanupConfig();
-    ConnectorOptions measured = startHorizon(resolved, cleanup);
+    ConnectorOptions measured = startHorizon(resolved, admin, cleanup);
     List<Long> ends = admin.fetchOffsets(options.startOffsets().size(), OffsetSpec.latest());
     List<InitialGaps> gaps =
         IntStream.range(0, ends.size())
@@ -134,7 +134,7 @@ record TopicBaseline(
    */
   static ConnectorOptions acceptLoss(
       ConnectorOptions resolved, TopicAdmin admin, int partitionCount) {
-    return startHorizon(resolved, admin.fetchCleanupConfig())
+    return startHorizon(resolved, admin, admin.fetchCleanupConfig())
         .withOption(MISSING_COUNTS)
         .withOption(GAP_RANGES)
         .withOption(
@@ -202,9 +202,14 @@ record TopicBaseline(
     return KafkaOptions.getOrZero(acceptedOffsets, partition);
   }
 
-  private static ConnectorOptions startHorizon(ConnectorOptions options, CleanupConfig cleanup) {
+  private static ConnectorOptions startHorizon(
+      ConnectorOptions options, TopicAdmin admin, CleanupConfig cleanup) {
+    MonotonicClock clock = new MonotonicClock();
+    if (cleanup.compacted()) {
+      admin.fetchClusterMillis().ifPresent(clock::setClusterMillis);
+    }
     return options
-        .withOption(TIME, Long.toString(System.currentTimeMillis()))
+        .withOption(TIME, Long.toString(clock.getEarliestMillis()))
         .withOption(RETENTION, Long.toString(cleanup.retentionMillis()));
   }
 }

@@ -28,6 +28,8 @@ final class TopicSource {
   private final DeadLetterPublisher deadLetters;
   private final LagMeter lagMeter;
   private final KeyMoveWatch watch;
+  private final TriggeredWatch triggeredWatch;
+  private final SnapshotSample snapshotSample;
 
   TopicSource(ConnectorOptions selected, Schema schema, Set<InputRequirement> requirements) {
     this.schema = schema;
@@ -38,7 +40,11 @@ final class TopicSource {
     publishedOffsets = new PublishedOffsets(options);
     deadLetters =
         new DeadLetterPublisher(KafkaOptions.parse(limitFetches(selected, 1 << 20)), schema);
-    watch = new KeyMoveWatch(limitFetches(selected, 512 << 10), requirements, schema);
+    ConnectorOptions watchOptions = limitFetches(selected, 512 << 10);
+    watch = new KeyMoveWatch(watchOptions, requirements, schema, /* startQuery= */ null);
+    triggeredWatch = new TriggeredWatch(watchOptions, guard, schema);
+    snapshotSample =
+        new SnapshotSample(KafkaOptions.parse(limitFetches(selected, 64 << 10)), schema);
     lagMeter = new LagMeter(KafkaOptions.parse(limitFetches(selected, 16 << 10)));
   }
 
@@ -86,6 +92,8 @@ final class TopicSource {
                     handler,
                     new PendingLetters(options, split, publishedOffsets),
                     watch,
+                    triggeredWatch,
+                    snapshotSample,
                     keySample))
         .toList();
   }

@@ -68,7 +68,7 @@ final class UpdateResolver {
         && (declaredCount != stored.declaredPartitionCount()
             || stored.stage().isOpen()
             || discardsPlan()
-            || (addsHistory && hasHistory(options))
+            || (addsHistory && options.hasHistory())
             || isStoppedByWatch)) {
       update = advanceStage(options);
     } else {
@@ -98,6 +98,10 @@ final class UpdateResolver {
   }
 
   private boolean isStoppedByWatch(KafkaOptions options) throws IOException {
+    if (current.splits().stream()
+        .anyMatch(split -> new PartitionHistory(split.offset()).hasMovedKey(stored.stage()))) {
+      return true;
+    }
     boolean isWatched =
         current.splits().stream()
             .anyMatch(
@@ -149,7 +153,10 @@ final class UpdateResolver {
                             checksHistory ? options.baseline().getEndOffset(partition) : 0))
             .toList();
     return new SupersededRecordCheck(
-            options, current.schema(), options.getPositions(current.splits(), partitionCount))
+            options,
+            current.schema(),
+            options.getPositions(current.splits(), partitionCount),
+            PresentPartitioner.sampleTopic(options, ends))
         .checkRecords(rowEnds, checksDeletes ? ends : rowEnds);
   }
 
@@ -175,15 +182,6 @@ final class UpdateResolver {
                 .anyMatch(key -> InputCheck.mayChangeDecoding(key) && !TopicSet.isTopicKey(key)));
   }
 
-  /** Returns whether records of several partitions precede the submission or the acceptance. */
-  private static boolean hasHistory(KafkaOptions options) {
-    List<Long> ends = options.baseline().endOffsets();
-    return ends.size() > 1
-        && IntStream.range(0, ends.size())
-            .anyMatch(
-                partition -> ends.get(partition) > options.getStartPosition(partition).offset());
-  }
-
   /**
    * Requests the barrier after the history, unless the job has passed it under its former end. A
    * job that ended within the history has had none, or has had it too early.
@@ -198,20 +196,23 @@ final class UpdateResolver {
                 .anyMatch(partition -> stored.getEndOffset(partition) <= ends.get(partition));
     if (ends.isEmpty() && stored.endOffsets().size() > 1) {
       setBarrier(options, stored.endOffsets());
-    } else if (isOwed && hasHistory(options)) {
+    } else if (isOwed && options.hasHistory()) {
       setBarrier(options, ends);
     }
   }
 
-  /** An offset may lie beyond the end of a log that has lost records. */
   private void setBarrier(KafkaOptions options, List<Long> offsets) throws IOException {
-    List<Long> watermarks =
-        TopicAdmin.runQuery(options, admin -> admin.fetchHighWatermarks(offsets.size()));
     updated =
         updated.withOption(
             SourceFactory.ORDER_BARRIER_KEY,
-            KafkaOptions.formatNumbers(
-                Streams.zip(offsets.stream(), watermarks.stream(), Math::min).toList()));
+            TopicAdmin.<String[]>runQuery(options, admin -> limitOffsets(admin, offsets)));
+  }
+
+  /** An offset may lie beyond the end of a log that has lost records. */
+  private static String[] limitOffsets(TopicAdmin admin, List<Long> offsets) {
+    List<Long> watermarks = admin.fetchHighWatermarks(offsets.size());
+    return KafkaOptions.formatNumbers(
+        Streams.zip(offsets.stream(), watermarks.stream(), Math::min).toList());
   }
 
   private void checkFixedOptions() {
@@ -251,12 +252,10 @@ final class UpdateResolver {
     int partitionCount = topic.partitions().size();
     // A truncated or new log has other records at the offsets that job skip named.
     ConnectorOptions accepted =
-        TopicBaseline.acceptLoss(updated, admin, partitionCount)
-            .withOption(SkippedRecords.KEY)
-            .withOption(KafkaOptions.Stage.WATCH_OFFSETS)
-            .withOption(KafkaOptions.Stage.WATCH_END_MILLIS);
+        TopicBaseline.acceptLoss(updated, admin, partitionCount).withOption(SkippedRecords.KEY);
     if (topic.topicId().toString().equals(stored.topicId())) {
-      return accepted;
+      return accepted.withOption(
+          KafkaOptions.Stage.WATCH_OFFSETS, limitOffsets(admin, stored.stage().watchOffsets()));
     }
     if (partitionCount < current.splits().size()) {
       throw new InvalidOptionException(
@@ -266,6 +265,8 @@ final class UpdateResolver {
     }
     return TopicBaseline.measureEnds(accepted, admin, partitionCount)
         .withOption(SourceFactory.ORDER_BARRIER_KEY)
+        .withOption(KafkaOptions.Stage.WATCH_OFFSETS)
+        .withOption(KafkaOptions.Stage.WATCH_END_MILLIS)
         .withOption(KafkaOptions.TOPIC_ID, topic.topicId().toString())
         .withOption(TopicBaseline.RECREATION_LOSS_COUNT, Integer.toString(lossCount));
   }
@@ -348,9 +349,11 @@ final class UpdateResolver {
     if (!isReading) {
       List<Long> ends = fetchEnds(options, partitionCount);
       KafkaOptions stagedOptions = KafkaOptions.parse(staged);
-      stageEnds = new StagePlanner(stagedOptions, current.schema()).planStage(positions, ends);
+      PresentPartitioner partitioner = PresentPartitioner.sampleTopic(options, ends);
+      stageEnds =
+          new StagePlanner(stagedOptions, current.schema(), partitioner).planStage(positions, ends);
       if (!stage.isOpen() || discardsPlan() || stage.endOffsets().equals(stored.startOffsets())) {
-        checkLaterStages(stagedOptions, stageEnds, ends);
+        checkLaterStages(stagedOptions, partitioner, stageEnds, ends);
       }
       if (stageEnds.isEmpty()) {
         // A key of the last stage may get its next record in another partition.
@@ -392,11 +395,15 @@ final class UpdateResolver {
   }
 
   /** Plans all stages before the first is released, so that a refusal changes nothing. */
-  private void checkLaterStages(KafkaOptions options, List<Long> firstStageEnds, List<Long> ends)
+  private void checkLaterStages(
+      KafkaOptions options,
+      PresentPartitioner partitioner,
+      List<Long> firstStageEnds,
+      List<Long> ends)
       throws IOException {
     for (List<Long> starts = firstStageEnds; !starts.isEmpty(); ) {
       starts =
-          new StagePlanner(options, current.schema())
+          new StagePlanner(options, current.schema(), partitioner)
               .planStage(TopicScan.createPositions(starts), ends);
     }
   }

@@ -37,7 +37,10 @@ class ClockJumpTest {
     assertThat(checkGap(START_MILLIS + 3 * HOUR_MILLIS, START_MILLIS)).contains("may have expired");
   }
 
-  /** The job caught up at {@link #START_MILLIS}, on a worker whose clock was an hour ahead. */
+  /**
+   * The job caught up at {@link #START_MILLIS}, on a worker whose clock was an hour ahead, and
+   * which may not read the time of the controller.
+   */
   @Test
   void expectedFailureWorkerStartedWithAWrongClock() {
     String error = checkGap(START_MILLIS + HOUR_MILLIS, START_MILLIS + 2 * HOUR_MILLIS + 1000);

@@ -5,8 +5,10 @@ import static io.epochlog.client.connector.InputRequirement.FIXED_SPLIT_PER_KEY;
 import static io.epochlog.client.connector.InputRequirement.KEY_ORDER;
 import static io.epochlog.client.connector.InputRequirement.LATEST_RECORD_PER_KEY;
 import static io.epochlog.connector.kafka.SourceJob.formatRow;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
@@ -27,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -245,6 +248,28 @@ class KeyOrderTest {
   }
 
   @Test
+  void savesTheControllersTimeIfTheWorkersClockIsAhead() throws Exception {
+    topic.enableCompaction(Duration.ofDays(1));
+    KafkaOptions options = KafkaOptions.parse(setup.resolveOptions());
+    Fetcher fetcher =
+        new Fetcher(
+            new TopicGuard(options, Set.of(LATEST_RECORD_PER_KEY)),
+            new MonotonicClock(() -> System.currentTimeMillis() + Duration.ofHours(1).toMillis()));
+    ChunkQueue queue = fetcher.openQueue(0, options.getStartPosition(0), () -> {});
+    try {
+      TombstoneHorizon horizon =
+          await("a horizon")
+              .atMost(Duration.ofSeconds(60))
+              .until(() -> queue.getFetchPosition().horizon(), Objects::nonNull);
+
+      assertThat(requireNonNull(horizon).startMillis())
+          .isBetween(startMillis, System.currentTimeMillis() + 60_000);
+    } finally {
+      fetcher.closeQueue(queue);
+    }
+  }
+
+  @Test
   void checksTheKeysOfAJobThatWasStoredWithoutABaseline() throws Exception {
     sendRow(0, 1, 1);
     sendRow(1, 1, 2);
@@ -435,9 +460,23 @@ class KeyOrderTest {
   }
 
   @Test
+  void stopsAShardedSinkAtAKeyThatMovesIntoAPartitionThatWasEmpty() throws Exception {
+    sendRow(0, 1, 1);
+    topic.addPartitions(3);
+    SourceJob job = submitJob(KEY_ORDER, FIXED_SPLIT_PER_KEY);
+    sendRow(2, 2, 2);
+    SourceDriver driver = job.resumeJob().pollRows(2);
+    sendRow(2, 1, 3);
+
+    assertThat(driver.pollUntilError().message()).contains("a key in two partitions");
+    assertThat(driver.getLongs(0)).containsExactlyInAnyOrder(1L, 2L);
+  }
+
+  @Test
   void expectedFailureKeyMovesForAShardedSinkUnderACustomPartitioner() throws Exception {
     sendRow(0, 1, 1);
     topic.addPartitions(3);
+    sendRow(2, 2, 1);
     SourceJob job = submitJob(KEY_ORDER, FIXED_SPLIT_PER_KEY);
     sendRow(2, 1, 2);
 
@@ -457,15 +496,16 @@ class KeyOrderTest {
     ExpectedFailure.assertFailsWith("[2L]", () -> assertThat(firstStage).containsExactly(1L));
   }
 
-  /** The job has two unread records of one key, in two partitions. */
+  /** The job has three unread records, and two of them have one key, in two partitions. */
   private static void assertKeyMovesWithoutABarrier(SourceJob job) {
     SourceDriver driver = job.resumeJob();
     driver.pollUntil(
-        "both rows or a stop",
-        2,
-        () -> driver.getRows().getRowCount() == 2 || !driver.getReader().getErrors().isEmpty());
+        "all rows or a stop",
+        3,
+        () -> driver.getRows().getRowCount() == 3 || !driver.getReader().getErrors().isEmpty());
     ExpectedFailure.assertFailsWith(
-        "[1L, 1L]", () -> assertThat(driver.getLongs(0)).doesNotHaveDuplicates());
+        "[1L, 1L, 2L]",
+        () -> assertThat(driver.getLongs(0).stream().sorted().toList()).doesNotHaveDuplicates());
   }
 
   private SourceJob submitJob(InputRequirement... requirements) throws IOException {

@@ -1,11 +1,14 @@
 package io.epochlog.connector.kafka;
 
+import static io.epochlog.client.connector.InputRequirement.EVERY_RECORD;
 import static io.epochlog.client.connector.InputRequirement.KEY_ORDER;
 import static io.epochlog.client.connector.InputRequirement.LATEST_RECORD_PER_KEY;
 import static io.epochlog.connector.kafka.SourceJob.formatRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.net.HostAndPort;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.SourceState;
@@ -14,12 +17,14 @@ import io.epochlog.client.connector.Split;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.BlackHoleProxy;
 import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import io.epochlog.testing.SourceDriver;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +36,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records that become rows, or are written, after the check of their order. */
 class LateKeyMoveTest {
@@ -116,6 +123,75 @@ class LateKeyMoveTest {
   }
 
   @Test
+  void acceptedLossKeepsTheWatch() throws Exception {
+    SourceJob job = submitAndGrow();
+    sendRow(1, 9, 1);
+    topic.deleteRecords(1, 1);
+    job.updateJob(setup.setOption("accept_loss", "1"));
+    sendRow(0, 1, 1);
+    sendRow(2, 1, 2);
+
+    SourceDriver driver = pollUntilRowOrError(job);
+    assertThat(driver.getLongs(1)).isEmpty();
+    assertThat(job.updateJob(setup).options().getList(STAGE_ENDS)).containsExactly("1", "1", "0");
+  }
+
+  @Test
+  void refusesToReleaseALateRecordWithAnOlderTimestampThanASavedOne() throws Exception {
+    SourceJob job = submitAndGrow();
+    sendRow(2, 1, 2);
+    SourceDriver driver = job.resumeJob().pollRows(1);
+    sendRow(0, 1, 1);
+    driver.pollUntilError();
+
+    assertThatThrownBy(() -> job.updateJob(setup)).hasMessageContaining(SUPERSEDED);
+  }
+
+  @Test
+  void watchContinuesWhileItsBootstrapServerIsSilent() throws Exception {
+    ConnectorOptions options = getState(submitAndGrow()).options();
+    try (BlackHoleProxy proxy =
+        new BlackHoleProxy(HostAndPort.fromString(topic.getServers()).getPort())) {
+      KeyMoveWatch watch =
+          new KeyMoveWatch(
+              options.withOption("bootstrap_servers", "127.0.0.1:" + proxy.getPort()),
+              Set.of(KEY_ORDER),
+              SourceJob.SCHEMA,
+              /* startQuery= */ null);
+      for (int rowCount = 1; rowCount <= 2; rowCount++) {
+        sendRow(0, rowCount, 1);
+        long endOffset = rowCount;
+        await("the release of a record")
+            .atMost(Duration.ofSeconds(60))
+            .until(
+                () -> {
+                  watch.requestScan(() -> {});
+                  return watch.isReleased(0, endOffset) || watch.getError() != null;
+                });
+        assertThat(watch.getError()).isNull();
+        proxy.abandonConnections();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"earliest", "latest"})
+  void partitionWithoutASnapshotRowKnowsTheColumnsOfTheSnapshot(String start) throws Exception {
+    sendRecord(0, 1, null, "{\"op\": \"r\", \"after\": %s}".formatted(formatRow(1, 1)));
+    setup.setOption("envelope", "debezium").setOption("start", start);
+    SourceJob job = submitJob(EVERY_RECORD);
+    sendRecord(1, 2, null, "{\"op\": \"c\", \"after\": {\"id\": 2}}");
+
+    try (SourceDriver driver =
+        new SourceDriver(job.createSource(), SourceJob.SCHEMA, List.of("1"), Map.of())) {
+      assertThat(driver.pollUntilError().message()).contains("debezium.absent_columns");
+      assertThat(driver.getLongs(0)).isEmpty();
+    }
+    job.updateJob(setup.setOption("debezium.absent_columns", "v"));
+    assertThat(job.resumeJob().pollRows(start.equals("latest") ? 1 : 2).getLongs(0)).contains(2L);
+  }
+
+  @Test
   void newPartitionKnowsTheLargeColumnsOfTheOldOnes() throws Exception {
     Schema schema =
         new Schema(
@@ -148,16 +224,8 @@ class LateKeyMoveTest {
 
   @Test
   void expectedFailureProducerMovesAKeyAfterTheWatch() throws Exception {
-    ConnectorOptions watched = getState(submitAndGrow()).options();
-    SourceJob job = new SourceJob(watched.withOption("stage.watch_end_ms", "1"), KEY_ORDER);
-    jobs.add(job);
-    SourceDriver first = job.resumeJob();
-    first.pollUntil(
-        "the end of the watch",
-        1,
-        () ->
-            first.getReader().getOffsets().values().stream()
-                .allMatch(offset -> new PartitionHistory(offset).getWatchEndMillis() == 1));
+    SourceJob job = submitAndGrow();
+    job.finishWatch();
     sendRow(0, 1, 1);
     sendRow(2, 1, 2);
 
@@ -290,6 +358,14 @@ class LateKeyMoveTest {
                   .getList(STAGE_ENDS))
           .containsExactly("1", "0");
     }
+  }
+
+  private static SourceDriver pollUntilRowOrError(SourceJob job) {
+    SourceDriver driver = job.resumeJob();
+    return driver.pollUntil(
+        "a row or a stop",
+        1,
+        () -> driver.getRows().getRowCount() == 1 || !driver.getReader().getErrors().isEmpty());
   }
 
   private SourceJob submitAndGrow() throws Exception {

@@ -77,6 +77,20 @@ final class SourceJob implements AutoCloseable {
     return update;
   }
 
+  /** Lets the watch of the last update expire, and saves its end in each offset. */
+  void finishWatch() {
+    close();
+    long endMillis = System.currentTimeMillis() - 1;
+    stored = stored.withOption(KafkaOptions.Stage.WATCH_END_MILLIS, Long.toString(endMillis));
+    SourceDriver watched = resumeJob();
+    watched.pollUntil(
+        "the end of the watch",
+        1,
+        () ->
+            watched.getReader().getOffsets().values().stream()
+                .allMatch(offset -> new PartitionHistory(offset).getWatchEndMillis() == endMillis));
+  }
+
   void skipRecords(String... records) throws IOException {
     stored =
         factory.skipRecords(getState(/* active= */ true, /* drained= */ true), List.of(records));

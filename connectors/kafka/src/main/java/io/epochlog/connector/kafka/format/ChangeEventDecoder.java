@@ -30,6 +30,8 @@ final class ChangeEventDecoder {
 
   private static final Pattern STRUCT_FIELD_PATTERN = Pattern.compile("[{,]([^{,=]+)=");
 
+  private static final String KEY_MISMATCH = "the record's key differs from the schema's key";
+
   private final DebeziumOptions options;
   private final MetadataColumns metadata;
   private final PlaceholderCheck placeholders;
@@ -242,10 +244,10 @@ final class ChangeEventDecoder {
     try {
       hasKey = keyColumns.length == 1 && hasKeyColumns(record);
     } catch (InputException e) {
-      throw new InputException(e.getMessage() + "; or else " + createKeyError().getMessage());
+      throw createScalarKeyError(String.valueOf(e.getMessage()));
     }
     if (!hasKey || !matchesScratchKey(output)) {
-      throw createKeyError();
+      throw createScalarKeyError(KEY_MISMATCH);
     }
   }
 
@@ -263,7 +265,7 @@ final class ChangeEventDecoder {
       return;
     }
     if (!matchesScratchKey(output)) {
-      throw createKeyError();
+      throw createScalarKeyError(KEY_MISMATCH);
     }
   }
 
@@ -283,6 +285,12 @@ final class ChangeEventDecoder {
                 Objects.deepEquals(
                     scratch.getColumn(column).getObject(0),
                     output.getColumn(column).getObject(row)));
+  }
+
+  private static InputException createScalarKeyError(String cause) {
+    return new InputException(
+        cause
+            + ", so the event may not identify its row; set key_format if the key is misread, as text that begins with a quote is. If the schema's key is the table's key in a form that the record's key does not keep, as with StringConverter for a date or bytea, or if events hold whole old rows, set debezium.full_before: true, which ignores such record keys");
   }
 
   private static InputException createKeyError() {

@@ -34,7 +34,7 @@ public final class FieldHistory {
   }
 
   /** Returns the columns with a value in a snapshot event that no streamed row has followed yet. */
-  BitSet getSnapshotColumns() {
+  public BitSet getSnapshotColumns() {
     return snapshotColumns;
   }
 

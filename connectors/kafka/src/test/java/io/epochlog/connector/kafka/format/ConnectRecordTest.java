@@ -133,6 +133,39 @@ class ConnectRecordTest {
         .contains(expected);
   }
 
+  /** Each key is what StringConverter writes for the row's only key field. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      string | 'a' | '\\'a\\'' | key_format | text
+      string | 'a b | '\\'a b' | key_format | text
+      date | Tue Mar 31 00:00:00 UTC 2026 | 20543 | debezium.full_before | true
+      bytes | java.nio.HeapByteBuffer[pos=0 lim=2 cap=2] | 'YW8=' | debezium.full_before | true
+      """)
+  void namesTheOptionForARecordKeyThatCannotBeCompared(
+      String type, String key, String json, String option, String value) {
+    DecoderFixture fixture = new DecoderFixture("id " + type).setOption("envelope", "debezium");
+    String event = "{'op':'u','after':{'id':" + json + "}}";
+
+    assertThat(fixture.decodeText(key, event)).contains(option, "StringConverter", "quote");
+    assertThat(fixture.setOption(option, value).decodeText(key, event)).startsWith("UPDATE_AFTER");
+  }
+
+  /** A bytea under {@code binary.handling.mode=base64} has the same schema and the same events. */
+  @Test
+  void realNullAfterLongTextThatResemblesBase64IsApplied() {
+    DecoderFixture fixture = createEventFixture("v string");
+    fixture.decodeText(null, "{'op':'c','after':{'id':1,'v':'" + "YW+/".repeat(250) + "'}}");
+
+    String result = fixture.decodeText(null, "{'op':'u','after':{'id':1,'v':null}}");
+
+    ExpectedFailure.assertFailsWith(
+        "debezium.real_nulls", () -> assertThat(result).startsWith("UPDATE_AFTER"));
+  }
+
   @Test
   void scalarTombstoneDeletesNothingUnderFullBefore() {
     assertThat(

@@ -1,0 +1,212 @@
+package io.epochlog.connector.kafka;
+
+import static io.epochlog.client.connector.InputRequirement.EVERY_RECORD;
+import static io.epochlog.client.connector.InputRequirement.KEY_ORDER;
+import static io.epochlog.connector.kafka.SourceJob.formatRow;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.testing.KafkaCluster;
+import io.epochlog.testing.KafkaTopic;
+import io.epochlog.testing.SourceDriver;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongToIntFunction;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a standard partitioner's hash shows about keys that move, with a real broker. */
+class PartitionerChangeTest {
+  private static final int KEY_COUNT = 200;
+  private static final String MOVED_KEY = "has a key in two partitions";
+
+  @AutoClose private static KafkaCluster cluster;
+  @AutoClose private final KafkaTopic topic = new KafkaTopic(cluster, 2);
+
+  private final long startMillis = System.currentTimeMillis() - 600_000;
+  private final SourceSetup setup = new SourceSetup(topic);
+  private final List<SourceJob> jobs = new ArrayList<>();
+
+  PartitionerChangeTest() throws Exception {}
+
+  @BeforeAll
+  static void startBroker() throws IOException {
+    cluster =
+        KafkaCluster.startNew(
+            Path.of(System.getProperty("java.io.tmpdir")),
+            KafkaCluster.Options.createForTests(List.of(), Map.of()));
+  }
+
+  @AfterEach
+  void closeJobs() {
+    jobs.forEach(SourceJob::close);
+  }
+
+  /** The second round needs a new plan although {@code partitions} keeps its value. */
+  @Test
+  void stopsBeforeAKeyThatLeavesItsPartitionUntilAnUpdateAddsABarrier() throws Exception {
+    SourceJob job = submitJob(KEY_ORDER);
+    for (int round = 0; round < 2; round++) {
+      long firstId = round * 1000L;
+      sendRows(firstId, KEY_COUNT, 1, id -> hashKey(id, 2));
+      job.resumeJob().pollRows(KEY_COUNT);
+      SourceDriver driver = job.resumeJob();
+      sendRows(firstId, 1, 2, id -> 1 - hashKey(id, 2));
+
+      assertThat(driver.pollUntilError().message()).contains(MOVED_KEY, "partitions: 2");
+      assertThat(driver.getLongs(0)).isEmpty();
+      assertThat(job.resumeJob().pollUntilError().message()).contains(MOVED_KEY);
+
+      assertThat(job.updateJob(setup.setOption("partitions", "2")).orderBarrier()).isTrue();
+      assertThat(job.resumeJob().pollToEnd().getLongs(1)).containsExactly(2L);
+      job.finishWatch();
+    }
+  }
+
+  @Test
+  void passesTheOtherKeysOfAProducerWithAnotherPartitioner() throws Exception {
+    SourceJob job = submitJob(KEY_ORDER);
+    sendRows(0, KEY_COUNT, 1, id -> hashKey(id, 2));
+    SourceDriver driver = job.resumeJob().pollRows(KEY_COUNT);
+    sendRows(KEY_COUNT, KEY_COUNT, 1, id -> 1 - hashKey(id, 2));
+
+    assertThat(driver.pollRows(2 * KEY_COUNT).getReader().getErrors()).isEmpty();
+
+    // The mismatch has started a watch, which also covers later records.
+    sendRows(0, 1, 2, id -> 1 - hashKey(id, 2));
+    assertThat(driver.pollUntilError().message()).contains(MOVED_KEY);
+    assertThat(driver.getLongs(1)).containsOnly(1L);
+  }
+
+  @Test
+  void passesAMovedKeyIfNoSinkNeedsKeyOrder() throws Exception {
+    SourceJob job = submitJob(EVERY_RECORD);
+    sendRows(0, KEY_COUNT, 1, id -> hashKey(id, 2));
+    SourceDriver driver = job.resumeJob().pollRows(KEY_COUNT);
+    sendRows(0, KEY_COUNT, 2, id -> 1 - hashKey(id, 2));
+
+    assertThat(driver.pollRows(2 * KEY_COUNT).getReader().getErrors()).isEmpty();
+  }
+
+  @Test
+  void passesAKeyWhoseFormerPartitionPrecedesTheBarrierOfTheHistory() throws Exception {
+    sendRows(0, KEY_COUNT, 1, id -> hashKey(id, 2));
+    SourceJob job = submitJob(KEY_ORDER);
+    job.resumeJob().pollToEnd();
+    sendRows(0, KEY_COUNT, 2, id -> 1 - hashKey(id, 2));
+
+    assertThat(job.resumeJob().pollRows(KEY_COUNT).getLongs(1)).hasSize(KEY_COUNT);
+  }
+
+  /** The keys move from partition 1 to 0, so neither their number nor their age tells the order. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 60_000})
+  void ordersByThePartitionerOnRequestIfTheTimestampsDisagree(long skewMillis) throws Exception {
+    SourceJob job = submitJob(KEY_ORDER);
+    long movedId =
+        LongStream.iterate(KEY_COUNT, id -> id + 1)
+            .filter(id -> hashKey(id, 2) == 1 && hashKey(id, 3) == 0)
+            .findFirst()
+            .orElseThrow();
+    topic.sendRecords(List.of(createRecord(1, 2 + skewMillis, movedId, 1)));
+    topic.addPartitions(3);
+    sendRows(movedId, 1, 2, _ -> 0);
+    sendRows(0, KEY_COUNT, 2, id -> hashKey(id, 3));
+
+    assertThatThrownBy(() -> job.updateJob(setup.setOption("partitions", "3")))
+        .hasMessageContainingAll("trust_timestamps: true", "trust_partitioner: true");
+    assertThat(planFirstStage(job, "trust_partitioner").getFirst()).isEqualTo("0");
+  }
+
+  @Test
+  void ordersEqualTimestampsByThePartitionerIfTheyAreTrusted() throws Exception {
+    SourceJob job = submitJob(KEY_ORDER);
+    long movedId = LongStream.range(0, 100).filter(id -> hashKey(id, 3) == 0).max().orElseThrow();
+    sendRows(movedId, 1, 1, _ -> 1);
+    topic.addPartitions(3);
+    sendRows(movedId, KEY_COUNT, 1, id -> hashKey(id, 3));
+
+    assertThat(planFirstStage(job, "trust_timestamps").getFirst()).isEqualTo("0");
+  }
+
+  @Test
+  void needsNoOptionIfTimestampsAndPartitionerAgree() throws Exception {
+    SourceJob job = submitJob(KEY_ORDER);
+    sendRows(0, KEY_COUNT, 1, id -> hashKey(id, 2));
+    topic.addPartitions(3);
+    sendRows(0, KEY_COUNT, 2, id -> hashKey(id, 3));
+
+    assertThat(job.updateJob(setup.setOption("partitions", "3")).pendingWork()).isNotEmpty();
+  }
+
+  @Test
+  void refusesToTrustAnUnknownPartitioner() throws Exception {
+    SourceJob job = submitJob(KEY_ORDER);
+    sendRows(0, KEY_COUNT, 1, id -> (int) id % 2);
+    topic.addPartitions(3);
+    sendRows(0, KEY_COUNT, 2, id -> (int) id % 3);
+
+    assertThatThrownBy(() -> planFirstStage(job, "trust_partitioner"))
+        .hasMessageContaining("no single standard partitioner");
+    assertThat(job.updateJob(setup.setOption("trust_partitioner")).pendingWork()).isNotEmpty();
+  }
+
+  @Test
+  void namesEqualTimestampsAsTheCauseOfARefusal() throws Exception {
+    SourceJob job = submitJob(KEY_ORDER);
+    sendRows(0, KEY_COUNT, 9, id -> hashKey(id, 2));
+    SourceDriver driver = job.resumeJob().pollRows(KEY_COUNT);
+    long movedId = LongStream.range(0, 100).filter(id -> hashKey(id, 2) == 1).max().orElseThrow();
+    sendRows(movedId, 1, 9, _ -> 0);
+    driver.pollUntilError();
+
+    assertThatThrownBy(() -> job.updateJob(setup.setOption("partitions", "2")))
+        .hasMessageContainingAll("Their timestamps are equal", "trust_timestamps");
+  }
+
+  private List<String> planFirstStage(SourceJob job, String trustKey) throws IOException {
+    return job.updateJob(setup.setOption("partitions", "3").setOption(trustKey, "true"))
+        .options()
+        .getList("stage.end_offsets");
+  }
+
+  private SourceJob submitJob(InputRequirement requirement) throws IOException {
+    jobs.add(new SourceJob(setup.resolveOptions(), requirement));
+    return jobs.getLast();
+  }
+
+  private static int hashKey(long id, int partitionCount) {
+    return Utils.toPositive(Utils.murmur2(Long.toString(id).getBytes(UTF_8))) % partitionCount;
+  }
+
+  /** Writes records whose timestamps rise with {@code version}. */
+  private void sendRows(long firstId, int keyCount, long version, LongToIntFunction partitioner)
+      throws Exception {
+    topic.sendRecords(
+        LongStream.range(firstId, firstId + keyCount)
+            .mapToObj(id -> createRecord(partitioner.applyAsInt(id), version, id, version))
+            .toList());
+  }
+
+  private ProducerRecord<String, String> createRecord(
+      int partition, long elapsedMillis, long id, long version) {
+    return new ProducerRecord<>(
+        topic.getName(),
+        partition,
+        startMillis + elapsedMillis,
+        Long.toString(id),
+        formatRow(id, version));
+  }
+}
