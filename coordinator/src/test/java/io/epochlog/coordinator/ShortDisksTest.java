@@ -6,6 +6,8 @@ import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks which retained rows a shortage of space releases. */
 class ShortDisksTest {
@@ -52,6 +54,42 @@ class ShortDisksTest {
     coordinator.runFor(Duration.ofMinutes(1));
 
     assertThat(coordinator.getJob().getRetainedBytes()).isEqualTo((long) BLOB_COUNT * BLOB_BYTES);
+  }
+
+  @Test
+  void keepsALongRetentionWhileTheNodeThatHoldsMostOfTheCapacityHasADiskError() {
+    deliverBlobs(BLOB_COUNT);
+    LARGE_NODE_IDS.forEach(nodeId -> setSpace(nodeId, BLOB_COUNT, 700));
+    setSpace("blob-3", 0, 10);
+
+    coordinator.getHeartbeat("blob-0").setDiskError("input/output error");
+    coordinator.runFor(Duration.ofMinutes(9));
+
+    assertThat(coordinator.getJob().getRetainedBytes()).isEqualTo((long) BLOB_COUNT * BLOB_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsALongRetentionWhileANewThirdDomainLowersTheCapacity(boolean changesLeader) {
+    coordinator.getHeartbeat("blob-2").setFailureDomain("blob-1");
+    coordinator.getHeartbeat("blob-3").setFailureDomain("blob-0");
+    deliverBlobs(BLOB_COUNT);
+    LARGE_NODE_IDS.forEach(nodeId -> setSpace(nodeId, BLOB_COUNT, 700));
+    setSpace("blob-3", 0, 30);
+    coordinator.runFor(Duration.ofMinutes(2));
+
+    coordinator.getHeartbeat("blob-3").setFailureDomain("third");
+    coordinator.runFor(Duration.ofSeconds(5));
+    if (changesLeader) {
+      coordinator.restartLeadership();
+    }
+    coordinator.runFor(Duration.ofMinutes(9));
+
+    assertThat(coordinator.getJob().getRetainedBytes()).isEqualTo((long) BLOB_COUNT * BLOB_BYTES);
+    if (!changesLeader) {
+      coordinator.runFor(Duration.ofMinutes(2));
+      assertThat(coordinator.getJob().getRetainedBytes()).isLessThan(50L * BLOB_BYTES);
+    }
   }
 
   private void deliverBlobs(int blobCount) {

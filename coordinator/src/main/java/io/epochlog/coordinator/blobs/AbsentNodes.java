@@ -6,14 +6,16 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
- * Tracks the blob nodes that are down or excluded. A release of retained rows cannot be undone and
- * throttling can, so a shortage of space that their return would end waits for it.
+ * Tracks the blob nodes that are down, excluded or have a disk error. A release of retained rows
+ * cannot be undone and throttling can, so a shortage of space that their return would end waits for
+ * it.
  */
 final class AbsentNodes {
   /** Covers the reboot of a machine. */
-  private static final Duration RETURN_TIMEOUT = Duration.ofMinutes(10);
+  static final Duration RETURN_TIMEOUT = Duration.ofMinutes(10);
 
   private final Term term;
   private final BlobNodeRegistry nodes;
@@ -28,8 +30,13 @@ final class AbsentNodes {
   /** Called on each tick. */
   void updateNodes() {
     absenceStartsActiveNanos.keySet().retainAll(term.getState().getBlobNodes().keySet());
+    Set<String> workingIds =
+        nodes.getUpNodes().stream()
+            .filter(nodes::hasWorkingDisk)
+            .map(StorageNode::nodeId)
+            .collect(Collectors.toSet());
     for (String nodeId : term.getState().getBlobNodes().keySet()) {
-      if (nodes.isUp(nodeId) && !term.getHealth().isExcluded(nodeId)) {
+      if (workingIds.contains(nodeId) && !term.getHealth().isExcluded(nodeId)) {
         absenceStartsActiveNanos.remove(nodeId);
         seenNodeIds.add(nodeId);
       } else {

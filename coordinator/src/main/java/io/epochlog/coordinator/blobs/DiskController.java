@@ -83,6 +83,7 @@ public final class DiskController {
   private final DegradedBlobs degraded;
   private final BlobReclaimer reclaimer;
   private final AbsentNodes absentNodes;
+  private final NewDomainWait newDomain;
   private final Map<LogState, Entry> entries = new LinkedHashMap<>();
   private long capacityBytes;
   private long smallestNodeBytes;
@@ -97,6 +98,7 @@ public final class DiskController {
     this.degraded = degraded;
     this.reclaimer = reclaimer;
     absentNodes = new AbsentNodes(term, nodes);
+    newDomain = new NewDomainWait(term, nodes);
   }
 
   /** Divides the disks again, and shortens retention where space is short. */
@@ -115,11 +117,14 @@ public final class DiskController {
         releases.stream().anyMatch(byteCount -> byteCount > 0)
             || isDeleting
             || logs.stream().anyMatch(metadata::needsRelease);
+    long usedBytes = usages.stream().mapToLong(Usage::usedBytes).sum();
     absentNodes.updateNodes();
+    newDomain.updateCapacity(usedBytes);
     boolean mayRelease =
         measuredDeletions
             && nodes.isSpaceKnown()
-            && !absentNodes.isReturnExpected(usages.stream().mapToLong(Usage::usedBytes).sum());
+            && !absentNodes.isReturnExpected(usedBytes)
+            && !newDomain.isWaiting();
     entries.clear();
     for (int index = 0; index < logs.size(); index++) {
       LogState log = logs.get(index);
