@@ -10,19 +10,15 @@ import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.row.RowBuilder;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import org.apache.flink.api.common.state.ListState;
 import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.common.typeutils.base.IntSerializer;
-import org.apache.flink.api.common.typeutils.base.ListSerializer;
 import org.apache.flink.api.java.functions.KeySelector;
 import org.apache.flink.runtime.execution.SuppressRestartsException;
 import org.apache.flink.runtime.state.StateInitializationContext;
@@ -31,7 +27,6 @@ import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.types.Either;
-import org.jspecify.annotations.Nullable;
 
 /**
  * While the job has an upsert sink, holds each {@code UPDATE_BEFORE} until the next record of its
@@ -46,7 +41,6 @@ import org.jspecify.annotations.Nullable;
 final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
     implements OneInputStreamOperator<T, Either<T, byte[]>> {
   private static final long serialVersionUID = 1L;
-  private static final String STATE_NAME = "held-records";
 
   private static final int HEAP_BYTES_PER_HELD_RECORD = 4096;
 
@@ -104,11 +98,7 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
 
   private transient long untrackedRecordCount;
 
-  /**
-   * Union state lets each subtask select its keys after a rescale. It is registered only when
-   * needed, because Flink takes no checkpoint while only some subtasks with it have finished.
-   */
-  private transient @Nullable ListState<List<T>> state;
+  private transient HeldRecordState<T> state;
 
   UpdatePairer(
       LogAddress address,
@@ -140,19 +130,14 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
     context
         .getOperatorStateStore()
         .getListState(new ListStateDescriptor<>("empty", IntSerializer.INSTANCE));
-    if (!context.getOperatorStateStore().getRegisteredStateNames().contains(STATE_NAME)) {
-      return;
-    }
+    state = new HeldRecordState<>(context.getOperatorStateStore(), serializer);
     KeyPartitioning partitioning =
         new KeyPartitioning(client.getVnodes(), getRuntimeContext().getTaskInfo());
-    for (List<T> records : getState().get()) {
-      for (T record : records) {
-        if (partitioning.ownsKey(keySelector.getKey(record))) {
-          heldRecordsByKeyHash.put(
-              computeKeyHash(record),
-              new HeldRecord<>(
-                  record, UpdateReport.RESTORED_INTERVAL, UpdateTagger.NO_PREDECESSOR));
-        }
+    for (T record : state.restoreRecords(getUserCodeClassloader())) {
+      if (partitioning.ownsKey(keySelector.getKey(record))) {
+        heldRecordsByKeyHash.put(
+            computeKeyHash(record),
+            new HeldRecord<>(record, UpdateReport.RESTORED_INTERVAL, UpdateTagger.NO_PREDECESSOR));
       }
     }
   }
@@ -207,12 +192,7 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
   @Override
   public void snapshotState(StateSnapshotContext context) throws Exception {
     super.snapshotState(context);
-    if (state != null || !heldRecordsByKeyHash.isEmpty()) {
-      List<T> records = new ArrayList<>();
-      heldRecordsByKeyHash.values().forEach(held -> records.add(held.record));
-      // The checkpoint's metadata grows with the number of elements, so there is one.
-      getState().update(List.of(records));
-    }
+    state.storeRecords(heldRecordsByKeyHash.values().stream().map(held -> held.record).toList());
   }
 
   @Override
@@ -243,16 +223,6 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
     try (LogLease unused = log) {
       super.close();
     }
-  }
-
-  private ListState<List<T>> getState() throws Exception {
-    if (state == null) {
-      state =
-          getOperatorStateBackend()
-              .getUnionListState(
-                  new ListStateDescriptor<>(STATE_NAME, new ListSerializer<>(serializer)));
-    }
-    return state;
   }
 
   private boolean isExpired(HeldRecord<T> held) {
