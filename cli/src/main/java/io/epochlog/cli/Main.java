@@ -11,6 +11,7 @@ import io.epochlog.cli.cluster.ClusterCommand;
 import io.epochlog.cli.cluster.ServerCommand;
 import io.epochlog.cli.common.ClientWarmUp;
 import io.epochlog.cli.common.ErrorMessages;
+import io.epochlog.cli.common.Logging;
 import io.epochlog.cli.dashboard.DashboardCommand;
 import io.epochlog.cli.demo.DemoCommand;
 import io.epochlog.cli.report.RecordCommand;
@@ -105,6 +106,7 @@ public final class Main implements IVersionProvider {
 
   private static int executeCommand(
       CommandLine command, PrintWriter output, PrintWriter errors, String... arguments) {
+    Logging.disableDriverLog();
     return command
         .setOut(output)
         .setErr(errors)

@@ -1,12 +1,18 @@
 package io.epochlog.cli;
 
 import static io.epochlog.cli.CommandResult.runCommand;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.logging.Logger;
+import java.util.logging.SimpleFormatter;
+import java.util.logging.StreamHandler;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,6 +25,30 @@ class MainTest {
 
     assertThat(runCommand("job", "submit", file))
         .isEqualTo(new CommandResult(1, "", "epochlog: " + file + ": no such file or directory\n"));
+  }
+
+  @Test
+  void logsNoMalformedUrlThatMayHoldAPassword() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("job.yaml"),
+            """
+            {name: events, parallelism: 1, backlog_cap: 1GiB, source: {type: generator},
+             sinks: [{name: warehouse, type: postgres, table: t, url: "postgres://u:Xy7?kQ=9z@localhost/shop"}]}
+            """);
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    StreamHandler handler = new StreamHandler(log, new SimpleFormatter());
+    Logger.getLogger("").addHandler(handler);
+    try {
+      assertThat(runCommand("job", "submit", "--dry-run", file).errors())
+          .contains("url: expected")
+          .doesNotContain("Xy7");
+    } finally {
+      Logger.getLogger("").removeHandler(handler);
+      handler.close();
+    }
+
+    assertThat(log.toString(UTF_8)).doesNotContain("Xy7");
   }
 
   @Test

@@ -19,6 +19,15 @@ public final class Logging extends ContextAwareBase implements Configurator {
   private static final String PATTERN =
       "%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z',UTC} %-5level [%thread] %logger{0}: %msg%n";
 
+  /** A strong reference, without which the JDK forgets the level. */
+  private static final java.util.logging.Logger DRIVER_LOGGER =
+      java.util.logging.Logger.getLogger("org.postgresql.Driver");
+
+  /** The PostgreSQL driver logs a malformed URL in full, with any password in it. */
+  public static void disableDriverLog() {
+    DRIVER_LOGGER.setLevel(java.util.logging.Level.OFF);
+  }
+
   /** Raises the default level to INFO for this project's classes, and to WARN for libraries. */
   public static void enableServerLog() {
     setLevels((LoggerContext) LoggerFactory.getILoggerFactory(), Level.INFO, Level.WARN);
