@@ -8,6 +8,9 @@
 
 **Fix.** It waits 10 ms, so the lane's backoff spaces the attempts.
 
-**Cost.** A pause needs a moment without another transaction. A finished sink still shows that error during the query.
+**Cost.** A pause needs a moment without another transaction.
 
-**Test.** `SqliteCheckpointTest`.
+A finished sink also showed that error during the query, although nothing waited for it. The answer to a lane's report now says
+whether it is only idle, and such a lane does not show a failure to close its target.
+
+**Tests.** `SqliteCheckpointTest`, `PausedStartTest.showsABusyTargetOnlyOnceAnIdleLaneIsPausedOnRequest`.

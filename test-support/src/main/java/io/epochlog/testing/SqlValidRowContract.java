@@ -10,7 +10,9 @@ import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.Schema;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -57,6 +59,25 @@ public abstract class SqlValidRowContract extends SqlSuccessionContract {
     assertThat(queryText("SELECT city FROM events"))
         .as("a key that only the key table has")
         .containsExactly("first");
+  }
+
+  @Test
+  void deletesAKeyWhateverTheOtherValuesOfTheDelete() throws Exception {
+    executeSql("CREATE TABLE events (amount integer, id bigint PRIMARY KEY)");
+    executeSql("INSERT INTO events VALUES (1, 1), (1, 2), (1, 3)");
+    BigDecimal tooLarge = BigDecimal.TEN.pow(30).add(BigDecimal.ONE);
+    Schema schema =
+        new Schema(createSchema("amount decimal(38,0)", "id int64").columns(), List.of("id"));
+
+    openDriver(schema, createDeadLetterOptions("upsert"))
+        .addRow(0, tooLarge, 1)
+        .addChange(Operation.DELETE, 0, tooLarge, 1)
+        .addChange(Operation.DELETE, 0, tooLarge, 2)
+        .addRow(0, BigDecimal.ONE, 4)
+        .commitRows();
+
+    assertThat(queryText("SELECT id FROM events ORDER BY id")).containsExactly("3", "4");
+    assertThat(queryText("SELECT _op FROM rejects WHERE _seq > 0")).isEmpty();
   }
 
   @ParameterizedTest

@@ -195,16 +195,7 @@ final class ReplayGuard {
                   otherShardCount,
                   OPTION));
     }
-    if (rangeCount > 1 && !areRowsMoved) {
-      checkKeyPlacement(shared, job);
-    }
-  }
-
-  /** {@code partitioned_by_key} says that a key stays in one file, but not which one that is. */
-  private void checkKeyPlacement(SharedTarget shared, JobSpec job) {
-    if (!connectors
-        .getSourceFactory(job.getSource().getConnector().getType())
-        .hasStableKeyPlacement()) {
+    if (rangeCount > 1 && !areRowsMoved && !hasStableKeyPlacement(job)) {
       throw new CommandException(
           ("job %s may send keys to other shards of %s than job %s, because a key's shard follows"
                   + " from the index of its split. Use new tables or a sink of one shard. Pass %s"
@@ -215,6 +206,38 @@ final class ReplayGuard {
                   shared.id(),
                   shared.job().getSpec().getName(),
                   ShardLayout.OPTION));
+    }
+  }
+
+  /** {@code partitioned_by_key} says that a key stays in one file, but not which one that is. */
+  private boolean hasStableKeyPlacement(JobSpec job) {
+    return connectors
+        .getSourceFactory(job.getSource().getConnector().getType())
+        .hasStableKeyPlacement();
+  }
+
+  /**
+   * Rows are moved by the vnode of the job that last wrote them, and jobs that share a table of one
+   * shard were never compared.
+   */
+  private void checkSameVnodes(SharedTarget shared, StoredJob job, SinkSpec sink) {
+    JobSpec spec = job.getSpec();
+    JobRecord other = detailFinder.apply(shared.job().getLogId()).orElse(shared.job());
+    long rangeCount = Math.max(1, countSplitRanges(job.record()));
+    if (other.getSpec().getVnodeCount() != spec.getVnodeCount()
+        || Math.max(1, countSplitRanges(other)) != rangeCount
+        || (rangeCount > 1 && !hasStableKeyPlacement(spec))) {
+      throw new CommandException(
+          ("sink %s may look for keys in other shards than those that have the rows of job %s in"
+                  + " %s, because that job may have given a key another _vnode. Keep all rows in one"
+                  + " shard, or load the input again into new tables. Pass %s only if the jobs have"
+                  + " no key in common, or have equal counts of vnodes and splits and each key in"
+                  + " the split of the same index")
+              .formatted(sink.getName(), other.getSpec().getName(), shared.id(), OPTION));
+    }
+    if (rangeCount > 1) {
+      checkSourceType(shared, spec, other.getSpec());
+      checkInputOrder(shared, spec);
     }
   }
 
@@ -330,6 +353,14 @@ final class ReplayGuard {
       TargetRecord continued = predecessor.get().toBuilder().clearTableIds().build();
       targets.removeIf(
           shared -> shared.target().toBuilder().clearTableIds().build().equals(continued));
+      if (!allowsReplay
+          && needsFixedShards(sink)
+          && !needsFixedShards(predecessor.get().getSpec())) {
+        (areRowsMoved ? previous.findTargets(false) : targets)
+            .stream()
+                .filter(shared -> !belongsTo(shared, job))
+                .forEach(shared -> checkSameVnodes(shared, job, sink));
+      }
       removeAccepted(targets, previous.getTargetsAtLocation());
       if (!targets.isEmpty()) {
         removeAccepted(targets, previous.findTargets(false));

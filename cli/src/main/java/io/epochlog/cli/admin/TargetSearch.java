@@ -143,18 +143,22 @@ final class TargetSearch {
         && !Collections.disjoint(target.getTableIdsList(), fetchHistory().tableIds())
         && (hasProgress(target.getSinkId())
             || ((fetchHistory().hasLoggedRows() || fetchHistory().mayHaveLoggedRows())
-                && !isAtItsLocation(other)));
+                && !isElsewhere(other)));
   }
 
-  /** Databases from one template share their ids too, but then the other table has not moved. */
-  private boolean isAtItsLocation(SharedTarget other) {
+  /**
+   * Databases from one template share their ids too. Then the other sink's options still lead to a
+   * table with its id, and that is not this sink's.
+   */
+  private boolean isElsewhere(SharedTarget other) {
     Optional<Sink> otherSink =
         SinkTargets.createSink(connectors, other.job().getSpec(), other.target().getSpec());
     try {
       return otherSink.isPresent()
           && !Collections.disjoint(
-              other.target().getTableIdsList(),
-              otherSink.get().inspectTarget(List.of()).tableIds());
+              other.target().getTableIdsList(), otherSink.get().inspectTarget(List.of()).tableIds())
+          && Collections.disjoint(
+              sink.orElseThrow().resolveTargets(), otherSink.get().resolveTargets());
     } catch (SinkException _) {
       return false;
     }

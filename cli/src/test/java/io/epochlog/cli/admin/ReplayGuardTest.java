@@ -23,6 +23,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplayGuardTest {
   private static final int VNODE_COUNT = 12;
@@ -119,6 +121,44 @@ class ReplayGuardTest {
                 guard.checkSink(
                     new StoredJob(running.build()), SHARDED_SINK, Optional.empty(), false))
         .hasMessageContainingAll("other shards", "1 splits");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {VNODE_COUNT, 2 * VNODE_COUNT})
+  void shardsATableOnlyIfAnEarlierJobHasGivenItsKeysTheSameVnodes(int earlierVnodeCount) {
+    SinkSpec unsharded =
+        SHARDED_SINK.toBuilder()
+            .setShardCount(1)
+            .setConnector(
+                new ConnectorOptions(SHARDED_SINK.getConnector())
+                    .withOption("url", "first")
+                    .toSpec())
+            .build();
+    JobRecord.Builder first =
+        JobRecord.newBuilder()
+            .setSpec(createJob("first").toBuilder().setVnodeCount(earlierVnodeCount))
+            .setDropped(true);
+    first.addTargetsBuilder().setSinkId(UUID.randomUUID().toString()).setSpec(unsharded);
+    JobRecord.Builder second =
+        JobRecord.newBuilder().setLogId("second").setSpec(createJob("second"));
+    second.addTargetsBuilder().setSinkId(UUID.randomUUID().toString()).setSpec(unsharded);
+    ReplayGuard guard =
+        new ReplayGuard(CONNECTORS, List.of(first.build(), second.build()), _ -> Optional.empty())
+            .withStatements(/* allowsReplay= */ false, /* areRowsMoved= */ true);
+
+    Runnable check =
+        () ->
+            guard.checkSink(
+                new StoredJob(second.build()),
+                SHARDED_SINK,
+                Optional.of(second.getTargets(0)),
+                false);
+
+    if (earlierVnodeCount == VNODE_COUNT) {
+      check.run();
+    } else {
+      assertThatThrownBy(check::run).hasMessageContaining("another _vnode");
+    }
   }
 
   @Test

@@ -368,6 +368,7 @@ public final class ReaderController {
         .setRetentionTimeMs(sink.getRetention().getTimeMillis())
         .setTruncatedEpochSum(sink.sumTruncatedEpochs(lane.getRange()))
         .setPaused(isPaused)
+        .setIdle(isPaused && !sink.isPaused())
         .setMaxHistoricalReadBytes(readBudget.getMaxReadBytes())
         .setRowsPerSecond(computeRateLimit(lane.getRange()));
   }

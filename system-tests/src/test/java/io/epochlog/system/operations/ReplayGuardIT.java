@@ -17,6 +17,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No command replays rows into a table without {@code --allow-replay}. */
 class ReplayGuardIT extends WarehouseFixture {
@@ -251,10 +253,15 @@ class ReplayGuardIT extends WarehouseFixture {
         .contains("sinks warehouse and second both write");
   }
 
-  @Test
-  void refusesTheInputOfATableThatWasMovedToAnotherSchema() throws Exception {
+  /** With {@code app} in its search path, the first sink's options still lead to the table. */
+  @ParameterizedTest
+  @ValueSource(strings = {"public", "public,app"})
+  void refusesTheInputOfATableThatWasMovedToAnotherSchema(String searchPath) throws Exception {
     executeSql(url, "CREATE TABLE events (id bigint, day date); CREATE SCHEMA app");
-    submitJob(formatJob(SOURCE, formatWarehouse()));
+    submitJob(
+        formatJob(
+            SOURCE,
+            formatSink("warehouse", url + "?currentSchema=" + searchPath, "table: events")));
     waitForCompletion("events");
     cluster.dropDeliveredJob("events");
     executeSql(url, "ALTER TABLE events SET SCHEMA app");

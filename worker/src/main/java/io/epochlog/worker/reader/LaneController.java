@@ -118,6 +118,13 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
   /** Whether the target was left ready for a restore, and has not been opened since. */
   private boolean isTargetClosed;
 
+  /**
+   * Whether {@link #shownFailure} is from {@link #closeTarget}. It delays only a requested pause.
+   */
+  private boolean hasClosingFailed;
+
+  private boolean isPauseRequested;
+
   private long acknowledgedEpochSum;
   private long retryNanos;
 
@@ -206,6 +213,7 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
   @Override
   public void handleResponse(ReportLaneRequest report, ReportLaneResponse response) {
     directive = response.getPaused() ? Directive.PAUSE : Directive.RUN;
+    isPauseRequested = response.getPaused() && !response.getIdle();
     retentionTimeMillis = response.getRetentionTimeMs();
     acknowledgedEpochSum = response.getTruncatedEpochSum();
     rateLimiter.setRowsPerSecond(response.getRowsPerSecond());
@@ -246,6 +254,7 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
       LOG.info("{} of vnodes {} has resumed", lane.name(), lane.vnodes());
     }
     shownFailure = null;
+    hasClosingFailed = false;
     backoff.resetDelay();
   }
 
@@ -273,6 +282,9 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
     }
     LaneFailure slowCall =
         state instanceof Connected connected ? connected.caller().getSlowCallFailure() : null;
+    if (hasClosingFailed && !isPauseRequested) {
+      return null;
+    }
     return shownFailure != null || slowCall == null
         ? shownFailure
         : new ShownFailure(slowCall, Source.ROWS);
@@ -470,6 +482,7 @@ final class LaneController implements LaneReporter.Member, Committer.Listener {
       LOG.warn("{} of vnodes {}: {}", lane.name(), lane.vnodes(), failure.getMessage());
     }
     shownFailure = shown;
+    hasClosingFailed = state instanceof Pausing && sink.isCreated();
     // A claim that blocked has served its delay, and the next one may block until the sink is back.
     long claimNanos = shown.source() == Source.ROWS ? 0 : loop.getNanoTime() - checkStartNanos;
     long delayNanos =

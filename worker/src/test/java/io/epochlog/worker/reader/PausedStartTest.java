@@ -29,6 +29,21 @@ class PausedStartTest extends LaneFixture {
   }
 
   @Test
+  void showsABusyTargetOnlyOnceAnIdleLaneIsPausedOnRequest() {
+    startLane();
+    runForSeconds(2);
+    sink.isTargetBusy = true;
+    server.laneResponse.setPaused(true).setIdle(true);
+    runForSeconds(5);
+    assertThat(server.lastReport.getState()).isNotEqualTo(LaneState.LANE_PAUSED);
+    assertThat(server.lastReport.getError()).isEmpty();
+
+    server.laneResponse.setIdle(false);
+    runForSeconds(5);
+    assertThat(server.lastReport.getError()).contains("another transaction is open");
+  }
+
+  @Test
   void reportsAPauseOnlyOnceTheTargetIsReadyForARestore() {
     startLane();
     runForSeconds(2);

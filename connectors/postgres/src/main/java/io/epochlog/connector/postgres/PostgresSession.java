@@ -86,6 +86,8 @@ final class PostgresSession implements SqlSession {
   private @Nullable Connection connection;
   private @Nullable TransactionPrologue prologue;
   private @Nullable TableGuard guard;
+  private @Nullable TableName targetName;
+  private List<ColumnMapping> writtenColumns = List.of();
   private boolean mergesKeys;
   private boolean hasCrossKeyConstraint;
   private boolean hasWrittenRows;
@@ -184,6 +186,8 @@ final class PostgresSession implements SqlSession {
     Connection opened = requireNonNull(connection);
     SqlSinkOptions sqlOptions = options.sql();
     TableName table = tables.target();
+    targetName = table;
+    writtenColumns = columns;
     guard = new TableGuard(opened, tables, sqlOptions.mode());
     guard.verifyClaim();
     prologue =
@@ -340,7 +344,10 @@ final class PostgresSession implements SqlSession {
 
   @Override
   public Violation classifyViolation(SQLException error) throws SQLException {
-    return RowErrors.classifyViolation(requireNonNull(connection), options.sql().mode(), error);
+    Connection opened = requireNonNull(connection);
+    return RowErrors.isSequenceError(opened, requireNonNull(targetName), writtenColumns, error)
+        ? Violation.SEQUENCE
+        : RowErrors.classifyViolation(opened, options.sql().mode(), error);
   }
 
   @Override

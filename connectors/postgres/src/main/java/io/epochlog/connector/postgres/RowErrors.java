@@ -52,6 +52,38 @@ final class RowErrors {
           WHERE conrelid = attrelid AND conname = ? AND NOT conkey && ARRAY[0, attnum]::int2[])
       """;
 
+  /** Selects the sequences of all columns but the named ones that meet an appended condition. */
+  private static final String SEQUENCES_SQL =
+      """
+      SELECT FROM pg_attribute, LATERAL (
+        SELECT refobjid FROM pg_attrdef JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = pg_attrdef.oid
+        WHERE adrelid = attrelid AND adnum = attnum AND refclassid = 'pg_class'::regclass
+        UNION ALL
+        SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = classid
+          AND refobjid = coalesce(pg_partition_root(attrelid), attrelid) AND deptype = 'i' AND refobjsubid =
+            (SELECT root.attnum FROM pg_attribute root WHERE root.attrelid = refobjid AND root.attname = pg_attribute.attname)
+        ) dependency (id) JOIN pg_sequence ON seqrelid = id
+      WHERE attname <> ALL (?) AND
+      """;
+
+  /**
+   * Unlike to_regclass, it needs no privilege on the schema, which may be that of a trigger's
+   * table.
+   */
+  private static final String IS_IN_INDEX_SQL =
+      """
+      (attrelid, attnum) IN (SELECT indrelid, unnest(indkey::int2[]) FROM pg_index
+        JOIN pg_class ON pg_class.oid = indexrelid JOIN pg_namespace ON pg_namespace.oid = relnamespace
+        WHERE nspname = ? AND relname = ?)
+      """;
+
+  /** A sequence may be wider than its column, as is that of every serial from before version 10. */
+  private static final String EXCEEDS_TYPE_SQL =
+      """
+      attrelid = to_regclass(?) AND CASE WHEN attlen IN (2, 4) AND has_sequence_privilege(seqrelid, 'SELECT, USAGE')
+        THEN pg_sequence_last_value(seqrelid) >= 2 ^ (8 * attlen - 1) END
+      """;
+
   private RowErrors() {}
 
   static boolean isRowError(SQLException error) {
@@ -87,6 +119,39 @@ final class RowErrors {
             writtenNames,
             String.valueOf(message.getConstraint()))
         .isEmpty();
+  }
+
+  /**
+   * Returns whether a sequence, and so no value of the row, has caused {@code error}.
+   *
+   * @param columns those that the sink writes in {@code table}
+   */
+  static boolean isSequenceError(
+      Connection connection, TableName table, List<ColumnMapping> columns, SQLException error)
+      throws SQLException {
+    ServerErrorMessage message = findMessage(error).orElse(null);
+    if (message == null) {
+      return false;
+    }
+    String[] writtenNames = ColumnMapping.listTargetNames(columns).toArray(String[]::new);
+    return switch (String.valueOf(error.getSQLState())) {
+      case "2200H" -> true;
+      case "22003" ->
+          hasRow(connection, SEQUENCES_SQL + EXCEEDS_TYPE_SQL, writtenNames, table.toString());
+      case "23505" ->
+          hasRow(
+              connection,
+              SEQUENCES_SQL + IS_IN_INDEX_SQL,
+              writtenNames,
+              String.valueOf(message.getSchema()),
+              String.valueOf(message.getConstraint()));
+      default -> false;
+    };
+  }
+
+  private static boolean hasRow(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    return !Statements.queryRows(connection, sql, _ -> true, parameters).isEmpty();
   }
 
   /** In mode append no row gives up a unique value, so a duplicate is one in any order. */

@@ -8,6 +8,7 @@ import io.epochlog.client.connector.FormerSink;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.PostgresServer;
 import io.epochlog.testing.SinkDriver;
 import java.sql.Connection;
@@ -223,6 +224,57 @@ abstract class PostgresRejectionContract extends PostgresLockContract {
 
     assertThat(queryText("SELECT name FROM events ORDER BY id")).containsExactly("old", "b");
     assertThat(queryText("SELECT _seq FROM rejects")).containsExactly("0");
+  }
+
+  /** The trigger changes a value that a constraint compares with a column outside the schema. */
+  @Test
+  void deadLettersAnUpdateThatAnInsertTriggerMakesInvalidBesideAnotherColumn() throws Exception {
+    executeSql(
+        """
+        CREATE TABLE events (id bigint PRIMARY KEY, name text, maximum integer DEFAULT 3, CHECK (length(name) <= maximum));
+        INSERT INTO events VALUES (1, 'old')
+        """);
+    createTrigger("BEFORE INSERT", "NEW.name = repeat(NEW.name, 2)");
+
+    ExpectedFailure.assertFailsWith(
+        "passes the constraints only as an update",
+        openDriver(SCHEMA, createDeadLetterOptions("upsert")).addRow(0, 1, "new")::commitRows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "append|serial|2147483647",
+        "upsert|serial|2147483647",
+        "append|serial|1",
+        "upsert|integer GENERATED ALWAYS AS IDENTITY|1",
+        "append|integer DEFAULT nextval('numbers')|2147483647"
+      })
+  void stopsAtAFaultOfASequence(String mode, String type, long lastValue) throws Exception {
+    executeSql(
+        """
+        CREATE SEQUENCE numbers;
+        CREATE TABLE events (id bigint UNIQUE, name text, number %s PRIMARY KEY);
+        INSERT INTO events (id) SELECT -generate_series(1, 20)
+        """
+            .formatted(type));
+    String setSql =
+        "SELECT setval(coalesce(pg_get_serial_sequence('events', 'number'), 'numbers'), %d)";
+    executeSql(setSql.formatted(lastValue));
+    ThrowingCallable attempt =
+        () ->
+            openDriver(SCHEMA, createDeadLetterOptions(mode))
+                .addRow(0, 1, "a")
+                .addRow(0, 1, "b")
+                .commitRows();
+    assertFailure(REJECTED, attempt).contains("comes from a sequence");
+
+    executeSql(setSql.formatted(20));
+
+    assertThatCode(attempt).doesNotThrowAnyException();
+    assertThat(readIds()).hasSize(21);
+    assertThat(queryText("SELECT _seq FROM rejects")).hasSize(mode.equals("append") ? 1 : 0);
   }
 
   /** The view shows the stored letter only to a statement without a timeout. */

@@ -72,6 +72,9 @@ final class RejectionPolicy {
       case CROSS_KEY -> Optional.of(CROSS_KEY_ADVICE);
       case ROW_SECURITY ->
           Optional.of("; give the role a policy that admits the row, or BYPASSRLS");
+      case SEQUENCE ->
+          Optional.of(
+              "; the value comes from a sequence, so the row may be valid and is no dead letter. Widen the sequence and its column, or move it past the stored values with setval");
       case NOT_NULL ->
           addedRequiredColumns.stream()
               .filter(column -> rows.getColumn(column.bufferIndex()).isNull(row))

@@ -31,6 +31,8 @@ public interface SqlSession {
     CROSS_KEY,
     NOT_NULL,
     ROW_SECURITY,
+    /** A sequence is exhausted, or returns a value that is in use. */
+    SEQUENCE,
     OTHER
   }
 

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.core.row.RowBatch;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -21,6 +23,9 @@ final class TargetTable {
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   private record Write(int[] rowIndexes, @Nullable SQLException rowError) {}
 
+  /** A larger write is bisected before any part of it is copied. */
+  private static final long MAX_COPIED_BYTES = 64 << 10;
+
   private final SqlSession session;
   private final Connection connection;
   private final TableName table;
@@ -29,6 +34,10 @@ final class TargetTable {
   private final RejectionPolicy policy;
   private final Optional<RolledBackRows> rolledBackRows;
   private final boolean acceptsRetractions;
+
+  /** The columns that a delete does not use. A retraction of another mode is no delete. */
+  private final BitSet unusedColumns = new BitSet();
+
   private final @Nullable DeadLetterTable deadLetters;
   private final StatementLimit statementLimit = new StatementLimit();
   private boolean hasWrittenSinceSavepoint;
@@ -54,6 +63,13 @@ final class TargetTable {
     int operationIndex = options.schema().getColumnCount() + RowBuffer.OPERATION_INDEX;
     acceptsRetractions =
         options.mode() != WriteMode.APPEND || columns.getLast().bufferIndex() == operationIndex;
+    for (int index = 0; index < options.schema().getColumnCount(); index++) {
+      unusedColumns.set(
+          index,
+          options.mode() == WriteMode.UPSERT
+              && !options.isKey(index)
+              && index != options.keyOrder().versionIndex());
+    }
   }
 
   /**
@@ -174,6 +190,40 @@ final class TargetTable {
 
   /** Writes all rows, or none and returns the refusal of a row or the statement's timeout. */
   Optional<SQLException> tryWriteRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
+    Optional<SQLException> error = tryWithFallback(rows, rowIndexes);
+    return error.filter(session::isRowError).isPresent() && canOmitValues(rows, rowIndexes)
+        ? tryWithFallback(
+            copyWithoutUnusedValues(rows, rowIndexes),
+            IntStream.range(0, rowIndexes.length).toArray())
+        : error;
+  }
+
+  /** The writers convert a delete's other values too, although only its key and version count. */
+  private boolean canOmitValues(RowBuffer rows, int[] rowIndexes) {
+    return !rows.isCombined()
+        && (rowIndexes.length == 1
+            || Arrays.stream(rowIndexes).mapToLong(rows::getValueBytes).sum() <= MAX_COPIED_BYTES)
+        && Arrays.stream(rowIndexes)
+            .filter(rows::isRetraction)
+            .anyMatch(
+                row ->
+                    unusedColumns.stream().anyMatch(index -> !rows.getColumn(index).isNull(row)));
+  }
+
+  private RowBuffer copyWithoutUnusedValues(RowBuffer rows, int[] rowIndexes) {
+    RowBuffer copy = new RowBuffer(rows.getRows().getSchema());
+    RowBatch decoded = new RowBatch(rows.getRows().getSchema());
+    for (int row : rowIndexes) {
+      RowCodec.decodeRow(
+          RowCodec.encodeRow(rows, row, rows.isRetraction(row) ? unusedColumns : new BitSet()),
+          decoded);
+      copy.appendRows(decoded);
+    }
+    return copy;
+  }
+
+  private Optional<SQLException> tryWithFallback(RowBuffer rows, int[] rowIndexes)
+      throws SQLException {
     Optional<SQLException> error = tryWriteRows(writer, rows, rowIndexes);
     Optional<RowWriter> fallback = error.flatMap(writer::findFallback);
     return fallback.isPresent() ? tryWriteRows(fallback.get(), rows, rowIndexes) : error;

@@ -3,6 +3,7 @@ package io.epochlog.connector.sqlite;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
@@ -12,6 +13,7 @@ import io.epochlog.connector.sql.RejectedRowException;
 import io.epochlog.connector.sql.RowBuffer;
 import io.epochlog.connector.sql.RowWriter;
 import io.epochlog.connector.sql.SqlSinkOptions;
+import io.epochlog.connector.sql.TableColumn;
 import io.epochlog.connector.sql.TableName;
 import io.epochlog.connector.sql.WriteMode;
 import io.epochlog.core.schema.ColumnType;
@@ -22,6 +24,7 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteErrorCode;
@@ -36,6 +39,10 @@ final class SqliteRowWriter implements RowWriter {
   private final SqliteTable table;
   private final List<ColumnMapping> columns;
   private final List<ColumnMapping> keyColumns;
+
+  /** The quoted names of the columns that get their defaults. */
+  private final List<String> otherColumnNames;
+
   private final SqlSinkOptions options;
   private final SqliteValues[] converters;
   private final ExactAddFunction addFunction;
@@ -61,6 +68,13 @@ final class SqliteRowWriter implements RowWriter {
     this.columns = columns;
     this.options = options;
     keyColumns = options.listKeyColumns(columns);
+    otherColumnNames =
+        SqliteTable.readColumns(connection, table.name()).stream()
+            .filter(other -> !other.isGenerated())
+            .map(TableColumn::name)
+            .filter(name -> !ColumnMapping.listTargetNames(columns).contains(name))
+            .map(TableName::quoteIdentifier)
+            .toList();
     converters = columns.stream().map(SqliteValues::new).toArray(SqliteValues[]::new);
     addFunction = new ExactAddFunction(converters);
     org.sqlite.Function.create(connection, ExactAddFunction.NAME, addFunction);
@@ -115,8 +129,7 @@ final class SqliteRowWriter implements RowWriter {
                 || failure.getResultCode() == SQLiteErrorCode.SQLITE_CONSTRAINT_NOTNULL
             : error.getCause() instanceof SQLiteException;
     // Without other columns, the trial would pass only because the trigger has caused the error.
-    boolean isTriggerError =
-        table.hasBeforeInsertTrigger() && table.columnCount() == columns.size();
+    boolean isTriggerError = table.hasBeforeInsertTrigger() && otherColumnNames.isEmpty();
     if (options.mode() != WriteMode.UPSERT || !mayConcernDefaults || isTriggerError) {
       return Optional.empty();
     }
@@ -124,8 +137,46 @@ final class SqliteRowWriter implements RowWriter {
     return Optional.of(
         table.hasBeforeInsertTrigger()
             ? RowWriter.createTrialWriter(
-                updates, error, "replace that trigger with AFTER INSERT and AFTER UPDATE triggers")
+                (rows, rowIndexes) -> {
+                  checkWithoutDefaults(rows, rowIndexes, error);
+                  updates.writeRows(rows, rowIndexes);
+                },
+                error,
+                "replace that trigger with AFTER INSERT and AFTER UPDATE triggers")
             : updates);
+  }
+
+  /** Throws {@code error} if it recurs with the key's stored values in place of the defaults. */
+  private void checkWithoutDefaults(RowBuffer rows, int[] rowIndexes, SQLException error)
+      throws SQLException {
+    if (table.mayRollBack()) {
+      return;
+    }
+    String otherNames = String.join(", ", otherColumnNames);
+    String sql =
+        "INSERT %s INTO %s (%s, %s) SELECT %s, %s FROM %s%s"
+            .formatted(
+                getConflictClause(),
+                table.name(),
+                ColumnMapping.joinNames(columns),
+                otherNames,
+                joinNewValues(),
+                otherNames,
+                table.name(),
+                buildKeyFilter() + buildConflictAction());
+    try {
+      writeRows(rows, rowIndexes, sql);
+    } catch (SQLException e) {
+      boolean isRowError =
+          e instanceof RejectedRowException
+              || (e.getErrorCode() & 0xff) == SQLiteErrorCode.SQLITE_CONSTRAINT.code;
+      if (!isRowError
+          || Objects.equals(
+              Throwables.getRootCause(e).getMessage(),
+              Throwables.getRootCause(error).getMessage())) {
+        throw e;
+      }
+    }
   }
 
   /** Inserts a row only if {@code firstSql} is null or changes nothing. */
@@ -259,26 +310,29 @@ final class SqliteRowWriter implements RowWriter {
 
   /** In both keyed modes, the conflict clause makes SQLite demand a unique index on the key. */
   private String buildInsertSql() {
-    String values =
-        columns.stream()
-            .map(column -> buildNewValue(column, options.startsAtZero(column) ? "0" : "NULL"))
-            .collect(joining(", "));
-    String sql = buildInsertSql("(" + values + ")");
-    if (options.mode() == WriteMode.APPEND) {
-      return sql;
-    }
+    String sql = buildInsertSql("(" + joinNewValues() + ")");
+    return options.mode() == WriteMode.APPEND ? sql : sql + buildConflictAction();
+  }
+
+  private String buildInsertSql(String tuples) {
+    return "INSERT %s INTO %s (%s) VALUES %s"
+        .formatted(getConflictClause(), table.name(), ColumnMapping.joinNames(columns), tuples);
+  }
+
+  private String joinNewValues() {
+    return columns.stream()
+        .map(column -> buildNewValue(column, options.startsAtZero(column) ? "0" : "NULL"))
+        .collect(joining(", "));
+  }
+
+  private String buildConflictAction() {
     List<ColumnMapping> valueColumns =
         columns.stream().filter(column -> !keyColumns.contains(column)).toList();
     String action =
         valueColumns.isEmpty() || options.mode() == WriteMode.INCREMENT
             ? "NOTHING"
             : "UPDATE SET " + ColumnMapping.joinColumns(valueColumns, "%1$s = excluded.%1$s", ", ");
-    return "%s ON CONFLICT (%s) DO %s".formatted(sql, joinKeyColumns("%1$s%3$s", ", "), action);
-  }
-
-  private String buildInsertSql(String tuples) {
-    return "INSERT %s INTO %s (%s) VALUES %s"
-        .formatted(getConflictClause(), table.name(), ColumnMapping.joinNames(columns), tuples);
+    return " ON CONFLICT (%s) DO %s".formatted(joinKeyColumns("%1$s%3$s", ", "), action);
   }
 
   /** It is left out where possible, because it also overrides the clauses in trigger bodies. */

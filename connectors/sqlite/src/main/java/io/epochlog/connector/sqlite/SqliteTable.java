@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  */
 record SqliteTable(
     TableName name,
-    int columnCount,
     boolean hasTriggers,
     boolean hasBeforeInsertTrigger,
     boolean discardsOnConflict,
@@ -104,7 +103,6 @@ record SqliteTable(
             : definitions;
     return new SqliteTable(
         table,
-        readColumns(connection, table).size(),
         hasTriggers,
         triggers.stream().anyMatch(BEFORE_INSERT_PATTERN.asPredicate()),
         definitions.stream().anyMatch(DISCARDING_CLAUSE_PATTERN.asPredicate()),

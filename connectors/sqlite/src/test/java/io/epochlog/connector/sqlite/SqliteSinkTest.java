@@ -295,11 +295,12 @@ final class SqliteSinkTest extends SqlValidRowContract {
     assertThat(queryText("SELECT name FROM events")).containsExactly(stops ? "old" : "new");
   }
 
-  @Test
-  void deadLettersAnUpdateThatFailsInsideAnInsertTrigger() throws Exception {
-    executeSql("CREATE TABLE events (id bigint PRIMARY KEY, name text)");
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", note text", ", number INTEGER PRIMARY KEY"})
+  void deadLettersAnUpdateThatFailsInsideAnInsertTrigger(String otherColumn) throws Exception {
+    executeSql("CREATE TABLE events (id bigint UNIQUE, name text" + otherColumn + ")");
     executeSql("CREATE TABLE audit (name text CHECK (name <> 'bad'))");
-    executeSql("INSERT INTO events VALUES (1, 'old')");
+    executeSql("INSERT INTO events (id, name) VALUES (1, 'old')");
     executeSql(
         "CREATE TRIGGER on_row BEFORE INSERT ON events BEGIN INSERT INTO audit VALUES (NEW.name); END");
     openDriver(SCHEMA, createDeadLetterOptions("upsert")).addRow(0, 1, "bad").commitRows();

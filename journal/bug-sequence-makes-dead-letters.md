@@ -1,0 +1,13 @@
+# A fault of a sequence made every valid row a dead letter
+
+**Found by** an independent model tester of the connectors.
+
+**Symptom.** A `serial` column outside the schema was exhausted, or its sequence was behind the table. All 200 rows became dead letters, and the job finished.
+
+**Cause.** Every error of class 22, and every duplicate in mode `append`, counted as the row's fault.
+
+**Fix.** The sink stops if a sequence is exhausted, has passed the range of its column, or feeds an unwritten column of the violated unique index.
+
+**Cost.** One catalog query for each rejected duplicate or out-of-range number.
+
+**Test.** `PostgresRejectionContract.stopsAtAFaultOfASequence`.
