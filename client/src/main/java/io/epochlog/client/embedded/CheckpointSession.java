@@ -20,10 +20,12 @@ public final class CheckpointSession {
    *
    * @param checkpoint the last committed checkpoint, as the start of the requested chain
    * @param runEnded whether the run has committed its whole output
+   * @param runCommitted whether the run has committed any checkpoint
    * @param minContinuableEpoch the run may go on from {@code checkpoint} if it has restored a
    *     committed checkpoint of at least this epoch, because no later row is of its own input
    */
-  public record Head(Checkpoint checkpoint, boolean runEnded, long minContinuableEpoch) {}
+  public record Head(
+      Checkpoint checkpoint, boolean runEnded, boolean runCommitted, long minContinuableEpoch) {}
 
   /** Sends a request to the leader and waits for its response. */
   interface CoordinatorCalls {
@@ -53,6 +55,7 @@ public final class CheckpointSession {
     return new Head(
         new Checkpoint(head.toBuilder().setChainId(chainId).build()).withMovedKeys(),
         current.getRunEnded(),
+        current.getRunCommitted(),
         current.getMinContinuableEpoch());
   }
 

@@ -71,6 +71,7 @@ public final class ExternalLog {
         .setRequiresKeyOrder(sinks.stream().anyMatch(ExternalLog::hasKeyOrderRequirement))
         .setRequiresPairedUpdates(sinks.stream().anyMatch(sink -> hasMode(sink, "upsert")))
         .setRunEnded(chains.getRun(runId).getEnded())
+        .setRunCommitted(chains.getRun(runId).getLastEpoch() > 0)
         .setMinContinuableEpoch(findMinContinuableEpoch(runId))
         .build();
   }

@@ -244,6 +244,12 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
 
   private Checkpoint selectFirstStart(CheckpointSession.Head head) {
     long epoch = head.checkpoint().getEpoch();
+    if (head.runCommitted()) {
+      throw new SuppressRestartsException(
+          new IllegalStateException(
+              "the sink has no state, but this submission has already committed to job %s, as at a flink stop before a failover, and would write those rows again; restore its savepoint or its newest checkpoint"
+                  .formatted(address.jobName())));
+    }
     if (epoch > 0 && !flags.contains(SinkFlag.START_WITHOUT_STATE)) {
       throw new SuppressRestartsException(
           new IllegalStateException(

@@ -15,6 +15,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.runtime.jobgraph.JobGraph;
+import org.apache.flink.runtime.jobmaster.JobResult;
+import org.apache.flink.runtime.minicluster.MiniCluster;
+import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
@@ -48,6 +53,42 @@ class OwnershipIT {
   @BeforeEach
   void submitJob() throws IOException {
     jobName = fixture.submitJob();
+  }
+
+  /** Flink recovers from no savepoint, so a new job manager starts the same graph without state. */
+  @Test
+  void submissionThatHasCommittedItsSavepointDoesNotStartAgainWithoutState() throws Exception {
+    configuration.removeKey("execution.checkpointing.interval");
+    StreamExecutionEnvironment environment =
+        StreamExecutionEnvironment.createLocalEnvironment(configuration);
+    CountingJob.countEvents(environment, 1_000_000, 1000)
+        .sinkTo(createSink().withStartWithoutState());
+    JobGraph graph = environment.getStreamGraph().getJobGraph();
+    try (MiniCluster flink = startFlink(graph)) {
+      fixture.waitForJob(jobName, job -> job.getState().equals("running"));
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .ignoreExceptions()
+          .until(
+              () ->
+                  !flink
+                      .stopWithSavepoint(
+                          graph.getJobID(),
+                          fixture.getDirectory().toUri().toString(),
+                          false,
+                          SavepointFormatType.CANONICAL)
+                      .get()
+                      .isEmpty());
+    }
+    long committedEpoch = fixture.getJob(jobName).getCommittedEpoch();
+
+    try (MiniCluster flink = startFlink(graph)) {
+      JobResult result = flink.requestJobResult(graph.getJobID()).get();
+
+      assertThat(fixture.getJob(jobName).getCommittedEpoch()).isEqualTo(committedEpoch);
+      assertThat(result.getSerializedThrowable().orElseThrow().getFullStringifiedStackTrace())
+          .contains("this submission has already committed");
+    }
   }
 
   @Test
@@ -111,6 +152,19 @@ class OwnershipIT {
         StreamExecutionEnvironment.createLocalEnvironment(configuration);
     CountingJob.countEvents(environment, rowCount, rowsPerSecond).sinkTo(sink);
     return environment.executeAsync();
+  }
+
+  private MiniCluster startFlink(JobGraph graph) throws Exception {
+    MiniCluster flink =
+        new MiniCluster(
+            new MiniClusterConfiguration.Builder()
+                .setConfiguration(configuration)
+                .setNumSlotsPerTaskManager(graph.getMaximumParallelism())
+                .withRandomPorts()
+                .build());
+    flink.start();
+    flink.submitJob(graph).get();
+    return flink;
   }
 
   /** Fails the sink's failover region once, after the sink has committed. */
