@@ -87,6 +87,25 @@ public final class CheckpointSession {
     }
   }
 
+  /**
+   * Like {@link #verifyCheckpoint}, for the result of {@link #fetchHead}. A commit in between shows
+   * another writer, and no outdated state.
+   */
+  public void verifyHead(Checkpoint head) {
+    try {
+      verifyCheckpoint(head);
+    } catch (RpcException failure) {
+      if (failure.getCode() == ErrorCode.FAILED_PRECONDITION
+          && fetchHead(0).checkpoint().getEpoch() > head.getEpoch()) {
+        throw new RpcException(
+            ErrorCode.ALREADY_EXISTS,
+            "job %s is already being written by another application, which has just committed epoch %d"
+                .formatted(log.getJob().getName(), head.getEpoch() + 1));
+      }
+      throw failure;
+    }
+  }
+
   /** Gives up the uncommitted checkpoints of another chain than that of {@code start}. */
   public void discardPendingCheckpoint(Checkpoint start) {
     CheckpointSender.Builder discarding =

@@ -236,7 +236,11 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
     if (flags.contains(SinkFlag.DISCARD_PENDING_CHECKPOINT)) {
       session.discardPendingCheckpoint(start);
     }
-    session.verifyCheckpoint(start);
+    if (restored != null && start.getEpoch() == restored.getEpoch()) {
+      session.verifyCheckpoint(start);
+    } else {
+      session.verifyHead(start);
+    }
     boolean mayHaveNewSelector =
         flags.contains(SinkFlag.UNCHECKED_KEY_SELECTOR) && start.toMessage().getRunId() != run.id();
     return mayHaveNewSelector ? start.withMovedKeys() : start;
