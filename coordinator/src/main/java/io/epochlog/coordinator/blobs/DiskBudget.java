@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.blobs;
 
+import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -17,7 +18,8 @@ import java.util.stream.IntStream;
  *   <li>A job's <em>limit</em> is its share, plus a part of the space that is guaranteed to nobody.
  *       It is below the share only while others hold more than theirs, or free space is on too few
  *       nodes. It is never below a minimum, for which the nodes keep separate space.
- *   <li>Retention beyond the default is shortened before a job reaches its limit.
+ *   <li>Retention beyond the default is shortened before a job reaches its limit. It can be given
+ *       back, so it may also use other jobs' shares while half of the capacity is free.
  * </ol>
  */
 final class DiskBudget {
@@ -117,11 +119,17 @@ final class DiskBudget {
     double sparePerByte =
         (double) spareBytes / Math.max(1, sumJobs(job -> isWriting(job) ? assigned[job] : 0));
     long minimumBytes = space.minimumLimitBytes() / writingCount;
+    long loanBytes =
+        Math.max(0, reachableBytes - sumJobs(job -> used[job]) - capacityBytes / 2)
+            / Math.max(1, sumJobs(job -> jobs.get(job).getReleasableBytes() > 0 ? 1 : 0));
     limits =
         mapJobs(
             job ->
                 isWriting(job)
-                    ? Math.max(minimumBytes, assigned[job] + (long) (assigned[job] * sparePerByte))
+                    ? Longs.max(
+                        minimumBytes,
+                        assigned[job] + (long) (assigned[job] * sparePerByte),
+                        computeLimitWithLoan(job, loanBytes))
                     : used[job]);
 
     // A backlog can fill one node to its reserve, and the loss of another make every blob need it.
@@ -185,6 +193,18 @@ final class DiskBudget {
     return Math.max(
         capBytes + capBytes / CAP_PER_OVERHEAD + jobs.get(job).guaranteedBytes(),
         capacityBytes / writingCount / EQUAL_SHARE_PER_MIN_SHARE);
+  }
+
+  /**
+   * Only bytes that can be released may lie beyond the share. If the cap already keeps the backlog
+   * within it, their indexes may too.
+   */
+  private long computeLimitWithLoan(int job, long loanBytes) {
+    long releasableBytes = jobs.get(job).getReleasableBytes();
+    long excessBytes = shares[job] == demands[job] ? 2 * releasableBytes : releasableBytes;
+    return releasableBytes <= 0 || loanBytes == 0
+        ? 0
+        : Math.min(shares[job] + excessBytes, jobs.get(job).usedBytes() + loanBytes);
   }
 
   private long computeCommitReserve(int job) {

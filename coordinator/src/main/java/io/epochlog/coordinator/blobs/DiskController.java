@@ -190,8 +190,20 @@ public final class DiskController {
       return;
     }
     entry.throttlingCause().ifPresent(status::addWarnings);
-    long unusedBytes =
-        allocation.limitBytes() - allocation.commitReserveBytes() - entry.usage().usedBytes();
+    long returnableBytes =
+        entries.values().stream()
+            .filter(other -> !other.equals(entry))
+            .mapToLong(
+                other ->
+                    Math.max(
+                        0,
+                        Math.min(other.getBytesAboveShare(), other.usage().getReleasableBytes())))
+            .sum();
+    long limitBytes =
+        Math.max(
+            allocation.limitBytes(),
+            Math.min(allocation.shareBytes(), allocation.limitBytes() + returnableBytes));
+    long unusedBytes = limitBytes - allocation.commitReserveBytes() - entry.usage().usedBytes();
     long effectiveBytes =
         entry.usage().undeliveredBytes()
             + Math.max(0, unusedBytes + entry.usage().getReleasableBytes());

@@ -42,6 +42,34 @@ class DiskBudgetTest {
   }
 
   @Test
+  void keepsALongRetentionInAnUnusedShareWhileHalfOfTheCapacityIsFree() {
+    Usage unused = createUsage(Long.MAX_VALUE, 0, 0);
+    DiskBudget budget = divideDisks(createUsage(800, 0, 3000), unused);
+
+    assertThat(budget.listReleases()).containsOnly(0L);
+    assertThat(budget.getAllocation(0).availableBytes()).isGreaterThanOrEqualTo(800);
+    assertThat(divideDisks(createUsage(800, 0, 4500), unused).listReleases().getFirst())
+        .isPositive();
+  }
+
+  @Test
+  void returnsAShareFromALongRetentionAsItsOwnerGrows() {
+    long retainedBytes = 4000;
+    long backlogBytes = 0;
+    long shareBytes = 0;
+    for (int step = 0; step < 1000; step++) {
+      DiskBudget budget =
+          divideDisks(
+              createUsage(800, 0, retainedBytes), createUsage(Long.MAX_VALUE, backlogBytes, 0));
+      retainedBytes -= budget.listReleases().getFirst();
+      backlogBytes += Math.min(20, budget.getAllocation(1).availableBytes());
+      shareBytes = budget.getAllocation(1).shareBytes();
+    }
+
+    assertThat(backlogBytes).isGreaterThanOrEqualTo(shareBytes).isGreaterThan(7000);
+  }
+
+  @Test
   void leavesSpaceForEachJobThatIsSubmittedAfterTheOthersHaveFilledTheirLimits() {
     Usage first = createUsage(Long.MAX_VALUE, 8000, 0);
     Usage empty = createUsage(Long.MAX_VALUE, 0, 0);
