@@ -16,6 +16,8 @@
 
   <properties>
     <hadoop.version>3.4.1</hadoop.version>
+    <!-- These tests delay the system tests, so they use one JVM for every 16 cores. -->
+    <forkCount>0.0625C</forkCount>
   </properties>
 
   <dependencies>

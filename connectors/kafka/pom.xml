@@ -14,6 +14,11 @@
   <artifactId>epochlog-kafka</artifactId>
   <description>A source that reads JSON, Avro and Protobuf records from Kafka.</description>
 
+  <properties>
+    <!-- These tests delay the system tests, so they use one JVM for every 16 cores. -->
+    <forkCount>0.0625C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.epochlog</groupId>

@@ -14,6 +14,11 @@
   <artifactId>epochlog-postgres</artifactId>
   <description>The PostgreSQL sink.</description>
 
+  <properties>
+    <!-- These tests delay the system tests, so they use one JVM for every 16 cores. -->
+    <forkCount>0.0625C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.epochlog</groupId>
