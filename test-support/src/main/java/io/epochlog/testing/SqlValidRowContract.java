@@ -162,6 +162,39 @@ public abstract class SqlValidRowContract extends SqlSuccessionContract {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"_vnode", "other"})
+  void waitsForAParentRowOnlyIfASinkWritesItsTable(String parentColumn) throws Exception {
+    executeSql("CREATE TABLE parents (id bigint PRIMARY KEY, " + parentColumn + " integer)");
+    executeSql(
+        "CREATE TABLE events (id bigint REFERENCES parents (id), name text, _vnode integer)");
+    boolean waits = parentColumn.equals("_vnode");
+    if (waits) {
+      assertFailure(
+              REJECTED,
+              openDriver(SCHEMA, createDeadLetterOptions("append")).addRow(0, 1, "a")::commitRows)
+          .contains("Wait for that sink");
+      executeSql("INSERT INTO parents (id) VALUES (1)");
+    }
+
+    openDriver(SCHEMA, createDeadLetterOptions("append")).addRow(0, 1, "a").commitRows();
+
+    assertThat(readIds()).hasSize(waits ? 1 : 0);
+    assertThat(queryText("SELECT _seq FROM rejects")).hasSize(waits ? 0 : 1);
+  }
+
+  @Test
+  void stopsAtADeleteThatTheRowsOfAnotherSinkStillReference() throws Exception {
+    executeSql("CREATE TABLE events (id bigint PRIMARY KEY, name text)");
+    executeSql("CREATE TABLE children (parent bigint REFERENCES events (id), _vnode integer)");
+    executeSql("INSERT INTO events VALUES (1, 'a')");
+    executeSql("INSERT INTO children VALUES (1, 0)");
+    SinkDriver driver = openDriver(SCHEMA, createDeadLetterOptions("upsert"));
+
+    assertFailure(REJECTED, driver.addChange(Operation.DELETE, 0, 1, "a")::commitRows)
+        .contains("Wait for that sink");
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void stopsAtRowsOfUnknownOrderInEitherOrderOfArrival(boolean deletesFirst) throws Exception {
     SinkDriver driver =

@@ -265,7 +265,7 @@ final class JobCommands {
     require(
         findProgressOption(next).equals(findProgressOption(current)),
         ErrorCode.FAILED_PRECONDITION,
-        "sink %s cannot change its option %s, because it could then write rows twice; use sink add --replace",
+        "sink %s cannot change its option %s, because it could then write rows twice; use sink add --replace. If it has a backlog and has never written a row, add another sink with --allow-replay, and remove this one with --discard-undelivered",
         current.getName(),
         PROGRESS_OPTION);
   }

@@ -347,7 +347,7 @@ final class PostgresSession implements SqlSession {
     Connection opened = requireNonNull(connection);
     return RowErrors.isSequenceError(opened, requireNonNull(targetName), writtenColumns, error)
         ? Violation.SEQUENCE
-        : RowErrors.classifyViolation(opened, options.sql().mode(), error);
+        : RowErrors.classifyViolation(opened, targetName, options.sql().mode(), error);
   }
 
   @Override

@@ -34,11 +34,16 @@ final class RowErrors {
 
   private static final String POLICY_ROUTINE = "ExecWithCheckOptions";
 
-  private static final String SELF_REFERENCE_SQL =
+  private static final String PARTITION_ROUTINE = "ExecFindPartition";
+
+  /** Selects whether a foreign key stays in one table, and whether a sink writes another. */
+  private static final String FOREIGN_KEY_SQL =
       """
-      SELECT FROM pg_constraint
+      SELECT coalesce(pg_partition_root(conrelid), conrelid) = coalesce(pg_partition_root(confrelid), confrelid),
+        EXISTS (SELECT FROM pg_attribute WHERE attrelid IN (conrelid, confrelid) AND attname = '_vnode'
+          AND coalesce(pg_partition_root(attrelid), attrelid) <> coalesce(pg_partition_root(target), target))
+      FROM pg_constraint, to_regclass(?) target
       WHERE conname = ? AND conrelid = to_regclass(quote_ident(?) || '.' || quote_ident(?))
-        AND coalesce(pg_partition_root(conrelid), conrelid) = coalesce(pg_partition_root(confrelid), confrelid)
       """;
 
   /**
@@ -155,7 +160,8 @@ final class RowErrors {
   }
 
   /** In mode append no row gives up a unique value, so a duplicate is one in any order. */
-  static Violation classifyViolation(Connection connection, WriteMode mode, SQLException error)
+  static Violation classifyViolation(
+      Connection connection, TableName table, WriteMode mode, SQLException error)
       throws SQLException {
     if (hasRoutine(error, POLICY_ROUTINE) && "42501".equals(error.getSQLState())) {
       return Violation.ROW_SECURITY;
@@ -169,25 +175,31 @@ final class RowErrors {
           mode == WriteMode.APPEND || !isFromStatement(error)
               ? Violation.OTHER
               : Violation.CROSS_KEY;
-      case "23503" ->
-          isSelfReference(connection, findMessage(error).orElseThrow())
-              ? Violation.CROSS_KEY
-              : Violation.OTHER;
-
+      case "23503" -> classifyForeignKey(connection, table, findMessage(error).orElseThrow());
+      case "23514" ->
+          hasRoutine(error, PARTITION_ROUTINE) ? Violation.MISSING_PARTITION : Violation.OTHER;
       default -> Violation.OTHER;
     };
   }
 
-  private static boolean isSelfReference(Connection connection, ServerErrorMessage message)
-      throws SQLException {
-    return !Statements.queryRows(
+  private static Violation classifyForeignKey(
+      Connection connection, TableName table, ServerErrorMessage message) throws SQLException {
+    return Statements.queryRows(
             connection,
-            SELF_REFERENCE_SQL,
-            _ -> true,
+            FOREIGN_KEY_SQL,
+            row -> {
+              if (row.getBoolean(1)) {
+                return Violation.CROSS_KEY;
+              }
+              return row.getBoolean(2) ? Violation.OTHER_SINK : Violation.OTHER;
+            },
+            table.toString(),
             String.valueOf(message.getConstraint()),
             String.valueOf(message.getSchema()),
             String.valueOf(message.getTable()))
-        .isEmpty();
+        .stream()
+        .findFirst()
+        .orElse(Violation.OTHER);
   }
 
   private static boolean isFromStatement(SQLException error) {

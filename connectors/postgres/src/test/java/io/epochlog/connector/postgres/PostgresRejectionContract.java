@@ -277,6 +277,20 @@ abstract class PostgresRejectionContract extends PostgresLockContract {
     assertThat(queryText("SELECT _seq FROM rejects")).hasSize(mode.equals("append") ? 1 : 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"append", "upsert"})
+  void stopsAtARowWhosePartitionIsMissing(String mode) throws Exception {
+    executeSql("CREATE TABLE events (id bigint PRIMARY KEY, name text) PARTITION BY RANGE (id)");
+    ThrowingCallable attempt =
+        () -> openDriver(SCHEMA, createDeadLetterOptions(mode)).addRow(0, 1, "a").commitRows();
+    assertFailure(REJECTED, attempt).contains("Create its partition");
+
+    executeSql("CREATE TABLE first PARTITION OF events FOR VALUES FROM (0) TO (10)");
+
+    assertThatCode(attempt).doesNotThrowAnyException();
+    assertThat(readIds()).containsExactly(1L);
+  }
+
   /** The view shows the stored letter only to a statement without a timeout. */
   @Test
   void readsDeadLettersWithoutTheStatementTimeout() throws Exception {

@@ -70,6 +70,12 @@ final class RejectionPolicy {
     }
     return switch (session.classifyViolation(error)) {
       case CROSS_KEY -> Optional.of(CROSS_KEY_ADVICE);
+      case OTHER_SINK ->
+          Optional.of(
+              "; a sink writes the foreign key's other table too, so the row may be valid and is no dead letter. Wait for that sink, or drop the constraint");
+      case MISSING_PARTITION ->
+          Optional.of(
+              "; the row may be valid and is no dead letter. Create its partition, or a DEFAULT partition");
       case ROW_SECURITY ->
           Optional.of("; give the role a policy that admits the row, or BYPASSRLS");
       case SEQUENCE ->

@@ -29,6 +29,10 @@ public interface SqlSession {
   enum Violation {
     /** A constraint that relates rows of different keys, and so depends on their order. */
     CROSS_KEY,
+    /** A foreign key to or from a table with log positions, which another sink may fill later. */
+    OTHER_SINK,
+    /** No partition takes the row yet. */
+    MISSING_PARTITION,
     NOT_NULL,
     ROW_SECURITY,
     /** A sequence is exhausted, or returns a value that is in use. */

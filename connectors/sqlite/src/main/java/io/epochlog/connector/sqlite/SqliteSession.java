@@ -341,21 +341,25 @@ final class SqliteSession implements SqlSession {
     if (!(error instanceof SQLiteException failure)) {
       return Violation.OTHER;
     }
-    boolean isCrossKey =
-        switch (failure.getResultCode()) {
-          case SQLITE_CONSTRAINT_UNIQUE, SQLITE_CONSTRAINT_PRIMARYKEY ->
-              hasCrossKeyConstraint && options.mode() != WriteMode.APPEND;
-          case SQLITE_CONSTRAINT_FOREIGNKEY, SQLITE_CONSTRAINT_TRIGGER ->
-              String.valueOf(failure.getMessage()).contains("FOREIGN KEY constraint failed")
-                  && requireNonNull(targetTable).referencesItself(requireNonNull(connection));
-          default -> false;
-        };
-    if (isCrossKey) {
+    return switch (failure.getResultCode()) {
+      case SQLITE_CONSTRAINT_UNIQUE, SQLITE_CONSTRAINT_PRIMARYKEY ->
+          hasCrossKeyConstraint && options.mode() != WriteMode.APPEND
+              ? Violation.CROSS_KEY
+              : Violation.OTHER;
+      case SQLITE_CONSTRAINT_FOREIGNKEY, SQLITE_CONSTRAINT_TRIGGER ->
+          String.valueOf(failure.getMessage()).contains("FOREIGN KEY constraint failed")
+              ? classifyForeignKey()
+              : Violation.OTHER;
+      case SQLITE_CONSTRAINT_NOTNULL -> Violation.NOT_NULL;
+      default -> Violation.OTHER;
+    };
+  }
+
+  private Violation classifyForeignKey() throws SQLException {
+    if (requireNonNull(targetTable).referencesItself(requireNonNull(connection))) {
       return Violation.CROSS_KEY;
     }
-    return failure.getResultCode() == SQLiteErrorCode.SQLITE_CONSTRAINT_NOTNULL
-        ? Violation.NOT_NULL
-        : Violation.OTHER;
+    return targetTable.isRelatedToSinkTable(connection) ? Violation.OTHER_SINK : Violation.OTHER;
   }
 
   @Override

@@ -160,6 +160,17 @@ record SqliteTable(
     return !Statements.queryRows(connection, sql, row -> row.getInt(1), name.name()).isEmpty();
   }
 
+  /** Returns whether a foreign key leads to or from another table that has log positions. */
+  boolean isRelatedToSinkTable(Connection connection) throws SQLException {
+    String sql =
+        """
+        SELECT 1 FROM sqlite_schema child, pragma_foreign_key_list(child.name) parent,
+          pragma_table_info(iif(child.name = ?1 COLLATE NOCASE, parent."table", child.name)) other
+        WHERE child.type = 'table' AND ?1 COLLATE NOCASE IN (child.name, parent."table") AND other.name = '_vnode'
+        """;
+    return !Statements.queryRows(connection, sql, row -> row.getInt(1), name.name()).isEmpty();
+  }
+
   private static List<String> readDefinitions(Connection connection, TableName table, String type)
       throws SQLException {
     String sql =

@@ -1,0 +1,13 @@
+# A missing partition or a late parent row made dead letters of valid rows
+
+**Found by** an independent model tester of the connectors, by reading; the tests reproduced both.
+
+**Cause.** Both are constraint violations, which counted as the row's fault. But a partition may be created late, and two sinks have no order.
+
+**Fix.** The sink stops, and continues by itself once the table takes the row. A foreign key counts if its other table has the
+column `_vnode`. Any other foreign key still makes dead letters, since checking rows against a fixed table is a common use of them.
+SQLite does not say which foreign key has failed, so there any such key of the table counts.
+
+**Cost.** A row with an impossible partition key, or whose parent never arrives, stops the sink until a `DEFAULT` partition exists or the constraint is dropped.
+
+**Tests.** `PostgresRejectionContract.stopsAtARowWhosePartitionIsMissing`, `SqlValidRowContract.waitsForAParentRowOnlyIfASinkWritesItsTable`, `stopsAtADeleteThatTheRowsOfAnotherSinkStillReference`.
