@@ -18,7 +18,7 @@ For several array types Debezium sends null in place of a placeholder. That even
 
 **More types.** The same tester showed false nulls for `inet[]`, `int4range[]`, `oid[]`, a domain over `int[]`, decimals as strings, and base64 `bytea` in a `string` column. Their schemas equal those of `text[]`, `int[]`, `bigint[]` or `text`, so a stop at every null would refuse each nullable column of those types. Each offset now keeps the columns that have had an array, bytes or base64 of 1,000 bytes, and only a null there stops. The same rule covers JSON without schemas and the insert of a changed primary key. A real null in such a column needs `debezium.real_nulls`. The first version stopped `DebeziumIT` at a key change under `REPLICA IDENTITY FULL`, after a long hexadecimal text; such text, and a partition whose last update had its old row, are now exempt. Plain JSON with a nested mapping is searched for the placeholders, and decoded again only if it has one. Tests: `rejectsANullInAColumnThatHasHadALargeValue`, `rejectsAPlaceholderUnderAnyMapping`.
 
-An independent model tester showed that a new partition started without those columns, so 10 of 12 arrays became null after a growth. `job update` now gives every partition the columns of all. Test: `LateKeyMoveTest.newPartitionKnowsTheLargeColumnsOfTheOldOnes`.
+An independent model tester showed that a new partition started without those columns, so 10 of 12 arrays became null after a growth. `job update` now gives every partition the columns of all, and, after another tester lost 7 of 12 arrays that way, those of the unread records that it plans. Test: `LateKeyMoveTest.newPartitionKnowsTheLargeColumnsOfTheOldOnes`.
 
 **Still open.** A flattened event, and a value that the job has never read or that is small in a wide row. The job's records then equal those of a real null.
 

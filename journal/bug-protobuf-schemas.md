@@ -8,7 +8,7 @@
 
 **Fix.** The descriptors come from `proto-google-common-protos`. A default whose characters are valid UTF-8 bytes is decoded as such.
 
-A nested message index that counts a map's entry type selected the next message. Confluent's Java serializer counts the messages of the schema's text, and its Python serializer those of the descriptor, which has the entry types. Using either numbering misreads the other, and a registry's text need not keep the order of maps and messages. So a record that also parses as another possible message now stops, until `protobuf_messages` names it. This was shown only with records that a model encoded.
+A nested message index that counts a map's entry type selected the next message. Confluent's Java serializer counts the messages of the schema's text, and its Python serializer those of the descriptor, which has the entry types. Using either numbering misreads the other, and a registry's text need not keep the order of maps and messages. So a record that also parses as another possible message now stops, until `protobuf_messages` names it. An independent model tester showed that the choice also applied to a later schema with reordered messages, and that a message of only default values never stopped. An entry now names the schema id, and an empty message fits every candidate. This was shown only with records that a model encoded.
 
 **Cost.** A library of 2.9 MB.
 

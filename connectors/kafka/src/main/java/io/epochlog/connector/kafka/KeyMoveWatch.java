@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.IsolationLevel;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ final class KeyMoveWatch {
   private final KafkaOptions options;
   private final Schema schema;
   private final MonotonicClock clock = new MonotonicClock();
+  private final boolean isStored;
   private final long endMillis;
   private final TopicAdmin.Query<List<Long>> startQuery;
   private final Set<Runnable> listeners = new LinkedHashSet<>();
@@ -78,6 +80,7 @@ final class KeyMoveWatch {
     this.schema = schema;
     options = guard.options();
     scanOptions = options;
+    isStored = startQuery == null;
     if (startQuery == null) {
       List<Long> starts = options.stage().watchOffsets();
       this.startQuery = _ -> starts;
@@ -90,7 +93,7 @@ final class KeyMoveWatch {
     }
   }
 
-  /** Returns whether a key is in two partitions, among at least the records that a watch reads. */
+  /** Returns whether the stored watch stops, judged by at least the records that it reads. */
   static boolean hasMovedKey(KafkaOptions options, Schema schema) throws IOException {
     List<Long> starts = options.stage().watchOffsets();
     List<Long> watermarks =
@@ -105,6 +108,7 @@ final class KeyMoveWatch {
                         Math.min(watermarks.get(partition), options.getEndOffset(partition)),
                         existingStarts.get(partition) + 2 * MAX_RECORD_COUNT))
             .toList();
+    AtomicBoolean hasUnknownKey = new AtomicBoolean();
     try (KeyLocations keys = new KeyLocations(KeyLocations.MAX_MEMORY_KEY_COUNT)) {
       var _ =
           TopicScan.scanInParallel(
@@ -115,18 +119,21 @@ final class KeyMoveWatch {
               () -> {
                 RecordKeys hasher = new RecordKeys(options, schema);
                 return (partition, chunk, index) -> {
-                  addRecord(options, hasher, keys, partition, chunk, index);
-                  return !keys.hasConflict();
+                  if (!addRecord(options, hasher, keys, partition, chunk, index)) {
+                    hasUnknownKey.set(true);
+                  }
+                  return !keys.hasConflict() && !hasUnknownKey.get();
                 };
               });
-      return keys.findConflict().isPresent();
+      return hasUnknownKey.get() || keys.findConflict().isPresent();
     }
   }
 
   /**
    * A rejected record that stops its partition may become a row later, so its record key counts.
+   * Returns false if it has none.
    */
-  private static void addRecord(
+  private static boolean addRecord(
       KafkaOptions options,
       RecordKeys hasher,
       KeyLocations keys,
@@ -139,6 +146,7 @@ final class KeyMoveWatch {
       keys.addRecord(
           RecordKeySample.hashRecordKey(chunk, index), partition, entry.offset(), isStopped);
     }
+    return !isStopped || entry.keyLength() > 0;
   }
 
   /** Returns whether no record needs to wait any longer. */
@@ -238,15 +246,26 @@ final class KeyMoveWatch {
     keys = table;
     hasher = recordKeys;
     long[] totalCount = {recordCount};
+    List<String> unknownKeyErrors = new ArrayList<>();
     TopicScan.scanRecords(
         scanOptions,
         IsolationLevel.READ_UNCOMMITTED,
         TopicScan.createPositions(scannedOffsets),
         ends,
         (partition, chunk, index) -> {
-          addRecord(options, recordKeys, table, partition, chunk, index);
-          return !table.hasConflict() && ++totalCount[0] < MAX_RECORD_COUNT;
+          // Any other watch also reads records that the job has passed.
+          if (!addRecord(options, recordKeys, table, partition, chunk, index) && isStored) {
+            unknownKeyErrors.add(
+                describeUnknownKey(
+                    partition, chunk.getEntry(index).offset(), recordKeys.getLastRejection()));
+          }
+          return unknownKeyErrors.isEmpty()
+              && !table.hasConflict()
+              && ++totalCount[0] < MAX_RECORD_COUNT;
         });
+    if (!unknownKeyErrors.isEmpty() && !table.hasConflict()) {
+      throw new TopicChangeException(unknownKeyErrors.getFirst());
+    }
     recordCount = totalCount[0];
     Optional<KeyLocations.Conflict> conflict = table.findConflict();
     if (conflict.isPresent() || isLastScan || recordCount >= MAX_RECORD_COUNT) {
@@ -265,6 +284,17 @@ final class KeyMoveWatch {
     }
     scannedOffsets = ends;
     releasedOffsets = released;
+  }
+
+  private String describeUnknownKey(int partition, long offset, String rejection) {
+    return "%s: %s; it has no record key and may belong to a key that has moved since the last job update, so all partitions wait; to continue, run epochlog job skip JOB %s:%d:%d, or set dead_letter_topic, or %s. If the job has passed the record, run job update"
+        .formatted(
+            options.describePosition(partition, offset),
+            rejection,
+            options.topic(),
+            partition,
+            offset,
+            RecordCorrection.locateFiles(options, partition, offset).describeChoices());
   }
 
   /** Each scan has new clients, and a silent bootstrap server would delay many of them. */

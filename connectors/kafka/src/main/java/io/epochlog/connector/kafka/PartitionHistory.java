@@ -6,6 +6,7 @@ import com.google.protobuf.CodedOutputStream;
 import io.epochlog.connector.kafka.format.FieldHistory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 
 /**
  * What a partition's saved records have shown, for the checks of later ones. Unless it is empty, it
@@ -17,6 +18,7 @@ final class PartitionHistory {
   private static final long NO_MOVED_KEY = -1;
 
   private final FieldHistory fields = new FieldHistory();
+  private final long[] keySlots = new long[2 * RecordKeySample.SAVED_SLOT_COUNT];
   private boolean hasCoarseKey;
   private long gapOffset = NO_GAP;
   private int gapLossCount;
@@ -48,6 +50,9 @@ final class PartitionHistory {
         hasMixedPlacement = input.readBool();
         movedKeyPlanMillis = input.readSInt64();
       }
+      for (int index = 0; index < keySlots.length && !input.isAtEnd(); index++) {
+        keySlots[index] = input.readFixed64();
+      }
     } catch (IOException e) {
       throw new IllegalArgumentException(
           "a Kafka offset of format version " + FORMAT_VERSION + " is truncated", e);
@@ -61,12 +66,14 @@ final class PartitionHistory {
 
   /** Returns the split's offset, which contains {@code offset}. */
   ByteString addPrefix(ByteString offset) {
-    boolean hasPlacement = hashMask != 0 || hasMixedPlacement || movedKeyPlanMillis != NO_MOVED_KEY;
+    boolean hasKeySlots = Arrays.stream(keySlots).anyMatch(slot -> slot != 0);
+    boolean hasSuffix =
+        hasKeySlots || hashMask != 0 || hasMixedPlacement || movedKeyPlanMillis != NO_MOVED_KEY;
     if (fields.isEmpty()
         && !hasCoarseKey
         && gapOffset == NO_GAP
         && watchEndMillis == 0
-        && !hasPlacement) {
+        && !hasSuffix) {
       return offset;
     }
     ByteString.Output encoded = ByteString.newOutput();
@@ -79,10 +86,13 @@ final class PartitionHistory {
       output.writeInt32NoTag(gapLossCount);
       output.writeInt64NoTag(watchEndMillis);
       output.writeBytesNoTag(offset);
-      if (hasPlacement) {
+      if (hasSuffix) {
         output.writeInt32NoTag(hashMask);
         output.writeBoolNoTag(hasMixedPlacement);
         output.writeSInt64NoTag(movedKeyPlanMillis);
+      }
+      for (int index = 0; index < keySlots.length && hasKeySlots; index++) {
+        output.writeFixed64NoTag(keySlots[index]);
       }
       output.flush();
     } catch (IOException e) {
@@ -93,6 +103,11 @@ final class PartitionHistory {
 
   FieldHistory getFields() {
     return fields;
+  }
+
+  /** Returns the slots that {@link RecordKeySample} changes in place. */
+  long[] getKeySlots() {
+    return keySlots;
   }
 
   /** Returns whether one record key has had several values of the schema's key. */

@@ -92,6 +92,9 @@ final class PartitionReader {
     for (long column : options.stage().largeColumns()) {
       history.getFields().getLargeColumns().set((int) column);
     }
+    if (keySample != null && history.hasCoarseKey()) {
+      keySample.markCoarseKey();
+    }
     handler.setFieldHistory(partition, history.getFields());
     endOffset = guard.getEndOffset(partition);
     encodedOffset = split.offset();
@@ -275,7 +278,7 @@ final class PartitionReader {
   /** A coarse record key may show only after the gap, in which case the partition stops then. */
   private boolean lacksKeys() {
     return keySample != null
-        && (history.hasCoarseKey() || keySample.hasCoarseKey())
+        && keySample.hasCoarseKey()
         && getGapOffset() != PartitionHistory.NO_GAP;
   }
 
@@ -320,7 +323,7 @@ final class PartitionReader {
       int rowCount = output.getRowCount();
       handler.appendRow(partition, chunk, recordIndex, output, split.vnodes());
       if (keySample != null && output.getRowCount() > rowCount) {
-        keySample.addRecord(chunk, recordIndex, output);
+        keySample.addRecord(chunk, recordIndex, output, history.getKeySlots());
       }
       return true;
     } catch (InputException e) {

@@ -5,6 +5,7 @@ import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Schema;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Finds a record key that has several values of the schema's key, of which compaction would keep
@@ -14,14 +15,21 @@ import io.epochlog.core.schema.Schema;
 final class RecordKeySample {
   private static final int SLOT_COUNT = 1024;
 
+  /** The slots of each partition that are saved in its offset, and so survive a restart. */
+  static final int SAVED_SLOT_COUNT = 4;
+
   private final KeyHasher hasher;
 
   /** Pairs of a record key's hash, which is negative, and the hash of the schema's key. */
   private final long[] slots = new long[2 * SLOT_COUNT];
 
-  private boolean hasCoarseKey;
+  private final AtomicBoolean hasCoarseKey;
 
-  RecordKeySample(Schema schema) {
+  /**
+   * Creates a sample that shares {@code hasCoarseKey} with the topic's other readers on a worker.
+   */
+  RecordKeySample(Schema schema, AtomicBoolean hasCoarseKey) {
+    this.hasCoarseKey = hasCoarseKey;
     hasher = new KeyHasher(schema);
   }
 
@@ -33,24 +41,36 @@ final class RecordKeySample {
   }
 
   boolean hasCoarseKey() {
-    return hasCoarseKey;
+    return hasCoarseKey.get();
   }
 
-  /** Adds record {@code index}, whose row is the last of {@code rows}. */
-  void addRecord(RecordChunk chunk, int index, RowBatch rows) {
+  void markCoarseKey() {
+    hasCoarseKey.set(true);
+  }
+
+  /**
+   * Adds record {@code index}, whose row is the last of {@code rows}, also to {@code savedSlots}.
+   */
+  void addRecord(RecordChunk chunk, int index, RowBatch rows, long[] savedSlots) {
     int row = rows.getRowCount() - 1;
-    if (hasCoarseKey
+    if (hasCoarseKey()
         || chunk.getEntry(index).keyLength() < 0
         || rows.getOperation(row) == Operation.DELETE) {
       return;
     }
     long recordKeyHash = hashRecordKey(chunk, index) | Long.MIN_VALUE;
-    int slotIndex = 2 * ((int) recordKeyHash & (SLOT_COUNT - 1));
-    if (recordKeyHash < slots[slotIndex]) {
-      slots[slotIndex] = recordKeyHash;
-      slots[slotIndex + 1] = hasher.computeHash(rows, row);
-    } else if (recordKeyHash == slots[slotIndex]) {
-      hasCoarseKey = slots[slotIndex + 1] != hasher.computeHash(rows, row);
+    updateSlot(slots, recordKeyHash, rows, row);
+    updateSlot(savedSlots, recordKeyHash, rows, row);
+  }
+
+  private void updateSlot(long[] table, long recordKeyHash, RowBatch rows, int row) {
+    int slotIndex = (2 * (int) recordKeyHash) & (table.length - 1);
+    if (recordKeyHash < table[slotIndex]) {
+      table[slotIndex] = recordKeyHash;
+      table[slotIndex + 1] = hasher.computeHash(rows, row);
+    } else if (recordKeyHash == table[slotIndex]
+        && table[slotIndex + 1] != hasher.computeHash(rows, row)) {
+      markCoarseKey();
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.epochlog.connector.kafka;
 
 import io.epochlog.connector.kafka.format.DecoderUnavailableException;
+import io.epochlog.connector.kafka.format.FieldHistory;
 import io.epochlog.connector.kafka.format.RecordFormat;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.core.id.VnodeRange;
@@ -9,6 +10,7 @@ import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Schema;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** Hashes the schema's key of records. Not thread-safe. */
 final class RecordKeys {
@@ -18,6 +20,8 @@ final class RecordKeys {
   private final KeyHasher hasher;
   private final RowBatch row;
   private final boolean hasDeadLetters;
+  private final BitSet largeColumns = new BitSet();
+  private String lastRejection = "";
 
   RecordKeys(KafkaOptions options, Schema schema) {
     handler = new RecordHandler(schema, options);
@@ -35,7 +39,11 @@ final class RecordKeys {
     row.clear();
     while (true) {
       try {
+        // A scan starts at any offset, so no record is checked against earlier ones.
+        FieldHistory history = new FieldHistory();
+        handler.setFieldHistory(partition, history);
         handler.appendRow(partition, chunk, index, row, VNODES);
+        largeColumns.or(history.getLargeColumns());
         long[] hashes = new long[row.getRowCount()];
         Arrays.setAll(hashes, rowIndex -> hasher.computeHash(row, rowIndex));
         return hashes;
@@ -69,8 +77,19 @@ final class RecordKeys {
       }
       return true;
     } catch (InputException e) {
+      lastRejection = String.valueOf(e.getMessage());
       return becomesDeadLetter(e);
     }
+  }
+
+  /** Returns why {@link #addKeys} has last returned false. */
+  String getLastRejection() {
+    return lastRejection;
+  }
+
+  /** Returns the indexes of the columns in which a hashed change event had a large value. */
+  BitSet getLargeColumns() {
+    return largeColumns;
   }
 
   /** Returns whether the job passes a record that has {@code rejection}. */

@@ -5,6 +5,7 @@ import io.epochlog.connector.text.InputException;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -133,6 +134,11 @@ final class StagePlanner {
               + options.describeVersionAlternative());
     }
     return stageEnds.equals(ends) ? List.of() : stageEnds;
+  }
+
+  /** Returns, after the plan, the columns in which an unread change event has a large value. */
+  BitSet getLargeColumns() {
+    return keys.getLargeColumns();
   }
 
   /** Returns the offsets below which every key is in the table, with all its unread records. */

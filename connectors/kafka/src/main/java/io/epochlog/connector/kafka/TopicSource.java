@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -30,6 +31,7 @@ final class TopicSource {
   private final KeyMoveWatch watch;
   private final TriggeredWatch triggeredWatch;
   private final SnapshotSample snapshotSample;
+  private final AtomicBoolean hasCoarseKey = new AtomicBoolean();
 
   TopicSource(ConnectorOptions selected, Schema schema, Set<InputRequirement> requirements) {
     this.schema = schema;
@@ -79,7 +81,7 @@ final class TopicSource {
     RecordHandler handler = new RecordHandler(schema, options);
     RecordKeySample keySample =
         guard.needsFineRecordKeys() && !schema.key().isEmpty() && !splits.isEmpty()
-            ? new RecordKeySample(schema)
+            ? new RecordKeySample(schema, hasCoarseKey)
             : null;
     return splits.stream()
         .map(

@@ -322,7 +322,7 @@ final class UpdateResolver {
       KafkaSourceFactory.checkDeclaredPartitions(options, fetchPartitionCount());
     }
     saveColumnCount();
-    saveLargeColumns();
+    updated = addLargeColumns(updated, new BitSet());
     KafkaOptions.Stage stage = stored.stage();
     List<PartitionPosition> positions = options.getPositions(current.splits(), partitionCount);
     boolean isReading =
@@ -350,8 +350,10 @@ final class UpdateResolver {
       List<Long> ends = fetchEnds(options, partitionCount);
       KafkaOptions stagedOptions = KafkaOptions.parse(staged);
       PresentPartitioner partitioner = PresentPartitioner.sampleTopic(options, ends);
-      stageEnds =
-          new StagePlanner(stagedOptions, current.schema(), partitioner).planStage(positions, ends);
+      StagePlanner planner = new StagePlanner(stagedOptions, current.schema(), partitioner);
+      stageEnds = planner.planStage(positions, ends);
+      updated = addLargeColumns(updated, planner.getLargeColumns());
+      staged = addLargeColumns(staged, planner.getLargeColumns());
       if (!stage.isOpen() || discardsPlan() || stage.endOffsets().equals(stored.startOffsets())) {
         checkLaterStages(stagedOptions, partitioner, stageEnds, ends);
       }
@@ -376,16 +378,15 @@ final class UpdateResolver {
         /* orderBarrier= */ true);
   }
 
-  private void saveLargeColumns() {
-    BitSet columns = new BitSet();
+  private ConnectorOptions addLargeColumns(ConnectorOptions options, BitSet unreadColumns) {
+    BitSet columns = (BitSet) unreadColumns.clone();
     stored.stage().largeColumns().forEach(index -> columns.set(index.intValue()));
     for (Split split : current.splits()) {
       columns.or(new PartitionHistory(split.offset()).getFields().getLargeColumns());
     }
-    updated =
-        updated.withOption(
-            KafkaOptions.Stage.LARGE_COLUMNS,
-            KafkaOptions.formatNumbers(columns.stream().boxed().toList()));
+    return options.withOption(
+        KafkaOptions.Stage.LARGE_COLUMNS,
+        KafkaOptions.formatNumbers(columns.stream().boxed().toList()));
   }
 
   private void saveColumnCount() {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.SourceState;
@@ -112,14 +113,29 @@ class LateKeyMoveTest {
   }
 
   @Test
-  void refusesToReleaseARejectedRecordWithoutAKeyThatWasOvertakenInTheWatch() throws Exception {
+  void watchHoldsAllPartitionsAtARejectedRecordWithoutAKey() throws Exception {
     SourceJob job = submitAndGrow();
     sendRecord(2, 1, null, "{\"id\": 1, \"v\": 1, \"extra\": 1}");
     sendRow(0, 1, 2);
-    job.resumeJob().pollRows(1);
 
-    assertThatThrownBy(() -> job.updateJob(setup.setOption("ignore_fields", "extra")))
-        .hasMessageContaining(SUPERSEDED);
+    SourceDriver driver = job.resumeJob();
+    assertThat(driver.pollUntilError().message())
+        .contains("unknown field", "no record key", "job skip JOB " + topic.getName() + ":2:0");
+    assertThat(driver.getLongs(1)).isEmpty();
+    assertThat(
+            job.updateJob(setup.setOption("ignore_fields", "extra")).options().getList(STAGE_ENDS))
+        .containsExactly("0", "0", "1");
+  }
+
+  @Test
+  void watchContinuesOnceARejectedRecordWithoutAKeyIsSkipped() throws Exception {
+    SourceJob job = submitAndGrow();
+    sendRecord(2, 1, null, "bad");
+    sendRow(0, 1, 2);
+    job.resumeJob().pollUntilError();
+
+    job.skipRecords(topic.getName() + ":2:0");
+    assertThat(job.resumeJob().pollRows(1).getLongs(1)).containsExactly(2L);
   }
 
   @Test
@@ -191,8 +207,9 @@ class LateKeyMoveTest {
     assertThat(job.resumeJob().pollRows(start.equals("latest") ? 1 : 2).getLongs(0)).contains(2L);
   }
 
-  @Test
-  void newPartitionKnowsTheLargeColumnsOfTheOldOnes() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void newPartitionKnowsTheLargeColumnsOfTheOldOnes(boolean isSaved) throws Exception {
     Schema schema =
         new Schema(
             List.of(new Column("id", ColumnType.INT64), new Column("v", ColumnType.JSON)),
@@ -205,16 +222,19 @@ class LateKeyMoveTest {
         new SourceDriver(
             factory.createSource(options, schema, 16), schema, List.of("0"), Map.of())) {
       saved =
-          new Split("0", SourceDriver.VNODES, driver.pollRows(1).getReader().getOffsets().get("0"));
+          new Split(
+              "0",
+              SourceDriver.VNODES,
+              isSaved ? driver.pollRows(1).getReader().getOffsets().get("0") : ByteString.EMPTY);
     }
     topic.addPartitions(3);
-    sendRecord(2, 2, null, event.formatted("null"));
     ConnectorOptions grown =
         factory
             .resolveUpdate(
                 new SourceState(options, List.of(saved), true, schema, true),
                 setup.setOption("partitions", "3").getOptions())
             .options();
+    sendRecord(2, 2, null, event.formatted("null"));
 
     try (SourceDriver driver =
         new SourceDriver(factory.createSource(grown, schema, 16), schema, List.of("2"), Map.of())) {

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.Split;
 import io.epochlog.core.row.RowBatch;
@@ -226,6 +227,38 @@ class MissingRecordsTest {
       late.updateJob(setup.setOption("accept_loss", "1"));
       sendRecord("account", formatRow(7, 1));
       assertThat(late.resumeJob().pollRows(1).getReader().getErrors()).isEmpty();
+    }
+  }
+
+  @Test
+  void gapStopsUpsertIfARestartSeparatesTwoSchemaKeysOfARecordKey() throws Exception {
+    topic.enableCompaction(LONG_RETENTION);
+    try (SourceJob job = submitJob(LATEST_RECORD_PER_KEY)) {
+      sendRecord("account", formatRow(1, 1));
+      job.resumeJob().pollRows(1);
+      job.close();
+      overwriteKey("account", 1, formatRow(2, 1), formatRow(3, 1));
+
+      assertThat(job.resumeJob().pollUntilError().message()).contains("offset 1: compaction");
+    }
+  }
+
+  @Test
+  void gapStopsUpsertIfAnotherReaderHasSeenACoarseRecordKey() throws Exception {
+    topic.recreateTopic(2);
+    topic.enableCompaction(LONG_RETENTION);
+    try (SourceJob job = submitJob(LATEST_RECORD_PER_KEY)) {
+      overwriteKey("account", 0, formatRow(1, 1), formatRow(2, 1));
+      PartitionHistory history = new PartitionHistory(ByteString.EMPTY);
+      history.markCoarseKey();
+      ByteString offset = history.addPrefix(new PartitionPosition(0, -1).encode());
+      Source source = job.createSource();
+      new SourceDriver(source, SourceJob.SCHEMA, List.of("1"), Map.of("1", offset)).close();
+
+      try (SourceDriver driver =
+          new SourceDriver(source, SourceJob.SCHEMA, List.of("0"), Map.of())) {
+        assertThat(driver.pollUntilError().message()).contains("offset 0: compaction");
+      }
     }
   }
 

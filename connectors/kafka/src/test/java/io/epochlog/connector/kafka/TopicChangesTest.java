@@ -188,7 +188,11 @@ class TopicChangesTest {
       driver.pollUntil(
           "the marker",
           9,
-          () -> PartitionPosition.decode(driver.getReader().getOffsets().get("0")).offset() == 4);
+          () ->
+              PartitionPosition.decode(
+                          PartitionHistory.removePrefix(driver.getReader().getOffsets().get("0")))
+                      .offset()
+                  == 4);
       assertThat(driver.getLongs(0)).containsExactly(8L);
       job.close();
     }

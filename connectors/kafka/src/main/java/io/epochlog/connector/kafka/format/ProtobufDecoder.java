@@ -49,6 +49,7 @@ final class ProtobufDecoder implements PayloadDecoder {
       LogicalType.createTemporal(LogicalType.Category.TIMESTAMP, TimestampUnit.MICROSECONDS);
 
   private final FileDescriptor file;
+  private final int schemaId;
   private final FieldTarget root;
   private final ColumnWriter writer;
   private final FieldMapping mapping;
@@ -62,8 +63,14 @@ final class ProtobufDecoder implements PayloadDecoder {
     }
   }
 
-  ProtobufDecoder(FileDescriptor file, FieldTarget root, ColumnWriter writer, RecordFormat format) {
+  ProtobufDecoder(
+      FileDescriptor file,
+      int schemaId,
+      FieldTarget root,
+      ColumnWriter writer,
+      RecordFormat format) {
     this.file = file;
+    this.schemaId = schemaId;
     this.root = root;
     this.writer = writer;
     mapping = format.getMapping();
@@ -72,7 +79,8 @@ final class ProtobufDecoder implements PayloadDecoder {
 
   @Override
   public void decodePayload(RowBuilder row, byte[] data, int start, int end) {
-    Message message = ProtobufMessages.parseMessage(file, messageChoices, data, start, end);
+    Message message =
+        ProtobufMessages.parseMessage(file, schemaId, messageChoices, data, start, end);
     if (!mapping.ignoresUnknownFields()) {
       ProtobufMessages.rejectUndeclaredFields(message);
     }

@@ -30,20 +30,18 @@ final class ProtobufMessages {
   /**
    * Returns the message in {@code data[start, end)}, or throws {@link InputException}.
    *
+   * @param schemaId limits a choice, because another version may number its messages differently
    * @param choices the value of {@link #OPTION}
    */
   static Message parseMessage(
-      FileDescriptor file, List<String> choices, byte[] data, int start, int end) {
+      FileDescriptor file, int schemaId, List<String> choices, byte[] data, int start, int end) {
     try {
       CodedInputStream input = CodedInputStream.newInstance(data, start, end - start);
       List<Integer> indexes = readIndexes(input);
       int messageStart = start + input.getTotalBytesRead();
       return parseFields(
           selectType(
-              file,
-              indexes,
-              choices,
-              type -> messageStart < end && canParse(type, data, messageStart, end)),
+              file, schemaId, indexes, choices, type -> canParse(type, data, messageStart, end)),
           data,
           messageStart,
           end);
@@ -118,13 +116,14 @@ final class ProtobufMessages {
    */
   private static Descriptor selectType(
       FileDescriptor file,
+      int schemaId,
       List<Integer> indexes,
       List<String> choices,
       Predicate<Descriptor> fitsData) {
     List<Descriptor> declared = findTypes(file, indexes, /* countsMaps= */ false);
     List<Descriptor> candidates = findTypes(file, indexes, /* countsMaps= */ true);
     if (!candidates.equals(declared)) {
-      String prefix = Joiner.on('.').join(indexes) + "=";
+      String prefix = schemaId + ":" + Joiner.on('.').join(indexes) + "=";
       for (Descriptor type : candidates) {
         if (choices.contains(prefix + type.getFullName())) {
           return type;

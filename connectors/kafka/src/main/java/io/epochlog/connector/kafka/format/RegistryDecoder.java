@@ -69,7 +69,7 @@ final class RegistryDecoder implements PayloadDecoder {
     int id = readSchemaId(data, start, end);
     PayloadDecoder decoder = decodersById.get(id);
     if (decoder == null) {
-      decoder = createDecoder(requireNonNull(registry).getSchema(id));
+      decoder = createDecoder(id, requireNonNull(registry).getSchema(id));
       if (decodersById.size() == MAX_DECODER_COUNT) {
         decodersById.clear();
       }
@@ -85,13 +85,13 @@ final class RegistryDecoder implements PayloadDecoder {
         || hasFields(avro.schema());
   }
 
-  private PayloadDecoder createDecoder(WriterSchema writerSchema) {
+  private PayloadDecoder createDecoder(int schemaId, WriterSchema writerSchema) {
     return switch (writerSchema) {
       case WriterSchema.Avro avro ->
           new AvroDecoder(
               avro.schema(), hasFields(avro.schema()) ? structureTarget : scalarTarget, writer);
       case WriterSchema.Protobuf protobuf ->
-          new ProtobufDecoder(protobuf.file(), structureTarget, writer, format);
+          new ProtobufDecoder(protobuf.file(), schemaId, structureTarget, writer, format);
       case WriterSchema.Json _ -> format.createJsonDecoder(schema, structureTarget);
     };
   }

@@ -97,7 +97,8 @@ class ProtobufFormatTest {
         .isEqualTo("INSERT 9|t|7");
     assertThat(fixture.decodeRecord(null, encodeRecord(id, "0200" + "2804")))
         .isEqualTo("INSERT 4|null|null");
-    assertThat(fixture.decodeRecord(null, encodeRecord(id, "040202"))).contains("required field");
+    assertThat(fixture.decodeRecord(null, encodeRecord(id, "040202" + "1807")))
+        .contains("required field");
     for (String indexes : List.of("0204", "01", "040204", "feffffff0f0200020202")) {
       assertThat(fixture.decodeRecord(null, encodeRecord(id, indexes))).contains("message indexes");
     }
@@ -140,17 +141,34 @@ class ProtobufFormatTest {
     DecoderFixture fixture = createFixture("v int64");
     byte[] ambiguous = encodeRecord(id, "040002" + "08011007");
     assertThat(fixture.decodeRecord(null, ambiguous))
-        .contains("protobuf_messages", "[0.1=Events.Refund, 0.1=Events.Payment]");
+        .contains(
+            "protobuf_messages", "[%1$d:0.1=Events.Refund, %1$d:0.1=Events.Payment]".formatted(id));
+    assertThat(fixture.decodeRecord(null, encodeRecord(id, "040002")))
+        .contains("protobuf_messages");
     assertThat(fixture.decodeRecord(null, encodeRecord(id, "040000" + "08011007")))
         .isEqualTo("INSERT 1|7");
 
-    fixture.setOption("protobuf_messages", "0.1=Events.Payment", "0.2=Events.Refund");
+    fixture.setOption("protobuf_messages", id + ":0.1=Events.Payment", id + ":0.2=Events.Refund");
     assertThat(fixture.decodeRecord(null, ambiguous)).isEqualTo("INSERT 1|7");
     assertThat(fixture.decodeRecord(null, encodeRecord(id, "040004" + "08011007")))
         .isEqualTo("INSERT 7|1");
+    int reorderedId =
+        registry.registerSchema(
+            "events",
+            "PROTOBUF",
+            """
+        syntax = "proto3";
+        message Events {
+          map<string, string> labels = 1;
+          message Refund { int64 v = 1; int64 id = 2; }
+          message Payment { int64 id = 1; int64 v = 2; }
+        }
+        """);
+    assertThat(fixture.decodeRecord(null, encodeRecord(reorderedId, "040002" + "08011007")))
+        .contains("protobuf_messages");
     assertThat(
             fixture
-                .setOption("protobuf_messages", "0.1=Events.Refund")
+                .setOption("protobuf_messages", id + ":0.1=Events.Refund")
                 .decodeRecord(null, ambiguous))
         .isEqualTo("INSERT 7|1");
   }
