@@ -8,6 +8,8 @@ An edit between the first and the last KiB of the saved lines was recorded as a 
 
 **Cost.** A CRC of each byte read; not measured. A correction, or a move to a worker whose copy has another time, reads the saved lines once more. File offsets have format version 3, which earlier releases refuse. A file that an earlier release began keeps only the old checksum. An edit of the middle that also restores the modification time is not noticed.
 
-**Not fixable.** A writer that pauses after `2,12` and later appends `34` leaves, meanwhile, the same bytes and attributes as one that has finished without a last line break, which is ordinary. Every finite wait is exceeded by some pause. Refusing an unterminated line would refuse ordinary files, and still miss a writer that pauses after a line break.
+**A writer that has the file open.** The argument below overlooked that the kernel knows it: Linux refuses a read lease on a file that is open for writing. A last CSV record without a line break now stops its file until the writer closes it. That costs four system calls for such a file, and works only on a local file system, for the file's owner or with `CAP_LEASE`. A file that ends in a line break does not wait, since programs keep complete files open.
 
-**Tests.** `GrowingFileTest.stopsAtAnEditInTheMiddleOfTheSavedLines`, `FileUpdateTest.reportsAFinishedFileThatIsReplacedWithTheSameSize`, and the expected failure `GrowingFileTest.savesNoPartialRowOfAWriterThatPausesBeyondTheEndOfTheJob`.
+**Not fixable.** A writer on another machine, or one that closes the file, that pauses after `2,12` and later appends `34` leaves, meanwhile, the same bytes and attributes as one that has finished without a last line break, which is ordinary. Every finite wait is exceeded by some pause. Refusing an unterminated line would refuse ordinary files, and still miss a writer that pauses after a line break.
+
+**Tests.** `GrowingFileTest.waitsForAPausedWriterThatHasTheFileOpen`, `GrowingFileTest.stopsAtAnEditInTheMiddleOfTheSavedLines`, `FileUpdateTest.reportsAFinishedFileThatIsReplacedWithTheSameSize`, and the expected failure `GrowingFileTest.savesNoPartialRowOfAWriterThatPausesBeyondTheEndOfTheJob`.

@@ -6,6 +6,8 @@
 
 **Fix.** They follow the split's offset until the next row, under a hash of the file's size and time, the options and the schema. A scan that has met an unreadable record stays saved before it. The worker no longer [sleeps between its polls](bug-false-input-announcements.md).
 
-**Cost.** 54 bytes of offset for each running scan. The verification of a modified file's saved lines still starts again.
+**Cost.** 54 bytes of offset for each running scan.
+
+The verification of a modified file's saved lines had the same fault: with a recovery after each 8 MiB step it never ended. Its position now follows the offset in the same way, under a hash of the file's size and time.
 
 **Test.** `ScanCheckpointsTest`.

@@ -62,8 +62,7 @@ final class ConventionScan implements Conventions {
   /** Returns nothing after a failure, which a later scan then meets again. */
   Optional<ByteString> encodeState() {
     ByteBuffer bytes = ByteBuffer.allocate(STATE_BYTES);
-    bytes.putLong(position.byteCount()).putLong(position.lineCount());
-    bytes.putInt(position.fingerprint()).putLong(position.digest());
+    position.writePosition(bytes);
     for (Convention convention : List.of(subject, subject.getOpposite())) {
       bytes.putLong(firstLineNumbers.getOrDefault(convention, 0L));
       bytes.put((byte) (candidates.contains(convention) ? 1 : 0));
@@ -74,7 +73,7 @@ final class ConventionScan implements Conventions {
   /** Continues from a result of {@link #encodeState} for the same subject. */
   void restoreState(ByteString state) {
     ByteBuffer bytes = state.asReadOnlyByteBuffer();
-    position = new Position(bytes.getLong(), bytes.getLong(), bytes.getInt(), bytes.getLong());
+    position = Position.readPosition(bytes);
     for (Convention convention : List.of(subject, subject.getOpposite())) {
       long firstLineNumber = bytes.getLong();
       if (firstLineNumber > 0) {

@@ -10,6 +10,7 @@ import io.epochlog.connector.text.ValueParser;
 import java.io.Reader;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** The fields of the latest CSV record, in storage that every record reuses. */
@@ -42,6 +43,16 @@ final class CsvFields extends CsvCallbackHandler<CsvFields> {
         .trimWhitespacesAroundQuotes(trim && allowsQuotes)
         .maxBufferSize(2 * JsonObjectParser.MAX_TEXT_BYTES)
         .build(this, input);
+  }
+
+  /** Turns each LF in the fields into a CR, if {@code wasCr} accepts its index among them. */
+  void restoreCarriageReturns(IntPredicate wasCr) {
+    int lineIndex = 0;
+    for (int index = 0; index < offsets[fieldCount]; index++) {
+      if (text[index] == '\n' && wasCr.test(lineIndex++)) {
+        text[index] = '\r';
+      }
+    }
   }
 
   char[] getText() {
@@ -78,7 +89,18 @@ final class CsvFields extends CsvCallbackHandler<CsvFields> {
   }
 
   boolean hasValue(int field, String value) {
-    boolean matches = getLength(field) == value.length();
+    return getLength(field) == value.length() && beginsWithText(field, value);
+  }
+
+  /** Returns whether the field begins with {@code word}, and no letter follows. */
+  boolean beginsWithWord(int field, String word) {
+    return beginsWithText(field, word)
+        && (getLength(field) == word.length()
+            || !Character.isLetter(text[offsets[field] + word.length()]));
+  }
+
+  private boolean beginsWithText(int field, String value) {
+    boolean matches = getLength(field) >= value.length();
     for (int index = 0; matches && index < value.length(); index++) {
       matches = text[offsets[field] + index] == value.charAt(index);
     }

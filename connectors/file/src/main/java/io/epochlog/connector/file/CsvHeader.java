@@ -1,5 +1,8 @@
 package io.epochlog.connector.file;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import com.google.common.collect.TreeMultiset;
 import com.google.common.io.MoreFiles;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import io.epochlog.connector.text.FieldNames;
@@ -25,6 +28,7 @@ import java.util.stream.Stream;
  * @param padded whether a space follows each delimiter, and so presumably in the rows too
  * @param quoted whether names are in quotes, and so presumably all text in the rows
  * @param titles the fields of each line above it that is not blank
+ * @param usualFieldCount that of most rows among the first lines, with trailing empty fields
  */
 record CsvHeader(
     int lineIndex,
@@ -32,7 +36,8 @@ record CsvHeader(
     List<String> names,
     boolean padded,
     boolean quoted,
-    List<List<String>> titles) {
+    List<List<String>> titles,
+    int usualFieldCount) {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_SAMPLE_LINE_COUNT = 50;
   private static final int MAX_SAMPLE_LENGTH = 256 << 10;
@@ -100,7 +105,8 @@ record CsvHeader(
                   sample.subList(0, index).stream()
                       .map(title -> splitLine(title, delimiter, options))
                       .filter(title -> !title.isEmpty())
-                      .toList());
+                      .toList(),
+                  findUsualFieldCount(sample.subList(index, sample.size()), delimiter, options));
           if (columnCount > 1 && columnCount == names.size()) {
             return best;
           }
@@ -113,6 +119,22 @@ record CsvHeader(
               .formatted(fieldNames.getColumnNames()));
     }
     return best;
+  }
+
+  /** The first of {@code lines} is the header. Of equally frequent counts, the lowest is usual. */
+  private static int findUsualFieldCount(List<String> lines, char delimiter, FileOptions options) {
+    int nameCount = splitLine(lines.getFirst(), delimiter, options).size();
+    Multiset<Integer> fieldCounts = TreeMultiset.create();
+    lines.stream()
+        .filter(line -> !line.equals(lines.getFirst()))
+        .flatMap(line -> parseLine(line, delimiter, options.allowsQuotes()).stream())
+        .filter(fields -> fields.getFieldCount() >= nameCount && !fields.getNames().isEmpty())
+        .forEach(fields -> fieldCounts.add(fields.getFieldCount()));
+    return fieldCounts.isEmpty()
+        ? parseLine(lines.getFirst(), delimiter, options.allowsQuotes())
+            .map(CsvFields::getFieldCount)
+            .orElse(nameCount)
+        : Multisets.copyHighestCountFirst(fieldCounts).iterator().next();
   }
 
   /** Returns no lines only if the whole file is blank. */
@@ -150,15 +172,15 @@ record CsvHeader(
   static List<String> splitLine(String line, char delimiter, FileOptions options) {
     return parseLine(line, delimiter, options.allowsQuotes())
         .or(() -> parseLine(line, delimiter, /* allowsQuotes= */ false))
+        .map(CsvFields::getNames)
         .orElse(List.of());
   }
 
-  private static Optional<List<String>> parseLine(
-      String line, char delimiter, boolean allowsQuotes) {
+  private static Optional<CsvFields> parseLine(String line, char delimiter, boolean allowsQuotes) {
     CsvFields fields = new CsvFields(/* trim= */ true);
     try {
       fields.createReader(delimiter, allowsQuotes, new StringReader(line + "\n")).iterator().next();
-      return Optional.of(fields.getNames());
+      return Optional.of(fields);
     } catch (CsvParseException e) {
       return Optional.empty();
     }

@@ -18,6 +18,7 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** Parses the records of a CSV file, which may span lines within quotes. */
 final class CsvParser implements RecordParser {
@@ -29,6 +30,7 @@ final class CsvParser implements RecordParser {
   private final FileOptions options;
   private final CsvHeader header;
   private final CsvFields fields;
+  private final LineFeeder feeder;
   private final Iterator<CsvFields> records;
   private final ValueParser values;
   private final int[] columnsByField;
@@ -47,10 +49,8 @@ final class CsvParser implements RecordParser {
     this.header = header;
     boolean trim = Objects.requireNonNullElse(options.trim(), header.padded());
     fields = new CsvFields(trim);
-    records =
-        fields
-            .createReader(header.delimiter(), options.allowsQuotes(), new LineFeeder(lines, trim))
-            .iterator();
+    feeder = new LineFeeder(lines, trim);
+    records = fields.createReader(header.delimiter(), options.allowsQuotes(), feeder).iterator();
     // Only a comma between fields shows a locale in which it is not the decimal separator.
     boolean defaultsToPoint = header.delimiter() == ',' && header.names().size() > 1;
     NumberParser numbers =
@@ -100,6 +100,7 @@ final class CsvParser implements RecordParser {
     }
     int fieldCount = fields.getFieldCount();
     if (lines.getRecordLineCount() > 1) {
+      fields.restoreCarriageReturns(feeder::hasReplacedCr);
       rejectMergedLines();
     }
     if (!classifier.isRow(fields, lines)) {
@@ -111,7 +112,18 @@ final class CsvParser implements RecordParser {
           "the record has %d fields, but the header has %d; quote values that contain the delimiter %s"
               .formatted(fieldCount, expectedCount, describeDelimiter()));
     }
+    if (fieldCount > Math.max(expectedCount, header.usualFieldCount()) && !showsQuoting()) {
+      throw new InputException(
+          "the record has %d fields, but most have %d; quote values that contain the delimiter %s, or set quoting: true if only empty fields are surplus"
+              .formatted(fieldCount, header.usualFieldCount(), describeDelimiter()));
+    }
     return Result.ROW;
+  }
+
+  /** Otherwise a delimiter in a value may have moved a null into a surplus field. */
+  private boolean showsQuoting() {
+    return Boolean.TRUE.equals(options.quoting())
+        || IntStream.range(0, fields.getFieldCount()).anyMatch(fields::isQuoted);
   }
 
   /** Moves past the header, so that an error in it has its line number. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -14,11 +15,17 @@ import java.util.stream.Stream;
 /** Recognizes the records under a header that can fit the schema and still be no rows. */
 final class CsvRecordClassifier {
   private static final List<String> TOTALS_LABELS =
-      Stream.of("total", "totals", "subtotal", "subtotals", "grandtotal", "grandtotals", "sum")
+      Stream.of(
+              "total totals subtotal subtotals grandtotal grandtotals sum",
+              "summe zwischensumme gesamt gesamtsumme gesamtergebnis totaal eindtotaal",
+              "soustotal totalgénéral totalgeneral totalgeral totale totalecomplessivo",
+              "итого общийитог 合計 総計 合计 总计")
+          .flatMap(labels -> Arrays.stream(labels.split(" ")))
           .flatMap(label -> Stream.of(label, label + ":"))
           .toList();
   private static final NameFilter TOTALS_FILTER = new NameFilter(TOTALS_LABELS);
   private static final Pattern NUMBER_PATTERN = Pattern.compile("[\\d\\s\\p{Z}.,'+-]+");
+  private static final Pattern WORD_PATTERN = Pattern.compile("\\p{L}+");
   private static final String DATA_ADVICE = "set all_records_are_data: true if it is a row";
 
   private final FileOptions options;
@@ -26,6 +33,7 @@ final class CsvRecordClassifier {
   private final int[] columnsByField;
   private final FieldNames fieldNames;
   private final NameFilter columnFilter;
+  private final List<String> titleWords;
 
   /**
    * The field that last began with a digit and was no name, which tells most rows from a header.
@@ -46,6 +54,12 @@ final class CsvRecordClassifier {
     fieldNames =
         new FieldNames(
             Stream.concat(columnNames.getColumnNames().stream(), ignoredNames).distinct().toList());
+    titleWords =
+        header.titles().stream()
+            .map(title -> WORD_PATTERN.matcher(title.getFirst()))
+            .filter(Matcher::lookingAt)
+            .map(Matcher::group)
+            .toList();
     columnFilter = new NameFilter(fieldNames.getColumnNames());
   }
 
@@ -72,6 +86,10 @@ final class CsvRecordClassifier {
       throw new InputException(
           "the record repeats a line above the header; delete it, or " + DATA_ADVICE);
     }
+    if (resemblesTitle(fields) && precedesHeader(lines)) {
+      throw new InputException(
+          "the record looks like the title of the header below it; delete it, or " + DATA_ADVICE);
+    }
     if (TOTALS_FILTER.mayMatch(fields, firstField) && hasTotals(fields, firstField, lines)) {
       throw new InputException("the record looks like totals; delete it, or " + DATA_ADVICE);
     }
@@ -86,6 +104,24 @@ final class CsvRecordClassifier {
       }
     }
     return false;
+  }
+
+  /** Returns whether the record begins with the first word of a line above the header. */
+  private boolean resemblesTitle(CsvFields fields) {
+    for (String word : titleWords) {
+      if (fields.beginsWithWord(0, word)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether the header follows within as many lines as are above the first one. */
+  private boolean precedesHeader(LineReader lines) throws IOException {
+    return lines.peekLines(header.lineIndex()).stream()
+        .filter(line -> line.contains(header.names().getLast()))
+        .anyMatch(
+            line -> CsvHeader.splitLine(line, header.delimiter(), options).equals(header.names()));
   }
 
   private boolean mayBeHeader(CsvFields fields) {

@@ -45,6 +45,14 @@ record FileOffset(
     static final long UNKNOWN_DIGEST = -1;
     static final Position START = new Position(0, 0, 0, 0);
 
+    static Position readPosition(ByteBuffer bytes) {
+      return new Position(bytes.getLong(), bytes.getLong(), bytes.getInt(), bytes.getLong());
+    }
+
+    void writePosition(ByteBuffer bytes) {
+      bytes.putLong(byteCount).putLong(lineCount).putInt(fingerprint).putLong(digest);
+    }
+
     boolean hasDigest() {
       return digest != UNKNOWN_DIGEST;
     }

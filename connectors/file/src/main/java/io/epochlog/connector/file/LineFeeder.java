@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
 
 /**
  * Gives the CSV parser at most one line per read. The parser then never reads past the record that
@@ -14,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 final class LineFeeder extends Reader {
   private final LineReader lines;
   private final boolean replacesLoneCr;
+  private final BitSet replacedLines = new BitSet();
   private final CharsetDecoder decoder = StandardCharsets.UTF_8.newDecoder();
 
   private ByteBuffer bytes = ByteBuffer.allocate(0);
@@ -47,6 +49,11 @@ final class LineFeeder extends Reader {
     lines.close();
   }
 
+  /** Returns whether line {@code index} of the current record ended in a CR that became an LF. */
+  boolean hasReplacedCr(int index) {
+    return replacedLines.get(index);
+  }
+
   private void decodeLine() {
     if (bytes.capacity() != lines.getBuffer().length) {
       // The line reader replaces its buffer only with a larger one.
@@ -62,6 +69,8 @@ final class LineFeeder extends Reader {
     if (lines.getTerminatorEnd() == lines.getLineEnd()) {
       line.put('\n');
     } else if (replacesLoneCr) {
+      replacedLines.set(
+          (int) lines.getRecordLineCount() - 1, line.get(line.position() - 1) == '\r');
       line.put(line.position() - 1, '\n');
     }
     line.flip();

@@ -19,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -206,6 +207,16 @@ final class LineReader implements Closeable {
       }
     }
     return true;
+  }
+
+  /** Returns up to {@code count} following lines. It invalidates the current line's indexes. */
+  List<String> peekLines(int count) throws IOException {
+    var _ = hasByte(SMALL_RECORD_BYTES);
+    int length = Math.min(limit - position, SMALL_RECORD_BYTES);
+    return new String(buffer, position, length, StandardCharsets.UTF_8)
+        .lines()
+        .limit(count)
+        .toList();
   }
 
   /** Returns whether the file ends in the latest line, without a line break. */

@@ -2,6 +2,7 @@ package io.epochlog.connector.file;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.epochlog.connector.file.FileOffset.Position;
 import io.epochlog.connector.text.Convention;
 import io.epochlog.core.schema.Schema;
 import java.nio.ByteBuffer;
@@ -10,8 +11,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * The progress of the scans that precede a file's next row. It follows the {@link FileOffset} in a
- * split's offset, so that a scan continues after a recovery.
+ * The progress of the scans and the verification that precede a file's next row. It follows the
+ * {@link FileOffset} in a split's offset, so that they continue after a recovery.
  */
 final class ScanCheckpoints {
   private static final int ENTRY_BYTES = Long.BYTES + ConventionScan.STATE_BYTES;
@@ -50,6 +51,20 @@ final class ScanCheckpoints {
         .ifPresent(state -> statesByKey.put(computeKey(scan.getSubject(), offset), state));
   }
 
+  /** Returns how far {@code version} has been read to verify the input before {@code offset}. */
+  Position getVerifiedPosition(FileOffset offset, FileVersion version) {
+    ByteString state = statesByKey.get(computeVerificationKey(offset, version));
+    return state == null ? Position.START : Position.readPosition(state.asReadOnlyByteBuffer());
+  }
+
+  /** Replaces the scans, which have read another version. */
+  void recordVerification(FileOffset offset, FileVersion version, Position verified) {
+    ByteBuffer state = ByteBuffer.allocate(ConventionScan.STATE_BYTES);
+    verified.writePosition(state);
+    statesByKey.clear();
+    statesByKey.put(computeVerificationKey(offset, version), ByteString.copyFrom(state.array()));
+  }
+
   void clearScans() {
     statesByKey.clear();
   }
@@ -63,6 +78,17 @@ final class ScanCheckpoints {
       encoded = encoded.concat(key).concat(entry.getValue());
     }
     return encoded;
+  }
+
+  private long computeVerificationKey(FileOffset offset, FileVersion version) {
+    return Hashing.murmur3_128()
+        .newHasher()
+        .putUnencodedChars(options.encoding().name())
+        .putLong(offset.position().byteCount())
+        .putLong(version.sizeBytes())
+        .putLong(version.getModifiedNanos())
+        .hash()
+        .asLong();
   }
 
   /** Covers everything on which the findings of a scan depend. */

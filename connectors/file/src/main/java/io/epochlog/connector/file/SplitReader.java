@@ -62,6 +62,9 @@ final class SplitReader {
   /** Whether {@link #input} reads the saved input of a modified file again, to compare it. */
   private boolean isVerifying;
 
+  /** Whether {@link #error} ends when the file's writer closes it. */
+  private boolean awaitsClose;
+
   private long scanCauseLineNumber;
   private @Nullable OpenFile input;
   private @Nullable SplitError error;
@@ -115,12 +118,13 @@ final class SplitReader {
       error = null;
       return true;
     }
-    return idle && !error.inputRejected();
+    return awaitsClose ? !WriterProbe.isOpenForWriting(file) : idle && !error.inputRejected();
   }
 
   /** Appends rows until {@code output} reaches a limit, the file ends, or a record is refused. */
   Outcome readRows(RowBatch output, int rowCountLimit, long valueBytesLimit) {
     error = null;
+    awaitsClose = false;
     if (offset.finished() && !hasChangedAfterEnd()) {
       closeFile();
       return Outcome.FINISHED;
@@ -224,10 +228,15 @@ final class SplitReader {
     }
     if (isVerifying) {
       LineReader lines = requireNonNull(input).getLines();
+      FileVersion version = requireNonNull(lines.getVersion());
       if (lines.verifyPrefix(offset.position(), MAX_VERIFIED_BYTES_PER_POLL)) {
-        setOffset(offset.withModifiedNanos(requireNonNull(lines.getVersion()).getModifiedNanos()));
+        checkpoints.clearScans();
+        setOffset(offset.withModifiedNanos(version.getModifiedNanos()));
         closeFile();
         openAtOffset();
+      } else {
+        checkpoints.recordVerification(offset, version, lines.getPosition());
+        setOffset(offset);
       }
     }
     return isVerifying ? null : input;
@@ -246,10 +255,12 @@ final class SplitReader {
     if (version != null && offset.needsVerification(version)) {
       closeFile();
       input = new OpenFile(file, options, schema, conventions, memory);
-      isVerifying = input.getLines().getVersion() != null;
-      if (!isVerifying) {
+      FileVersion verified = input.getLines().getVersion();
+      if (verified == null) {
         throw new NoSuchFileException(file.toString());
       }
+      input.getLines().seekPosition(checkpoints.getVerifiedPosition(offset, verified));
+      isVerifying = true;
       return;
     }
     setOffset(
@@ -292,9 +303,7 @@ final class SplitReader {
           && blankCount < MAX_BLANK_RECORDS_PER_POLL) {
         RowBuilder row = output.beginRow();
         Result result = parser.parseRecord(row);
-        if (lines.lacksLineBreak()
-            && parser.acceptsPartialRecord()
-            && !changes.checkComplete(/* mayEndInRecord= */ true)) {
+        if (lines.lacksLineBreak() && parser.acceptsPartialRecord() && !checkLastRecord(lines)) {
           return Outcome.STOPPED;
         }
         switch (result) {
@@ -326,6 +335,23 @@ final class SplitReader {
               savedFlags,
               offset.modifiedNanos()));
     }
+  }
+
+  /** Returns whether the current record, which lacks a line break, counts as complete. */
+  private boolean checkLastRecord(LineReader lines) {
+    if (!changes.checkComplete(/* mayEndInRecord= */ true)) {
+      return false;
+    }
+    awaitsClose = WriterProbe.isOpenForWriting(file);
+    if (awaitsClose) {
+      error =
+          createRejection(
+              lines.getRecordLineNumber(),
+              new InputException(
+                  "the record may be partial, because it has no line break and a program has the file open for writing; let that program close it"));
+    }
+    // The writer may have finished between the last read and the probe.
+    return !awaitsClose && !changes.hasChangedSinceOpen();
   }
 
   private void rejectRecord(long lineNumber, RuntimeException cause) {

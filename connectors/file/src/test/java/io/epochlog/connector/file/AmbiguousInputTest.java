@@ -52,6 +52,11 @@ final class AmbiguousInputTest {
           payments @ payer,payee~"",""~,~a,b                    @ @ ||null~a|b|null
           payments @ payer~""~a                                 @ @ |null|null~a|null|null
           users    @ "id","name"~"",""~"1","a"                  @ quoted_nulls=true @ 1|a|null
+          users    @ id,name~1,a,~2,b,~3,c                      @ @ 1|a|null~2|b|null~3|c|null
+          users    @ id,name,,~1,a,,                            @ @ 1|a|null
+          users    @ id,name~1,a~2,"b",~3,c                     @ @ 1|a|null~2|b|null~3|c|null
+          users    @ id,name~1,a~2,b,~3,c                       @ quoting=true @ 1|a|null~2|b|null~3|c|null
+          payments @ Payments, March~~payer,payee~a,b~~payer,payee~Payments,d~e,f @ @ a|b|null~Payments|d|null~e|f|null
           sales    @ item,region,count~Total,FR,~Total,FR,3     @ @ Total|FR|null~Total|FR|3
           sales    @ item,count~Total,1~"Total",3               @ @ Total|null|1~Total|null|3
           users    @ id^name~1^"Heroes~2^b~3^12"                @ quoting=false @ 1|"Heroes|null~2|b|null~3|12"|null
@@ -116,6 +121,14 @@ final class AmbiguousInputTest {
           users    @ "id","name"~"1","a"~"2",""                 @ @ 1|a|null @ set quoted_nulls
           users    @ id,name~"1","NA"                           @ null_values=NA @ @ set quoted_nulls
           payments @ Payments, March 2026~~payer,payee~a,b~Payments, March 2026~~payer,payee @ @ a|b|null @ line 5: the record repeats a line above
+          payments @ Payments, March 2026~~payer,payee~a,b~Payments, April 2026~~payer,payee @ @ a|b|null @ line 5: the record looks like the title
+          payments @ Payments in March,~By Ann,~,~payer,payee~a,b~Payments in April,~By Bob,~,~payer,payee @ @ a|b|null @ line 6: the record looks like the title
+          sales    @ item;count~a;3~Gesamtergebnis;3            @ @ a|null|3 @ line 3: the record looks like totals
+          sales    @ item;count~a;3~Total général;3             @ @ a|null|3 @ line 3: the record looks like totals
+          sales    @ item,count~a,3~合计,3                      @ @ a|null|3 @ line 3: the record looks like totals
+          users    @ id,name,email~1,a,b~2,Doe, Jo,~3,c,        @ @ 1|a|b @ line 3: the record has 4 fields
+          rates    @ id,amount,rate~2,1,250.00,~1,9.00,5.00     @ @ @ line 2: the record has 4 fields
+          users    @ id,name,email,~1,a,b,~2,Doe, Jo,,~3,c,,    @ @ 1|a|b @ line 3: the record has 5 fields
           rates    @ id;amount~1;1.500                          @ @ @ set decimal_separator
           rates    @ id;amount~1;1.500~2;0.5~3;0,5              @ @ @ line 3 is written with a decimal point and line 4 with a decimal comma
           rates    @ id;amount;rate~1;0.5;~2;;0,5               @ @ 1|0.50|null @ line 3: field "rate"
@@ -177,7 +190,7 @@ final class AmbiguousInputTest {
           """
           users    @ id,name~1,"Heroes~2,12"               @ 1|Heroes
           sales    @ item,count~a,3~All items,3            @ All items|null|3
-          payments @ Payments, March 2026~~payer,payee~a,b~Payments, April 2026~~payer,payee @ Payments| April 2026
+          payments @ Payments, March 2026~~payer,payee~a,b~Refunds, April 2026~~payer,payee @ Refunds| April 2026
           payments @ payer,payee~a,b~sender,recipient~c,d  @ sender|recipient
           rates    @ id,amount~1,1.500~2,3.000             @ 1|1.50
           """)
@@ -201,6 +214,14 @@ final class AmbiguousInputTest {
     Outcome stopped = writeInput("rates", "id;amount;rate~1;1;1~2;0,5;x", null).readAll();
     FileFixture edited = writeInput("rates", "id;amount;rate~1;1;1~2;0.5;1", null);
     assertThat(edited.readRows(stopped.offsets(), 9).rows()).containsExactly("2|0.50|1.0");
+  }
+
+  @Test
+  void keepsEachKindOfLineBreakWithinQuotesInATrimmedFile() throws IOException {
+    FileFixture files = new FileFixture(directory, "id int64", "a string", "b string");
+    files.writeFile("a.csv", "id, a, b\r1, \"a\nb\rc\", \"d\r\ne\r\"\r2, \"f\ng\", h\r");
+
+    assertThat(files.readAll().rows()).containsExactly("1|a\nb\rc|d\r\ne\r", "2|f\ng|h");
   }
 
   @Test

@@ -2,12 +2,14 @@ package io.epochlog.connector.file;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.SourceReader;
 import io.epochlog.connector.file.FileFixture.Outcome;
 import io.epochlog.testing.ExpectedFailure;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -206,7 +208,46 @@ final class GrowingFileTest {
     }
   }
 
-  /** The paused file equals a complete one; see journal/bug-file-changes-unnoticed.md. */
+  @Test
+  void waitsForAPausedWriterThatHasTheFileOpen() throws IOException {
+    Path file = directory.resolve("a.csv");
+    files.writeFile("a.csv", PARTIAL_TEXT).resolveOptions();
+    Outcome stopped;
+    try (Writer writer = Files.newBufferedWriter(file, APPEND)) {
+      stopped = files.readAll();
+      writer.write("34\n");
+    }
+
+    assertThat(stopped.rows()).containsExactly("1|5");
+    assertThat(stopped.getErrorMessage()).contains("line 3", "open for writing");
+    assertThat(files.resolveOptions().readRows(stopped.offsets(), 1).rows())
+        .containsExactly("2|1234");
+  }
+
+  @Test
+  void readsTheLastRecordOnceItsWriterHasClosedTheFile() throws IOException {
+    files.writeFile("a.csv", PARTIAL_TEXT).resolveOptions();
+    try (SourceReader reader = files.createReader(Map.of())) {
+      try (Writer _ = Files.newBufferedWriter(directory.resolve("a.csv"), APPEND)) {
+        assertThat(files.pollRows(reader, 9).errors()).hasSize(1);
+      }
+
+      await().pollInSameThread().forever().until(() -> files.pollOnce(reader) == 1);
+
+      assertThat(reader.getErrors()).isEmpty();
+      assertThat(reader.getUnfinishedSplitCount()).isZero();
+    }
+  }
+
+  @Test
+  void finishesAnOpenFileThatEndsInALineBreak() throws IOException {
+    files.writeFile("a.csv", PARTIAL_TEXT + "\n").resolveOptions();
+    try (Writer _ = Files.newBufferedWriter(directory.resolve("a.csv"), APPEND)) {
+      assertThat(files.readWithRestarts(9)).containsExactly("1|5", "2|12");
+    }
+  }
+
+  /** A closed file equals a complete one; see journal/bug-file-changes-unnoticed.md. */
   @Test
   void savesNoPartialRowOfAWriterThatPausesBeyondTheEndOfTheJob() throws IOException {
     Outcome ended = files.writeFile("a.csv", PARTIAL_TEXT).resolveOptions().readAll();

@@ -15,6 +15,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file whose first row needs two scans of ten steps each. */
 class ScanCheckpointsTest {
@@ -71,6 +73,42 @@ class ScanCheckpointsTest {
     files.setOption("null_values", "13/03/2026");
 
     assertThat(files.readRows(Map.of("a.csv", offset), 1).rows()).isEmpty();
+  }
+
+  @Test
+  void finishesAVerificationThatARecoveryInterruptsAfterEveryStep() throws IOException {
+    String text = saveLargeFile();
+    files.writeFile("a.csv", text);
+    Files.setLastModifiedTime(directory.resolve("a.csv"), FileTime.fromMillis(1000));
+
+    assertThat(runSteps(1).isEmpty()).isTrue();
+    assertThat(runSteps(1).isEmpty()).isTrue();
+    assertThat(runSteps(1).getRowCount()).isOne();
+    assertThat(offset.size()).isEqualTo(FileOffset.ENCODED_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noticesAnEditInThePartThatAnInterruptedVerificationHasRead(boolean isEditedFirst)
+      throws IOException {
+    String text = saveLargeFile();
+    String edited = text.substring(0, 1 << 20) + text.substring(1 << 20).replaceFirst(";", ":");
+    files.writeFile("a.csv", isEditedFirst ? edited : text);
+    Files.setLastModifiedTime(directory.resolve("a.csv"), FileTime.fromMillis(1000));
+    runSteps(1);
+    if (!isEditedFirst) {
+      files.writeFile("a.csv", edited);
+    }
+
+    assertThat(files.readRows(Map.of("a.csv", offset), 1).getErrorMessage())
+        .contains("was changed after");
+  }
+
+  /** Saves all rows but the last of a file whose verification has three steps. */
+  private String saveLargeFile() throws IOException {
+    String text = "day;amount\n" + ("2026-03-01;" + " ".repeat(900) + "1\n").repeat(20_001);
+    offset = files.writeFile("a.csv", text).readRows(Map.of(), 20_000).offsets().get("a.csv");
+    return text;
   }
 
   /** Runs a new reader until it has one row, and keeps its offset. */

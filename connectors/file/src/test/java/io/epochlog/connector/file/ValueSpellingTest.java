@@ -34,6 +34,10 @@ final class ValueSpellingTest {
           float64      ; 1,5e3                               ;                          ; 1500.0
           decimal(9,2) ; 1.234,5                             ;                          ; 1234.50
           decimal(9,2) ; +1 234.5                            ;                          ; 1234.50
+          bytes        ; 0xDEADBEEF                          ; hex_bytes=true           ; deadbeef
+          bytes        ; 00ff                                ; hex_bytes=true           ; 00ff
+          bytes        ; 00ff                                ; hex_bytes=false          ; d347df
+          bytes        ; 00Ff                                ;                          ; d3415f
           bytes        ; AP8=                                ;                          ; 00ff
           bytes        ; \\x00ff                             ;                          ; 00ff
           uuid         ; 123E4567E89B12D3A456426614174000    ;                          ; 123e4567-e89b-12d3-a456-426614174000
@@ -76,6 +80,9 @@ final class ValueSpellingTest {
           float64      ; 1d                           ;                        ; a number
           float64      ; N/A                          ;                        ; null_values
           float64      ; 12 kg                        ;                        ; no unit
+          bytes        ; 0xDEADBEEF                   ;                        ; set hex_bytes
+          bytes        ; d41d8cd98f00b204e9800998ecf8427e ;                    ; set hex_bytes
+          bytes        ; AP8=                         ; hex_bytes=true         ; hexadecimal digits
           bytes        ; *                            ;                        ; base64
           uuid         ; 1-2-3-4-5                    ;                        ; a UUID
           json         ; {a}                          ;                        ; invalid JSON
@@ -100,6 +107,14 @@ final class ValueSpellingTest {
     files.writeFile(
         "a.jsonl", "\n{\"value\" : %1$s , \"id\":1}\n{\"id\":1,\"value\":%1$s}".formatted(json));
     assertThat(files.readAll().rows()).containsExactly("1|" + json, "1|" + json);
+  }
+
+  @Test
+  void readsHexadecimalBytesInJsonOnlyWithTheOption() throws IOException {
+    FileFixture files = new FileFixture(directory, "value bytes");
+    files.writeFile("a.jsonl", "{\"value\":\"0x07D1\"}\n");
+    assertThat(files.readAll().getErrorMessage()).contains("set hex_bytes");
+    assertThat(files.setOption("hex_bytes", "true").readAll().rows()).containsExactly("07d1");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.epochlog.connector.text;
 
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** What the values of one input show about the conventions that no option sets. */
 public interface Conventions {
@@ -36,4 +37,9 @@ public interface Conventions {
 
   /** Returns {@code candidate} or its opposite, if the input's other values show one of them. */
   Optional<Convention> resolveAmbiguity(Convention candidate);
+
+  /** Returns whether bytes are hexadecimal and not Base64, or null if a value must not be both. */
+  default @Nullable Boolean hasHexBytes() {
+    return false;
+  }
 }

@@ -11,6 +11,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.UUID;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Converts the text of a value to its column's type. It never rounds an exact type. */
 public final class ValueParser {
@@ -25,6 +27,10 @@ public final class ValueParser {
   private static final String[] TRUE_WORDS = {"true", "t", "1", "yes", "y", "on"};
   private static final String[] FALSE_WORDS = {"false", "f", "0", "no", "n", "off"};
 
+  /** Exports write hexadecimal digits in one case. */
+  private static final Pattern HEX_PATTERN =
+      Pattern.compile("0[xX]\\p{XDigit}*+|[0-9a-f]++|[0-9A-F]++");
+
   /** The value of each byte as a hexadecimal digit, or -1. */
   private static final byte[] HEX_VALUES = createHexValues();
 
@@ -32,6 +38,7 @@ public final class ValueParser {
   private final ColumnType[] types;
   private final NumberParser numbers;
   private final TimeParser times;
+  private final @Nullable Boolean hasHexBytes;
   private byte[] asciiBytes = new byte[1024];
 
   /** Creates a parser of a stream's values, whose numbers are written as in JSON. */
@@ -45,6 +52,7 @@ public final class ValueParser {
     this.names = schema.columns().stream().map(Column::name).toArray(String[]::new);
     this.types = schema.columns().stream().map(Column::type).toArray(ColumnType[]::new);
     this.numbers = numbers;
+    this.hasHexBytes = conventions.hasHexBytes();
     this.times = new TimeParser(options, conventions);
   }
 
@@ -191,13 +199,22 @@ public final class ValueParser {
     return matches;
   }
 
-  private static byte[] parseBytes(String text) {
+  private byte[] parseBytes(String text) {
+    if (hasHexBytes == null && text.length() % 2 == 0 && HEX_PATTERN.matcher(text).matches()) {
+      throw new InputException(
+          "the value is both hexadecimal and base64; set hex_bytes to true for hexadecimal, or to false for base64");
+    }
+    boolean isHex = Boolean.TRUE.equals(hasHexBytes);
     try {
-      return text.startsWith("\\x")
-          ? HexFormat.of().parseHex(text, 2, text.length())
+      if (text.startsWith("\\x") || (isHex && text.regionMatches(true, 0, "0x", 0, 2))) {
+        return HexFormat.of().parseHex(text, 2, text.length());
+      }
+      return isHex
+          ? HexFormat.of().parseHex(text)
           : Base64.getDecoder().decode(text.replace('-', '+').replace('_', '/'));
     } catch (IllegalArgumentException e) {
-      throw InputException.createMismatch("base64, or \\x and hexadecimal digits");
+      throw InputException.createMismatch(
+          isHex ? "pairs of hexadecimal digits" : "base64, or \\x and hexadecimal digits");
     }
   }
 
