@@ -8,8 +8,10 @@
 
 That worker then delivered at 150,000 snapshots and exited at 200,000. So the committer stops at one snapshot for each 8 KiB of heap, names the cause, and resumes after an expiry.
 
-**Open.** Iceberg's commit builds the whole list in memory, and the sink may not expire what readers need. That heap is outside the lane's limit. Several large tables on one worker, or one that other writers grow far beyond the stop, can still exhaust it.
+That limit is for the sum of a worker's tables, and stops those above an equal share. A count lasts two minutes, because a stopped sink keeps reconnecting.
+
+**Open.** Iceberg's commit builds the whole list in memory, and the sink may not expire what readers need. That heap is outside the lane's limit. Large tables that move to one worker, or one that other writers grow far beyond the stop, can still exhaust it.
 
 **Cost.** A sink stops at 131,072 snapshots with the default heap. Not timed.
 
-**Tests.** `WriterMemoryTest.staysWithinItsLimitOnATableWithManySnapshots`, which holds the expected failure; `TableHistoryTest.addsNoSnapshotBeyondWhatTheHeapHoldsUntilSomeExpire`; `StagedFilesTest.keepsTheSnapshotsWhenAStagingLaneAddsAColumn`.
+**Tests.** The expected failures in `WriterMemoryTest`, of the heap and of the stop; `RestCatalogTest.loadsTheSnapshotsInOneLaneAtATimeAfterANewColumn`; `TableHistoryTest.countsTheSnapshotsOfAllSinksOfAWorker`; `TableHistoryTest.addsNoSnapshotBeyondWhatTheHeapHoldsUntilSomeExpire`; `StagedFilesTest.keepsTheSnapshotsWhenAStagingLaneAddsAColumn`.

@@ -1,11 +1,10 @@
 package io.epochlog.connector.iceberg;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.apache.iceberg.BaseMetastoreTableOperations;
@@ -24,7 +23,7 @@ import org.apache.iceberg.util.JsonUtil;
 /**
  * Dates commits. Iceberg takes the date from the system clock, and refuses one that is over a
  * minute before the table's last. So while the last date lies in the future, a commit repeats it. A
- * REST catalog dates the metadata itself, and the sink can only wait for it.
+ * REST catalog dates the metadata itself, and the sink waits while its clock is behind too.
  */
 final class CommitClock {
   private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
@@ -36,17 +35,17 @@ final class CommitClock {
 
   private CommitClock() {}
 
-  /** Fails before a commit that a REST catalog would refuse has written its manifests. */
-  static void checkCommitTime(TableOperations operations) {
+  /** Describes why a REST catalog would refuse a commit, if its clock agrees with this one. */
+  static Optional<String> describeSkew(TableOperations operations) {
     Instant lastCommit = Instant.ofEpochMilli(getLastCommitMillis(operations.current()));
     Instant now = Instant.now();
-    checkArgument(
-        operations instanceof BaseMetastoreTableOperations
-            || !now.isBefore(lastCommit.minus(MAX_CLOCK_SKEW)),
-        "the last commit is dated %s, and this worker's clock shows %s; %s",
-        lastCommit,
-        now,
-        ADVICE);
+    if (operations instanceof BaseMetastoreTableOperations
+        || !now.isBefore(lastCommit.minus(MAX_CLOCK_SKEW))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "the last commit is dated %s, and this worker's clock shows %s; %s"
+            .formatted(lastCommit, now, ADVICE));
   }
 
   /** Returns the builder of the metadata that replaces {@code base}. */

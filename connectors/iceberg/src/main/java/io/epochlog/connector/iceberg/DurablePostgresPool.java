@@ -33,6 +33,13 @@ final class DurablePostgresPool extends JdbcClientPool {
       FROM pg_settings WHERE name = 'synchronous_commit'
       """;
 
+  /** Otherwise an aborted commit that waits for a lock still succeeds once the lock is free. */
+  private static final String CONNECTION_CHECK_SQL =
+      """
+      SELECT set_config(name, '100', false)
+      FROM pg_settings WHERE name = 'client_connection_check_interval'
+      """;
+
   private final PrimaryConnector connector;
   private final AtomicBoolean isFailoverSuspected;
 
@@ -51,7 +58,9 @@ final class DurablePostgresPool extends JdbcClientPool {
   @Override
   protected Connection newClient() {
     try {
-      return connector.openConnection();
+      Connection connection = connector.openConnection();
+      enableConnectionCheck(connection);
+      return connection;
     } catch (SQLException e) {
       throw new UncheckedSQLException(e, "cannot connect to the catalog");
     }
@@ -72,5 +81,13 @@ final class DurablePostgresPool extends JdbcClientPool {
           return action.run(connection);
         },
         retry);
+  }
+
+  private static void enableConnectionCheck(Connection connection) {
+    try {
+      Statements.queryRows(connection, CONNECTION_CHECK_SQL, _ -> true);
+    } catch (SQLException _) {
+      // A server on Windows refuses it. A broken connection fails its first action.
+    }
   }
 }

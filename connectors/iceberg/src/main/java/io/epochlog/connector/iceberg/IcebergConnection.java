@@ -252,7 +252,7 @@ final class IcebergConnection implements CoordinatedConnection {
               commitClient.getTable(),
               TableOwner.createOwner(options),
               keys,
-              Runtime.getRuntime().maxMemory(),
+              SnapshotLimit.PROCESS,
               () -> progressListener.run());
     }
     return committer;

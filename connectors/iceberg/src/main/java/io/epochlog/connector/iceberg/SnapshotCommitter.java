@@ -1,7 +1,5 @@
 package io.epochlog.connector.iceberg;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.common.util.concurrent.MoreExecutors;
 import io.epochlog.client.connector.FormerSink;
 import io.epochlog.client.connector.SinkException;
@@ -10,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.function.BiConsumer;
 import org.apache.iceberg.AppendFiles;
@@ -21,6 +20,7 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.exceptions.CommitStateUnknownException;
 import org.apache.iceberg.util.Tasks;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,11 +32,11 @@ final class SnapshotCommitter {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotCommitter.class);
   private static final int MAX_ATTEMPT_COUNT = 10;
 
-  /** A commit parses, holds and writes them all. At 5 KiB for each, a worker's heap was full. */
-  private static final long HEAP_BYTES_PER_SNAPSHOT = 8 << 10;
+  /** A change of this property shows, without any manifest, whether the catalog accepts commits. */
+  private static final String CLOCK_PROBE_KEY = "epochlog.clock-probe";
 
   private final Table table;
-  private final long heapBytes;
+  private final SnapshotLimit snapshotLimit;
   private final TableOperations operations;
   private final PropertyKeys keys;
   private final ProgressFinder finder;
@@ -48,10 +48,15 @@ final class SnapshotCommitter {
   private @Nullable Duration retention;
 
   private boolean hasDeletionFailed;
+  private boolean isCatalogClockAhead;
 
   SnapshotCommitter(
-      Table table, TableOwner owner, PropertyKeys keys, long heapBytes, Runnable progressListener) {
-    this.heapBytes = heapBytes;
+      Table table,
+      TableOwner owner,
+      PropertyKeys keys,
+      SnapshotLimit snapshotLimit,
+      Runnable progressListener) {
+    this.snapshotLimit = snapshotLimit;
     this.cleaner = new MetadataCleaner(table.io(), owner, keys, progressListener);
     this.progressListener = progressListener;
     this.table = table;
@@ -81,7 +86,9 @@ final class SnapshotCommitter {
   }
 
   TableProgress readProgress() throws SinkException {
-    return finder.findProgress(operations.refresh());
+    TableMetadata metadata = operations.refresh();
+    var _ = recordSnapshots(metadata);
+    return finder.findProgress(metadata);
   }
 
   /** Lets the retention of a sink without commits reach the table's other sinks. */
@@ -131,7 +138,7 @@ final class SnapshotCommitter {
     if (operations.current().properties().containsKey(keys.fence())) {
       SinkFence.checkNotFenced(operations.refresh(), keys);
     }
-    CommitClock.checkCommitTime(operations);
+    checkCatalogClock();
     checkSnapshotCount();
     try {
       appendFiles(expected, next, staged);
@@ -144,15 +151,30 @@ final class SnapshotCommitter {
     }
   }
 
-  /** Stops this sink before its table has grown enough to end the worker with all its jobs. */
   private void checkSnapshotCount() {
-    long maxCount = heapBytes / HEAP_BYTES_PER_SNAPSHOT;
-    checkArgument(
-        operations.current().snapshots().size() < maxCount
-            || operations.refresh().snapshots().size() < maxCount,
-        "it has %s snapshots, and this worker's heap allows %s; expire snapshots, or raise -Xmx",
-        operations.current().snapshots().size(),
-        maxCount);
+    Optional<String> excess =
+        recordSnapshots(operations.current()).flatMap(_ -> recordSnapshots(operations.refresh()));
+    if (excess.isPresent()) {
+      throw new IllegalArgumentException(excess.get());
+    }
+  }
+
+  private Optional<String> recordSnapshots(TableMetadata metadata) {
+    return snapshotLimit.recordCount(keys, metadata.snapshots().size());
+  }
+
+  /** Fails before a commit that a REST catalog would refuse has written its manifests. */
+  private void checkCatalogClock() {
+    Optional<String> skew = CommitClock.describeSkew(operations);
+    if (skew.isEmpty() || isCatalogClockAhead) {
+      return;
+    }
+    try {
+      setProperty(CLOCK_PROBE_KEY, Long.toString(operations.current().lastUpdatedMillis()));
+      isCatalogClockAhead = true;
+    } catch (IllegalArgumentException | BadRequestException | CommitStateUnknownException _) {
+      throw new IllegalArgumentException(skew.get());
+    }
   }
 
   private void appendFiles(TableProgress expected, TableProgress next, List<StagedFiles> staged)

@@ -5,6 +5,7 @@ import static org.apache.iceberg.TableProperties.METADATA_DELETE_AFTER_COMMIT_EN
 import static org.apache.iceberg.TableProperties.METADATA_PREVIOUS_VERSIONS_MAX;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
@@ -22,6 +23,7 @@ import java.sql.DriverManager;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import jdk.jfr.consumer.RecordingStream;
 import org.junit.jupiter.api.AutoClose;
@@ -96,6 +98,36 @@ class DurabilityTest {
       assertThatThrownBy(driver::commitRows).hasMessageContaining("SET LOGGED");
       server.executeSql("ALTER TABLE iceberg_tables SET LOGGED");
       assertThat(fixture.openDriver(SCHEMA).getCommittedRowCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void endsAnAbortedCommitThatWaitsForALockInThePostgresCatalog() throws Exception {
+    try (PostgresServer server = PostgresServer.startNew("fsync = off");
+        Connection holder = DriverManager.getConnection(server.getUrl(), PostgresServer.USER, "")) {
+      fixture.setOption("uri", server.getUrl());
+      fixture.setOption("properties.jdbc.user", PostgresServer.USER);
+      SinkDriver driver = fixture.openDriver(SCHEMA).addRow(0, 1, "late");
+      Callable<Boolean> hasWaiter =
+          () ->
+              !Statements.queryRows(holder, "SELECT 1 FROM pg_locks WHERE NOT granted", _ -> true)
+                  .isEmpty();
+      holder.setAutoCommit(false);
+      Statements.executeSql(holder, "LOCK TABLE iceberg_tables IN SHARE MODE");
+      Thread committer =
+          Thread.ofPlatform()
+              .start(
+                  () -> {
+                    var _ = catchThrowable(driver::commitRows);
+                  });
+      await().atMost(Duration.ofMinutes(1)).until(hasWaiter);
+
+      driver.getConnection().abort();
+      committer.join();
+
+      await().atMost(Duration.ofSeconds(30)).until(() -> !hasWaiter.call());
+      holder.rollback();
+      assertThat(fixture.openDriver(SCHEMA).getCommittedRowCount()).isZero();
     }
   }
 

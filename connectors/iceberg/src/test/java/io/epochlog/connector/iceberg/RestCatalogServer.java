@@ -1,5 +1,7 @@
 package io.epochlog.connector.iceberg;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -7,13 +9,15 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.CommitFailedException;
@@ -37,6 +41,9 @@ final class RestCatalogServer implements AutoCloseable {
     Object interceptCommit(Supplier<Object> commit) throws Exception;
   }
 
+  private static final Pattern DATE_PATTERN =
+      Pattern.compile("(\"(?:timestamp|last-updated)-ms\":)(\\d+)");
+
   private final ObjectMapper mapper =
       new ObjectMapper()
           .setVisibility(PropertyAccessor.FIELD, JsonAutoDetect.Visibility.ANY)
@@ -47,7 +54,9 @@ final class RestCatalogServer implements AutoCloseable {
   private final JdbcCatalog catalog;
   private final TableIdentifier table;
   private final HttpServer server;
+  private final AtomicInteger fullLoadCount = new AtomicInteger();
   private volatile String lastAuthorization;
+  private volatile long clockOffsetMillis;
 
   RestCatalogServer(JdbcCatalog catalog, TableIdentifier table) throws IOException {
     this.catalog = catalog;
@@ -65,6 +74,16 @@ final class RestCatalogServer implements AutoCloseable {
 
   String getLastAuthorization() {
     return lastAuthorization;
+  }
+
+  /** Shifts the dates in all messages, as if the clock of the clients were behind by this much. */
+  void setClockOffset(Duration offset) {
+    clockOffsetMillis = offset.toMillis();
+  }
+
+  /** Returns how often a client has loaded the table with all its snapshots. */
+  int getFullLoadCount() {
+    return fullLoadCount.get();
   }
 
   void interceptNextCommit(CommitInterceptor next) {
@@ -101,12 +120,31 @@ final class RestCatalogServer implements AutoCloseable {
     }
     try (exchange) {
       exchange.sendResponseHeaders(status, 0);
-      mapper.writeValue(exchange.getResponseBody(), response);
+      exchange
+          .getResponseBody()
+          .write(shiftDates(mapper.writeValueAsBytes(response), clockOffsetMillis));
     }
   }
 
+  private static byte[] shiftDates(byte[] json, long offsetMillis) {
+    return DATE_PATTERN
+        .matcher(new String(json, UTF_8))
+        .replaceAll(date -> date.group(1) + (Long.parseLong(date.group(2)) + offsetMillis))
+        .getBytes(UTF_8);
+  }
+
+  private Object loadTable(boolean omitsSnapshots) {
+    fullLoadCount.addAndGet(omitsSnapshots ? 0 : 1);
+    return CatalogHandlers.loadTable(
+        catalog,
+        table,
+        omitsSnapshots
+            ? RESTCatalogProperties.SnapshotMode.REFS
+            : RESTCatalogProperties.SnapshotMode.ALL);
+  }
+
   private Object routeRequest(HttpExchange exchange) throws Exception {
-    InputStream body = exchange.getRequestBody();
+    byte[] body = shiftDates(exchange.getRequestBody().readAllBytes(), -clockOffsetMillis);
     String path = exchange.getRequestURI().getPath();
     return switch (exchange.getRequestMethod() + " " + path.substring(path.lastIndexOf('/') + 1)) {
       case "GET config" -> ConfigResponse.builder().build();
@@ -118,12 +156,7 @@ final class RestCatalogServer implements AutoCloseable {
           CatalogHandlers.createTable(
               catalog, table.namespace(), mapper.readValue(body, CreateTableRequest.class));
       case "GET events" ->
-          CatalogHandlers.loadTable(
-              catalog,
-              table,
-              String.valueOf(exchange.getRequestURI().getQuery()).contains("snapshots=refs")
-                  ? RESTCatalogProperties.SnapshotMode.REFS
-                  : RESTCatalogProperties.SnapshotMode.ALL);
+          loadTable(String.valueOf(exchange.getRequestURI().getQuery()).contains("snapshots=refs"));
       case "POST events" -> {
         UpdateTableRequest request = mapper.readValue(body, UpdateTableRequest.class);
         yield interceptor

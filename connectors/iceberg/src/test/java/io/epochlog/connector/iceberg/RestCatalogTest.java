@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TableProgress;
+import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.ExpectedFailure;
@@ -17,6 +18,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.HasTableOperations;
@@ -96,6 +99,44 @@ class RestCatalogTest extends IcebergContract {
 
     assertThat(getTableConnection(openDriver(1)).readProgress()).isEqualTo(next);
     assertThat(readIds()).containsExactly(1L);
+  }
+
+  @Test
+  void commitsWhileTheWorkersClockIsAnHourBehindTheCatalogs() throws Exception {
+    server.setClockOffset(Duration.ofHours(1));
+    SinkDriver driver = openDriver(1);
+
+    driver.addRow(0, 1, "a").commitRows();
+    driver.addRow(0, 2, "b").commitRows();
+    Schema extended = createSchema("id int64", "name string", "score float64");
+    openDriver(createSink(extended), extended, 2).addRow(0, 3, "c", 0.5).commitRows();
+    server.setClockOffset(Duration.ZERO);
+    openDriver(3).addRow(0, 4, "d").commitRows();
+
+    assertThat(readIds()).containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void loadsTheSnapshotsInOneLaneAtATimeAfterANewColumn() throws Exception {
+    openDriver(1);
+    Schema extended = createSchema("id int64", "name string", "score float64");
+    SinkDriver staging = createDriver(createSink(extended), extended, 2, ALL_VNODES.getPart(1, 2));
+    SinkDriver committing =
+        createDriver(createSink(extended), extended, 2, ALL_VNODES.getPart(0, 2));
+    FutureTask<List<VnodeProgress>> claim = new FutureTask<>(committing::claimVnodes);
+    AtomicInteger overlappingLoadCount = new AtomicInteger(-1);
+    server.interceptNextCommit(
+        commit -> {
+          int earlierLoadCount = server.getFullLoadCount();
+          Thread.ofPlatform().start(claim).join(Duration.ofSeconds(1));
+          overlappingLoadCount.set(server.getFullLoadCount() - earlierLoadCount);
+          return commit.get();
+        });
+
+    staging.claimVnodes();
+    claim.get();
+
+    assertThat(overlappingLoadCount).hasValue(0);
   }
 
   @Test

@@ -221,7 +221,7 @@ class TableHistoryTest {
             fixture.loadTable(),
             fixture.getOwner(),
             new PropertyKeys(fixture.getSinkId()),
-            24 << 10,
+            new SnapshotLimit(24 << 10),
             () -> {});
     TableProgress expected = committer.readProgress();
     TableProgress next = new TableProgress(new Epoch(9), 4);
@@ -232,6 +232,26 @@ class TableHistoryTest {
     committer.commitFiles(expected, next, List.of());
 
     assertThat(committer.readProgress()).isEqualTo(next);
+  }
+
+  @Test
+  void countsTheSnapshotsOfAllSinksOfAWorker() throws Exception {
+    SnapshotLimit limit = new SnapshotLimit(40 << 10);
+    PropertyKeys smallTable = new PropertyKeys(new SinkId(new UUID(1, 1)));
+    SnapshotCommitter committer =
+        new SnapshotCommitter(
+            fixture.loadTable(),
+            fixture.getOwner(),
+            new PropertyKeys(fixture.getSinkId()),
+            limit,
+            () -> {});
+    TableProgress expected = committer.readProgress();
+
+    assertThat(limit.recordCount(smallTable, 2)).isEmpty();
+    assertThatThrownBy(
+            () -> committer.commitFiles(expected, new TableProgress(new Epoch(9), 4), List.of()))
+        .hasMessageContaining("allows 5, of which other sinks hold 2");
+    assertThat(limit.recordCount(smallTable, 3)).isPresent();
   }
 
   @Test

@@ -3,12 +3,15 @@ package io.epochlog.connector.iceberg;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.client.connector.MemoryDemand;
+import io.epochlog.client.connector.TableProgress;
+import io.epochlog.core.id.Epoch;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.SinkDriver;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
@@ -106,6 +109,25 @@ class WriterMemoryTest {
       ExpectedFailure.assertFailsWith(
           "heap of the committing lane",
           () -> assertThat(retainedBytes).as("heap of the committing lane").isLessThan(limitBytes));
+    }
+  }
+
+  @Test
+  void commitsToATableWithMoreSnapshotsThanTheHeapHolds() throws Exception {
+    try (TableFixture fixture = new TableFixture(directory)) {
+      addSnapshots(fixture, 128);
+      SnapshotCommitter committer =
+          new SnapshotCommitter(
+              fixture.loadTable(),
+              fixture.getOwner(),
+              new PropertyKeys(fixture.getSinkId()),
+              new SnapshotLimit(1 << 20),
+              () -> {});
+      TableProgress expected = committer.readProgress();
+
+      ExpectedFailure.assertFailsWith(
+          "this worker's heap allows 128",
+          () -> committer.commitFiles(expected, new TableProgress(new Epoch(9), 2), List.of()));
     }
   }
 
