@@ -6,7 +6,7 @@
 
 **Cause.** The check for credentials took `?kQ=` for a parameter. `Driver.parseURL` logs through `java.util.logging`, which the product does not configure.
 
-**Fix.** Every command and node turns that logger off, which covers each spelling. The product's own errors name the cause.
+**Fix.** Every command and node turns the driver's loggers off. A first fix covered only `org.postgresql.Driver`, and a second tester saw another print a password as an invalid port. The product's own errors name the cause.
 
 **Limit.** A password that makes a valid URL, such as `12/a?k=x`, cannot be told from a port, a database and a parameter.
 

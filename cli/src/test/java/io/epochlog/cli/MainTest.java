@@ -15,6 +15,8 @@ import java.util.logging.SimpleFormatter;
 import java.util.logging.StreamHandler;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MainTest {
   @TempDir Path directory;
@@ -27,15 +29,17 @@ class MainTest {
         .isEqualTo(new CommandResult(1, "", "epochlog: " + file + ": no such file or directory\n"));
   }
 
-  @Test
-  void logsNoMalformedUrlThatMayHoldAPassword() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"Xy7?kQ=9z", "Xy7/a?kQ=9z"})
+  void logsNoMalformedUrlThatMayHoldAPassword(String password) throws IOException {
     Path file =
         Files.writeString(
             directory.resolve("job.yaml"),
             """
             {name: events, parallelism: 1, backlog_cap: 1GiB, source: {type: generator},
-             sinks: [{name: warehouse, type: postgres, table: t, url: "postgres://u:Xy7?kQ=9z@localhost/shop"}]}
-            """);
+             sinks: [{name: warehouse, type: postgres, table: t, url: "postgres://u:%s@localhost/shop"}]}
+            """
+                .formatted(password));
     ByteArrayOutputStream log = new ByteArrayOutputStream();
     StreamHandler handler = new StreamHandler(log, new SimpleFormatter());
     Logger.getLogger("").addHandler(handler);

@@ -21,7 +21,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
 
   /** A strong reference, without which the JDK forgets the level. */
   private static final java.util.logging.Logger DRIVER_LOGGER =
-      java.util.logging.Logger.getLogger("org.postgresql.Driver");
+      java.util.logging.Logger.getLogger("org.postgresql");
 
   /** The PostgreSQL driver logs a malformed URL in full, with any password in it. */
   public static void disableDriverLog() {
