@@ -6,7 +6,7 @@
 
 **Cause.** With three working domains each blob needs a replica in each, so the capacity is the smallest domain's. No registered node was absent, so nothing made the release wait.
 
-**Fix.** `NewDomainWait` keeps the capacity from before the third domain came. A release waits until the capacity regains it, for at most 10 minutes. A new leader cannot know that figure, and waits if the stored bytes fit two domains and not three.
+**Fix.** A release waits until the capacity regains its earlier size, for at most 10 minutes. A new leader cannot know that size, and waits if some blobs span only two domains. The first form [missed two cases](bug-zone-removal-releases-retention.md).
 
 **Rejected.** Keeping the capacity of two domains while the third is small would leave clusters with unequal domains without their spread.
 

@@ -71,15 +71,7 @@ class ShortDisksTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void keepsALongRetentionWhileANewThirdDomainLowersTheCapacity(boolean changesLeader) {
-    coordinator.getHeartbeat("blob-2").setFailureDomain("blob-1");
-    coordinator.getHeartbeat("blob-3").setFailureDomain("blob-0");
-    deliverBlobs(BLOB_COUNT);
-    LARGE_NODE_IDS.forEach(nodeId -> setSpace(nodeId, BLOB_COUNT, 700));
-    setSpace("blob-3", 0, 30);
-    coordinator.runFor(Duration.ofMinutes(2));
-
-    coordinator.getHeartbeat("blob-3").setFailureDomain("third");
-    coordinator.runFor(Duration.ofSeconds(5));
+    addSmallThirdDomain();
     if (changesLeader) {
       coordinator.restartLeadership();
     }
@@ -90,6 +82,28 @@ class ShortDisksTest {
       coordinator.runFor(Duration.ofMinutes(2));
       assertThat(coordinator.getJob().getRetainedBytes()).isLessThan(50L * BLOB_BYTES);
     }
+  }
+
+  /** The capacity is then still that of three domains, as while a lost zone's nodes are removed. */
+  @Test
+  void keepsALongRetentionWhileTheOnlyNodeOfASmallThirdDomainIsDown() {
+    addSmallThirdDomain();
+
+    coordinator.stopNode("blob-3");
+    coordinator.runFor(Duration.ofMinutes(1));
+
+    assertThat(coordinator.getJob().getRetainedBytes()).isEqualTo((long) BLOB_COUNT * BLOB_BYTES);
+  }
+
+  private void addSmallThirdDomain() {
+    coordinator.getHeartbeat("blob-2").setFailureDomain("blob-1");
+    coordinator.getHeartbeat("blob-3").setFailureDomain("blob-0");
+    deliverBlobs(BLOB_COUNT);
+    LARGE_NODE_IDS.forEach(nodeId -> setSpace(nodeId, BLOB_COUNT, 700));
+    setSpace("blob-3", 0, 30);
+    coordinator.runFor(Duration.ofMinutes(2));
+    coordinator.getHeartbeat("blob-3").setFailureDomain("third");
+    coordinator.runFor(Duration.ofSeconds(5));
   }
 
   private void deliverBlobs(int blobCount) {

@@ -83,7 +83,7 @@ public final class DiskController {
   private final DegradedBlobs degraded;
   private final BlobReclaimer reclaimer;
   private final AbsentNodes absentNodes;
-  private final NewDomainWait newDomain;
+  private final SpreadWait spreadWait;
   private final Map<LogState, Entry> entries = new LinkedHashMap<>();
   private long capacityBytes;
   private long smallestNodeBytes;
@@ -98,7 +98,7 @@ public final class DiskController {
     this.degraded = degraded;
     this.reclaimer = reclaimer;
     absentNodes = new AbsentNodes(term, nodes);
-    newDomain = new NewDomainWait(term, nodes);
+    spreadWait = new SpreadWait(term, nodes);
   }
 
   /** Divides the disks again, and shortens retention where space is short. */
@@ -119,12 +119,12 @@ public final class DiskController {
             || logs.stream().anyMatch(metadata::needsRelease);
     long usedBytes = usages.stream().mapToLong(Usage::usedBytes).sum();
     absentNodes.updateNodes();
-    newDomain.updateCapacity(usedBytes);
+    spreadWait.updateCapacity();
     boolean mayRelease =
         measuredDeletions
             && nodes.isSpaceKnown()
             && !absentNodes.isReturnExpected(usedBytes)
-            && !newDomain.isWaiting();
+            && !spreadWait.isWaiting();
     entries.clear();
     for (int index = 0; index < logs.size(); index++) {
       LogState log = logs.get(index);
