@@ -14,7 +14,8 @@ target would block the one command that removes a sink whose target is gone. The
 
 **Iceberg** had no fence at all. It is now the table property `epochlog.fenced.SINK_ID`, which each commit checks in its base.
 A JDBC catalog compares that whole base. A REST catalog compares only the head, so there the command line adds an empty snapshot
-in the same commit. It refuses to write where its machine lacks the warehouse, or where the workers could not read its files. A
+in the same commit. It refuses to write where its machine lacks the warehouse, or where a reader of the table could not read its files. The first version
+checked only the owner's access, and an independent model tester hid the table from other users with a umask of 077. A
 successor sets the property for its former sinks at its claim, and its first snapshot completes that in a REST catalog. A
 snapshot that shares its parent's manifest list would need no file, but the parent's expiry would delete that list. The test is
 `EndedSinkTest`.

@@ -20,7 +20,7 @@ A copy made by `register_table` shares the UUID, and its sink deleted the origin
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| A copy of the same name in another catalog, or of a table without snapshots, deleted the original's files | The owner was only a name, and came with the first snapshot | The table records its name and a hash of the catalog's options when it is created. It collects the hashes, so that two spellings of one catalog do not stop the deletion. |
+| A copy of the same name in another catalog, or of a table without snapshots, deleted the original's files | The owner was only a name, and came with the first snapshot | The table records its name and a hash of the catalog's options when it is created. The hash covers every property but those of S3, since an independent model tester selected another catalog by `jdbc.currentSchema`. It collects the hashes, so that two spellings of one catalog do not stop the deletion. |
 | A sink's raise replaced a user's higher retention, or its removal, or another sink's raise | A REST catalog applies properties unconditionally | Sinks leave the user's property alone. Theirs has the number in its key, and the highest counts. |
 | After a rollback of other writers' commits, a paused sink stopped with "cannot determine" | The recorded progress counted only for descendants of its snapshot | It counts for every snapshot that shares an ancestor with that one, unless a commit of the sink or a cherry-pick lies between. |
 

@@ -52,7 +52,7 @@ public final class LocalFileIo implements FileIO {
   }
 
   /**
-   * Throws if the owner of the local file {@code location} could not read the files that this
+   * Throws if a reader of the local file {@code location} could not read the files that this
    * process creates beside it, as on a machine without the mount, or under a umask of 077.
    */
   static void checkNewFilesReadable(String location) {
@@ -66,21 +66,26 @@ public final class LocalFileIo implements FileIO {
       PosixFileAttributes created = Files.readAttributes(probe, PosixFileAttributes.class);
       Files.delete(probe);
       checkState(
-          isReadableByOwner(created, existing),
-          "user %s could not read this user's files in %s",
-          existing.owner(),
+          hasSameReaders(created, existing),
+          "the table's readers could not read the files of this user and umask in %s",
           file.getParent());
     } catch (IOException failure) {
       throw new UncheckedIOException("this process cannot write in " + file.getParent(), failure);
     }
   }
 
-  private static boolean isReadableByOwner(
-      PosixFileAttributes created, PosixFileAttributes existing) {
-    return created.owner().equals(existing.owner())
-        || created.permissions().contains(PosixFilePermission.OTHERS_READ)
-        || (created.group().equals(existing.group())
-            && created.permissions().contains(PosixFilePermission.GROUP_READ));
+  /** Returns whether all who may read {@code existing} may read {@code created}. */
+  static boolean hasSameReaders(PosixFileAttributes created, PosixFileAttributes existing) {
+    if (created.permissions().contains(PosixFilePermission.OTHERS_READ)) {
+      return true;
+    }
+    boolean hasSameGroupAccess =
+        created.group().equals(existing.group())
+            && created.permissions().contains(PosixFilePermission.GROUP_READ);
+    return !existing.permissions().contains(PosixFilePermission.OTHERS_READ)
+        && (hasSameGroupAccess
+            || (created.owner().equals(existing.owner())
+                && !existing.permissions().contains(PosixFilePermission.GROUP_READ)));
   }
 
   @Override

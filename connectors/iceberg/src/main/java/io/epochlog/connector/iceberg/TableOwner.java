@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import java.util.Map;
-import org.apache.iceberg.CatalogProperties;
+import java.util.TreeMap;
 import org.apache.iceberg.TableMetadata;
 
 /**
@@ -19,14 +19,11 @@ record TableOwner(String tableName, String catalogKey) {
   private static final String CATALOG_PREFIX = "epochlog.metadata-catalog.";
 
   static TableOwner createOwner(IcebergOptions options) {
-    Map<String, String> properties = options.properties();
-    String catalog =
-        String.join(
-            "\n",
-            options.catalogName(),
-            properties.getOrDefault(CatalogProperties.URI, ""),
-            properties.getOrDefault(CatalogProperties.WAREHOUSE_LOCATION, ""),
-            properties.getOrDefault("prefix", ""));
+    // Many properties can select a catalog, such as a schema, a user or a header.
+    Map<String, String> properties = new TreeMap<>(options.properties());
+    options.secretVariables().keySet().forEach(key -> properties.put(key, ""));
+    properties.keySet().removeIf(key -> key.startsWith("s3."));
+    String catalog = options.catalogName() + properties;
     return new TableOwner(
         options.table().toString(),
         CATALOG_PREFIX + Hashing.farmHashFingerprint64().hashString(catalog, UTF_8));

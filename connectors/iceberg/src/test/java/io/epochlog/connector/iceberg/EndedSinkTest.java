@@ -16,6 +16,8 @@ import io.epochlog.testing.SinkDriver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.UUID;
 import org.apache.iceberg.HasTableOperations;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -129,6 +132,28 @@ class EndedSinkTest {
     assertThatThrownBy(this::fenceSink).isInstanceOf(SinkException.class);
 
     assertThat(warehouse).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "rw-r--r--, rw-------, false",
+    "rw-r--r--, rw-r-----, false",
+    "rw-r-----, rw-------, false",
+    "rw-r-----, rw-r-----, true",
+    "rw-------, rw-------, true",
+    "rw-rw-r--, rw-r--r--, true"
+  })
+  void writesOnlyFilesThatAllReadersOfTheTableCanRead(
+      String existingMode, String createdMode, boolean expected) throws IOException {
+    assertThat(
+            LocalFileIo.hasSameReaders(createFile("a", createdMode), createFile("b", existingMode)))
+        .isEqualTo(expected);
+  }
+
+  private PosixFileAttributes createFile(String name, String mode) throws IOException {
+    Path file = Files.createFile(directory.resolve(name));
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString(mode));
+    return Files.readAttributes(file, PosixFileAttributes.class);
   }
 
   private void fenceSink() throws SinkException {

@@ -294,6 +294,19 @@ class MetadataCleanerTest {
         .hasSizeLessThan(originalFiles.size() + COMMIT_COUNT);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "properties.jdbc.currentSchema, false",
+    "properties.header.Polaris-Realm, false",
+    "secrets_env.credential, false",
+    "properties.s3.endpoint, true"
+  })
+  void takesAnyPropertyButThoseOfS3ForAnotherCatalog(String key, boolean isSameCatalog) {
+    fixture.setOption(key, "OTHER");
+
+    assertThat(fixture.getOwner().isRecordedIn(loadMetadata())).isEqualTo(isSameCatalog);
+  }
+
   @Test
   void deletesFilesWhileTwoSinksSpellTheCatalogDifferently() throws Exception {
     fixture.setOption("uri", "jdbc:sqlite:file:" + directory.resolve("catalog.db"));
