@@ -14,6 +14,7 @@ import io.epochlog.rpc.proto.RaftResponse;
 import io.epochlog.rpc.proto.Response;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -39,8 +40,10 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -387,10 +390,24 @@ final class RaftMember implements GroupJoiner.Member {
                   ? Optional.of(readState())
                   : Optional.empty();
           // The server closes its division asynchronously, so the division is closed first.
-          IOUtils.cleanup(LOG, running, server, directory);
+          IOUtils.cleanup(LOG, () -> stopCacheEviction(running), running, server, directory);
           return lastState.map(state -> addFinalWrites(Objects.requireNonNull(running), state));
         },
         executor);
+  }
+
+  /** Ratis joins this thread under the log's write lock, for which the thread may be waiting. */
+  private static void stopCacheEviction(RaftServer.@Nullable Division running) throws IOException {
+    if (running == null) {
+      return;
+    }
+    try {
+      Field field = SegmentedRaftLog.class.getDeclaredField("cacheEviction");
+      field.setAccessible(true);
+      ((AwaitToRun) field.get(running.getRaftLog())).close();
+    } catch (ReflectiveOperationException failure) {
+      throw new IOException("cannot stop the cache eviction of the Raft log", failure);
+    }
   }
 
   /**

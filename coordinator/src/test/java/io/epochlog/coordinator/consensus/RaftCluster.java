@@ -146,6 +146,11 @@ final class RaftCluster implements AutoCloseable {
     return release;
   }
 
+  /** Returns the thread that handles a member's requests and closes it. */
+  Thread getMemberThread(int index) {
+    return CompletableFuture.supplyAsync(Thread::currentThread, memberExecutors.get(index)).join();
+  }
+
   void stopMember(int index) {
     Member member = members.remove(index);
     member.log().close();

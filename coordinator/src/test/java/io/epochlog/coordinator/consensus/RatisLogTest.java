@@ -12,11 +12,15 @@ import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.netty.NettyRuntime;
 import io.epochlog.rpc.proto.ErrorCode;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.apache.ratis.util.AutoCloseableLock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +56,37 @@ class RatisLogTest extends RaftClusterTestBase {
               return cluster.waitForLeader() != leader;
             });
     cluster.commitValues(1);
+    cluster.waitForConvergence();
+  }
+
+  /** The held read lock makes the eviction queue for the write lock behind the close. */
+  @Test
+  void releasesItsDirectoryIfACacheEvictionStartsDuringTheClose() throws Exception {
+    startCluster(1, new RaftOptions(Duration.ofSeconds(2), 16 << 20, 256));
+    cluster.commitValues(40);
+    Field field = RatisLog.class.getDeclaredField("member");
+    field.setAccessible(true);
+    RaftMember member = (RaftMember) field.get(cluster.getMember(0).log());
+    RaftLogBase log = (RaftLogBase) member.findDivision().orElseThrow().getRaftLog();
+    Thread closer = cluster.getMemberThread(0);
+    Thread stopper = new Thread(() -> cluster.stopMember(0));
+
+    try (AutoCloseableLock _ = log.readLock()) {
+      stopper.start();
+      // An eviction that was running already blocks the close at its own thread.
+      RaftCluster.createWait()
+          .until(
+              () ->
+                  Arrays.toString(closer.getStackTrace())
+                      .matches(".*(SegmentedRaftLog|AwaitToRun)\\.close.*"));
+      for (int index = 1; index < 40; index++) {
+        log.get(index);
+        Thread.sleep(5);
+      }
+    }
+    stopper.join();
+
+    cluster.startMember(0);
     cluster.waitForConvergence();
   }
 
