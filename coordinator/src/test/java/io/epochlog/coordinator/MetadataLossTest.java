@@ -2,6 +2,10 @@ package io.epochlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.AppenderBase;
+import io.epochlog.coordinator.term.Term;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.BlobPlacement;
 import io.epochlog.rpc.proto.CheckpointMark;
@@ -12,7 +16,11 @@ import io.epochlog.rpc.proto.Request;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.slf4j.LoggerFactory;
 
 /** Leaders whose metadata, or whose knowledge of the disks, is behind the blob nodes. */
 class MetadataLossTest {
@@ -21,6 +29,33 @@ class MetadataLossTest {
   private final ScriptedCoordinator coordinator = new ScriptedCoordinator(job -> job);
   private final BlobPlacement savedBlob = coordinator.commitBlob(100);
   private final String holderId = savedBlob.getReplicas(0).getNodeId();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logsALossUnlessTheLeaderIsDeposed(boolean deposed) {
+    Logger logger = (Logger) LoggerFactory.getLogger(Term.class);
+    List<String> messages = new CopyOnWriteArrayList<>();
+    AppenderBase<ILoggingEvent> appender =
+        new AppenderBase<>() {
+          @Override
+          protected void append(ILoggingEvent event) {
+            messages.add(event.getFormattedMessage());
+          }
+        };
+    appender.start();
+    logger.addAppender(appender);
+    if (deposed) {
+      coordinator.getLog().deposeLeader();
+    }
+
+    coordinator.getHeartbeat(holderId).setHighestBlobId(7777);
+    coordinator.runFor(Duration.ofSeconds(1));
+
+    logger.detachAppender(appender);
+    assertThat(messages)
+        .filteredOn(message -> message.contains("holds blob 7777"))
+        .hasSize(deposed ? 0 : 1);
+  }
 
   @Test
   void continuesWithTheRemainingRowsOnceTheLossIsAccepted() {

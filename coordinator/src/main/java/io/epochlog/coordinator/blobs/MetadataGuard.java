@@ -124,7 +124,10 @@ final class MetadataGuard {
       long nextBlobId = Math.max(highestBlobId, blobs.getNextBlobId()) + SKIPPED_BLOB_ID_COUNT;
       submitCommand(Command.newBuilder().setAcceptMetadataLoss(nextBlobId), this::clearLoss);
     } else if (blobs.getLossEvidence().isEmpty()) {
-      submitCommand(Command.newBuilder().setRecordMetadataLoss(lossEvidence), () -> {});
+      // A deposed leader sees its successor's checkpoints as lost, and cannot commit this.
+      submitCommand(
+          Command.newBuilder().setRecordMetadataLoss(lossEvidence),
+          () -> term.recordEvent(getError()));
     }
   }
 
@@ -150,12 +153,12 @@ final class MetadataGuard {
   private void recordLoss(String observation) {
     if (lossEvidence.isEmpty()) {
       lossEvidence = observation + ", which is newer than the metadata";
-      term.recordEvent(getError());
       term.invalidateAssignments();
     }
   }
 
   private void clearLoss() {
+    term.recordEvent(lossEvidence);
     lossEvidence = "";
     term.invalidateAssignments();
     firstOwnBlobId = blobs.getNextBlobId();
