@@ -18,7 +18,7 @@ On eight cores of a machine with a load average of 45 to 140, the small job's lo
 | Paging alone | 2,993, 3,451, 3,316, 4,101 | None |
 | Now | 1,427, 1,365, 1,190; a large job 2,076 to 2,849 | None |
 
-A killed leader took 3,295 ms for the small job and 4,068 ms for a large one, once. It resends all 700,000 splits. So many jobs need a coordinator heap above the default; these last runs had 1,600 MiB.
+A killed leader took 3,295 ms for the small job and 4,068 ms for a large one, once. It resends all 700,000 splits (expected failure: `MetadataBudgetTest.resendsNoSplitsAfterAChangeOfLeader`). So many jobs need a coordinator heap above the default; these last runs had 1,600 MiB.
 
 **Cost.** Added protocol fields; about 10 bytes in each heartbeat for each writer and lane.
 

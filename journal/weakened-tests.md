@@ -10,9 +10,9 @@ A model read each change that had relaxed a test, and restored the old form or r
 
 **`BacklogStaysWithinCap`: narrowed.** A rewind must raise the backlog, and credit outlives it. The rewound bytes were allowed until the writers' next generation, and now only until they are delivered again.
 
-**`NoInternalErrors`: restored in part.** It accepted any `IllegalStateException` of the source, and now only the injected class. It still accepts a stop that asks for `sink rewind` from a sink that the seed has restored, since that stop is the promise. A second, needless stop of such a sink would pass.
+**`NoInternalErrors`: restored in part.** It accepted any `IllegalStateException` of the source, and now only the injected class. It still accepts a stop that asks for `sink rewind` from a sink that the seed has restored, since that stop is the promise. `SinksStopOnlyForALoss` requires of each such stop that the store contradicts the log, and that no rewind has covered the loss yet. `forget-first-rewind` fails seed -283 with it, and none of 1,500 seeds without.
 
-**`SavedRowsAreDurable`, two domains: the old test was wrong, and a check is added.** Three domains at each commit would stop all writes during the loss of one of three zones (`zones.md`). Seeds without node faults or small disks still require three. Nothing in the random seeds required the third domain to return. In those that keep a backlog after the faults, `BlobsSpanThreeDomains` now does, and catches `never-restore-spread`. Whether each single placement in two domains was needed is still checked only by `BlobNodeFaults`.
+**`SavedRowsAreDurable`, two domains: the old test was wrong, and a check is added.** Three domains at each commit would stop all writes during the loss of one of three zones (`zones.md`). Seeds without node faults or small disks still require three. Nothing in the random seeds required the third domain to return. In those that keep a backlog after the faults, `BlobsSpanThreeDomains` now does, and catches `never-restore-spread`. In every seed, `BlobsUseThreeHealthyDomains` fails a placement in two domains if three were healthy from 2 s before it until 1 s after. `lower-spread-for-slow-node` fails seed -283 with it, and none of 1,500 seeds without.
 
 **`DiskPressure`, the deadline: restored, with one exception.** The deadline restarted after every 30,000 bytes, which a wrongly throttled job would have passed. With one deadline of 75 s, 1 of about 4,700 seeds failed. Its job saved 32 rows/s, was not backpressured, and had reached 60% of its limit, so the old test measured the seed's buffer sizes. The deadline now restarts only for a growing job without backpressure in the last 30 s. The 32 s of `CommitReservePacerTest` are the old 30 s and the new start delay of 2 s; its expected bytes are unchanged.
 
@@ -28,7 +28,13 @@ A model read each change that had relaxed a test, and restored the old form or r
 
 **The planted faults' first seeds: as strict.** A first seed only shortens the search. Each of the 82 patches was caught by a seed that passes without it; for two, that seed is above 1,000. `ignore-generation` escaped the ordinary seeds for several minutes, and now starts at those with stale answers. A second model, which reviewed these verdicts, found that `ignore-saturation` was not caught: its seeds had up to four workers, and 2 of 100 failed without the patch. They now have exactly two, and a throttle of 170 to 195 in place of 130 to 160, at which the patch was not caught. 1,000 of them pass, and the patch fails the third.
 
-**Open.** Seed -3000002770 excluded a healthy blob node for 13 s beside a slow writer (`NoBlobNodeIsBlamed`), the only failure in 1,600 seeds of `BlobNodeFaults`. Five of ten probes had failed; the last took 455 ms, against 64 ms on other nodes. I did not examine it further. It has no expected failure, because any change of the code changes which seed fails.
+**Three seeds whose model was wrong**, at `e18c759f` unless noted.
+
+- 1090001582, `ReplicasDoNotOscillate`: a move that restored a blob's spread counted as the balancer's, because the blob was deleted before the command. Such a command moves nothing, and is now ignored.
+- -1090000462, `DroppedJobsLeakNothing`: a slow call of 12 ms was queued behind minutes of row delays, and did not end when those were cut short. It now ends with them.
+- -3100000242, and -3000000034 at `495b3068`, `CheckpointsSettle`: the only writer had left the throttled node just before the fault, and first met it 29 s later, which cost 152 and 56 ms. For faults that only an append reveals, the 3 s after the first append have the bound of the onset, 3 s. Seeds whose writers meet the node at once are checked as before.
+
+**`RowsCommitOnceInOrder`, a coordinated sink's rewind: narrowed.** It allowed each vnode the table's whole row count, and now only its excess over the rewound points.
 
 **The tools.** `check-planted-faults` replays the catching seed without the patch. `simulation/run` exited with 0 if its seeds threw outside the simulation, as after a broken build; it now exits with 1.
 
@@ -46,7 +52,7 @@ A model read each change that had relaxed a test, and restored the old form or r
 
 ## Process tests
 
-**The fault test's deletion check: as strict, but for one sampling interval.** It now counts each copy within a committed length that the leader has listed (`BlobWatcherTest`). It can miss only a resent block whose blob is committed and deleted between two samples. With `reclaim-behind-fastest-lane` in real nodes, the run failed earlier, at the delivery timeout.
+**The fault test's deletion check: as strict while there is a leader.** It now counts each copy within a committed length that the leader has listed (`BlobWatcherTest`). A copy that is committed and deleted between two samples counts too, because the next listing shows that no remaining copy is committed. That needs a leader within two scans of the deletion. With `reclaim-behind-fastest-lane` in real nodes, the run failed earlier, at the delivery timeout.
 
 **The fault test's retention: added.** `SeededFaultsIT` has a run with 60 s. The checker places each deletion one retention earlier, so it also sees a deletion within the retention. Nodes that kept half of it failed with `DELETION_AFTER_COMMIT`. Nodes that kept two thirds passed one run of 60 s with sink outages, so the check is coarse. A run of 240 s with 66 faults and 1,571,706 rows passed before that check was added.
 

@@ -1,5 +1,6 @@
 package io.epochlog.coordinator;
 
+import static io.epochlog.testing.ExpectedFailure.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,10 +13,12 @@ import io.epochlog.rpc.proto.PollAssignmentsResponse;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.proto.UpdateJobRequest;
+import io.epochlog.rpc.proto.WriterAssignment;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.Random;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MetadataBudgetTest {
@@ -79,6 +82,26 @@ class MetadataBudgetTest {
     assertThat(response.getReadersList())
         .allMatch(reader -> reader.getJob().getName().equals("j1"));
     assertThat(assembler.addPage(response).getWritersList()).hasSize(2);
+  }
+
+  /** The worker holds the committed offsets already, and its writers wait for the last page. */
+  @Test
+  void resendsNoSplitsAfterAChangeOfLeader() {
+    ScriptedCoordinator coordinator = createCoordinator(Long.MAX_VALUE / 2);
+    Request.Builder submission = createSubmission(coordinator, 1);
+    IntStream.range(1, 30_000)
+        .forEach(index -> submission.getSubmitJobBuilder().addSplitIds("split" + index));
+    coordinator.call(submission);
+    coordinator.runFor(Duration.ofMillis(200));
+    AssignmentAssembler assembler = new AssignmentAssembler();
+    assertThat(countSentSplits(coordinator, assembler)).isGreaterThan(10_000);
+
+    coordinator.restartLeadership();
+    coordinator.runFor(Duration.ofMillis(200));
+
+    int resentCount = countSentSplits(coordinator, assembler);
+    assertFailsWith(
+        "resent splits", () -> assertThat(resentCount).as("resent splits").isLessThan(10_000));
   }
 
   @Test
@@ -165,6 +188,18 @@ class MetadataBudgetTest {
     return Math.toIntExact(
         (SMALL_LIMIT_BYTES - MetadataSize.estimateJobBytes(coordinator.getState()))
             / MetadataSize.BYTES_PER_BLOB);
+  }
+
+  /** Polls until {@code assembler} has all its assignments. */
+  private static int countSentSplits(
+      ScriptedCoordinator coordinator, AssignmentAssembler assembler) {
+    int splitCount = 0;
+    do {
+      PollAssignmentsResponse page = pollAssignments(coordinator, assembler);
+      assembler.addPage(page);
+      splitCount += page.getWritersList().stream().mapToInt(WriterAssignment::getSplitsCount).sum();
+    } while (assembler.describeReceived().getIncomplete());
+    return splitCount;
   }
 
   private static PollAssignmentsResponse pollAssignments(

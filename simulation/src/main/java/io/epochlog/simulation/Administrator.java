@@ -22,7 +22,6 @@ import io.epochlog.simulation.model.World;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** Sends administrative requests over the faulty network. Their effect shows in the metadata. */
 final class Administrator {
@@ -73,9 +72,7 @@ final class Administrator {
     LogState log = world.getMetadata().findLog(sink.getJob().getLogId());
     SinkState state = log == null ? null : log.findSink(sink.getId());
     if (state != null && sink.getReplicas().isConsistent()) {
-      boolean lacksProgress =
-          IntStream.range(0, sink.getJob().getVnodeCount())
-              .anyMatch(vnode -> sink.findNextSequence(vnode).isEmpty());
+      boolean lacksProgress = sink.getReplicas().lacksProgress();
       if (lacksProgress) {
         sink.getReplicas().stopFormerPrimary();
       }

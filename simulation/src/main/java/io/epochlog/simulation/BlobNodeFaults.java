@@ -26,8 +26,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -70,6 +72,17 @@ final class BlobNodeFaults implements Observer {
   private static final long SETTLED_MARGIN_MILLIS = 25;
 
   private static final int MAX_BLOBS_PER_MINUTE = 7;
+  private static final long MAX_CHECKPOINT_MILLIS = 3_000;
+
+  /** Only an append reveals these faults. */
+  private static final Set<Kind> HIDDEN_KINDS =
+      EnumSet.of(
+          Kind.THROTTLED,
+          Kind.DELAYED,
+          Kind.LOSSY,
+          Kind.STARVED,
+          Kind.SLOW_DISK,
+          Kind.CUT_FROM_WRITERS);
 
   private final World world;
   private final Draws draws;
@@ -85,6 +98,8 @@ final class BlobNodeFaults implements Observer {
   private final Set<WriterId> writerIds = new HashSet<>();
   private GetStatusResponse status = GetStatusResponse.getDefaultInstance();
   private List<String> unusableNodeIds = List.of();
+  private OptionalLong firstAppendMillis = OptionalLong.empty();
+  private boolean settled;
   private long maxLatencyMillis;
   private int checkpointCount;
   private int openedReplicaCount;
@@ -159,6 +174,9 @@ final class BlobNodeFaults implements Observer {
             cluster.blobNodes, Comparator.comparingInt(host -> appendCounts.count(host.getName())));
     LOG.info("FAULT {} of {}", kind, node.getName());
     startFault(node);
+    if (HIDDEN_KINDS.contains(kind)) {
+      watchFirstAppend(node);
+    }
     if (kind == Kind.SLOW_WRITER || kind == Kind.EVERY_DISK_SLOW) {
       checkCommonCause();
     } else if (kind == Kind.ONE_ZONE_LEFT) {
@@ -170,9 +188,10 @@ final class BlobNodeFaults implements Observer {
           switch (kind) {
             case FROZEN -> 500;
             case BLOB_NODES_OF_ZONE_LOST -> 1_000;
-            default -> 3_000;
+            default -> MAX_CHECKPOINT_MILLIS;
           };
       measureCheckpoints("CheckpointsSurviveTheFault", SETTLING_TIME, maxMillis);
+      settled = true;
       measureCheckpoints(
           "CheckpointsSettle",
           SETTLING_TIME.multipliedBy(3),
@@ -181,6 +200,21 @@ final class BlobNodeFaults implements Observer {
     }
     faults.endFaults();
     checkReturn(node);
+  }
+
+  /** The writers may have left the node just before its fault, and return much later. */
+  private void watchFirstAppend(BlobHost node) {
+    clock
+        .getNetwork()
+        .setInterceptor(
+            message -> {
+              if (firstAppendMillis.isEmpty()
+                  && message.request().hasAppendBlob()
+                  && message.receiver().equals(node.getName())) {
+                firstAppendMillis = OptionalLong.of(admin.getWallTimeMillis());
+              }
+              return Duration.ZERO;
+            });
   }
 
   private void checkCommonCause() {
@@ -310,6 +344,15 @@ final class BlobNodeFaults implements Observer {
 
   private void recordCheckpoint(long latencyMillis) {
     checkpointCount++;
+    if (settled
+        && firstAppendMillis.isPresent()
+        && admin.getWallTimeMillis() - firstAppendMillis.getAsLong() <= MAX_CHECKPOINT_MILLIS) {
+      require(
+          "CheckpointsSurviveTheFault",
+          latencyMillis <= MAX_CHECKPOINT_MILLIS,
+          latencyMillis + " ms");
+      return;
+    }
     maxLatencyMillis = Math.max(maxLatencyMillis, latencyMillis);
   }
 

@@ -10,6 +10,7 @@ import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.simulation.invariant.BacklogStaysWithinCap;
 import io.epochlog.simulation.invariant.BarriersFollowTheirRows;
+import io.epochlog.simulation.invariant.BlobsUseThreeHealthyDomains;
 import io.epochlog.simulation.invariant.ChangesMatchTheirRows;
 import io.epochlog.simulation.invariant.CheckpointsIgnoreSinks;
 import io.epochlog.simulation.invariant.CheckpointsMatchSource;
@@ -29,6 +30,7 @@ import io.epochlog.simulation.invariant.ReplicasDoNotOscillate;
 import io.epochlog.simulation.invariant.RowsCommitOnceInOrder;
 import io.epochlog.simulation.invariant.SavedRowsAreDurable;
 import io.epochlog.simulation.invariant.SinksSeeOnlySavedRows;
+import io.epochlog.simulation.invariant.SinksStopOnlyForALoss;
 import io.epochlog.simulation.model.Coverage;
 import io.epochlog.simulation.model.Draws;
 import io.epochlog.simulation.model.SimulatedJob;
@@ -113,6 +115,8 @@ final class Simulation {
             new RepairsKeepTheReserve(world),
             new CommandsKeepTheirOrder(world),
             new NoInternalErrors(world),
+            new SinksStopOnlyForALoss(world),
+            new BlobsUseThreeHealthyDomains(world),
             new RewindOperator(world, admin),
             new CoverageObserver(world))
         .forEach(world::addObserver);

@@ -33,7 +33,9 @@ public final class ReplicasDoNotOscillate extends Invariant {
       return;
     }
     ReplaceReplica move = command.getReplaceReplica();
-    if (movedBlobIds.remove(move.getBlobId()) && !raisesSpread(move)) {
+    // The command does nothing if the blob has been deleted since its copy.
+    BlobRecord blob = world.getMetadata().getBlobs().findBlob(move.getBlobId());
+    if (movedBlobIds.remove(move.getBlobId()) && blob != null && !raisesSpread(blob, move)) {
       require(
           !formerNodeIds.containsEntry(move.getBlobId(), move.getNewNodeId()),
           "blob %d moved from %s back to %s",
@@ -45,9 +47,8 @@ public final class ReplicasDoNotOscillate extends Invariant {
   }
 
   /** A move that restores a blob's spread is not the balancer's. */
-  private boolean raisesSpread(ReplaceReplica move) {
-    BlobRecord blob = world.getMetadata().getBlobs().findBlob(move.getBlobId());
-    List<String> nodeIds = blob == null ? List.of() : blob.getNodeIdsList();
+  private boolean raisesSpread(BlobRecord blob, ReplaceReplica move) {
+    List<String> nodeIds = blob.getNodeIdsList();
     return countDomains(
             Lists.transform(
                 nodeIds, id -> id.equals(move.getOldNodeId()) ? move.getNewNodeId() : id))

@@ -38,12 +38,12 @@ public final class RowsCommitOnceInOrder extends Invariant {
     for (int vnode = 0; vnode < sequences.size(); vnode++) {
       if (sequences.get(vnode) < sequencesBeforeClaim.get(vnode)) {
         // The claim may come from a server that a second failover has replaced already. That of a
-        // coordinated sink has only the table's row count, which any vnode may hold.
+        // coordinated sink has only the table's row count, whose excess any vnode may hold.
         int index = vnode - claim.getVnodes().getStart();
         long claimedSequence =
             index >= 0 && index < claim.getClaim().getNextSequencesCount()
                 ? claim.getClaim().getNextSequences(index)
-                : sequences.get(vnode) + claim.getClaim().getTableRowCount();
+                : sequences.get(vnode) + countExcessRows(claim);
         world
             .getJob(claim.getLogId())
             .getSink(claim.getSinkId())
@@ -107,6 +107,12 @@ public final class RowsCommitOnceInOrder extends Invariant {
     return hasCommitted(sink, vnode, epoch)
         || sink.getHighestRowEndSinceRewind(vnode)
             >= sink.getJob().getSavedRows().countRowsThrough(vnode, epoch);
+  }
+
+  /** Returns the rows of a claimed table beyond the points to which its sink has been rewound. */
+  private long countExcessRows(RecordClaim claim) {
+    SinkState sink = Objects.requireNonNull(world.findSink(claim.getLogId(), claim.getSinkId()));
+    return Math.max(0, claim.getClaim().getTableRowCount() - sink.getCommittedRowCount());
   }
 
   private List<Long> listTruncatedSequences(RecordClaim claim) {

@@ -180,7 +180,8 @@ final class SimulatedConnection implements SinkConnection {
       throw breakConnection(SinkException.Kind.RETRYABLE);
     }
     if (draws.drawChance(sink.getFaults().slowCall())) {
-      world.getCluster().delayCurrentTask(draws.drawMillis(1, 1000));
+      // This delay follows those of the task's rows, so it must end when they are cut short.
+      sink.delayWrite(draws.drawMillis(1, 1000));
     }
   }
 

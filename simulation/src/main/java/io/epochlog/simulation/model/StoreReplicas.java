@@ -3,10 +3,12 @@ package io.epochlog.simulation.model;
 import io.epochlog.coordinator.state.Retention;
 import io.epochlog.coordinator.state.SinkState;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.StoreIdentityMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,7 @@ public final class StoreReplicas {
   private long formerPrimaryDeadlineNanos;
   private long lastCallNanos;
   private int lastTableId;
+  private int lossCount;
   private boolean wasRestored;
   private boolean mayHaveGap;
 
@@ -42,6 +45,33 @@ public final class StoreReplicas {
   /** Returns whether a loss has happened that the sink cannot repair by itself. */
   public boolean mayNeedOperator() {
     return wasRestored || mayHaveGap();
+  }
+
+  /** Returns the number of failovers and restores. */
+  public int getLossCount() {
+    return lossCount;
+  }
+
+  /** Returns whether the primary lacks the progress of a vnode. */
+  public boolean lacksProgress() {
+    return primary.progressByVnode.size() < sink.getJob().getVnodeCount();
+  }
+
+  /** Returns whether the primary is behind {@code state}, or has other tables than it records. */
+  public boolean contradictsLog(SinkState state) {
+    if (sink.isCoordinated()) {
+      return primary.tableProgress.rowCount() < state.getCommittedRowCount();
+    }
+    return IntStream.range(0, sink.getJob().getVnodeCount())
+        .anyMatch(
+            vnode -> {
+              StoreIdentityMessage recorded =
+                  state.getClaims().getStore(new VnodeRange(vnode, vnode + 1));
+              return sink.findNextSequence(vnode).orElse(-1)
+                      < state.getTruncated().getSequence(vnode)
+                  || !recorded.getTableId().equals(String.valueOf(primary.tableId))
+                  || !recorded.getProgressId().equals(String.valueOf(primary.progressId));
+            });
   }
 
   /** Returns whether the sink may have lost rows that the log was allowed to release. */
@@ -108,6 +138,7 @@ public final class StoreReplicas {
         .ifPresent(
             backup -> {
               wasRestored = true;
+              lossCount++;
               partialRestore = backup;
               // A new object ends the connections.
               primary = primary.copyStore();
@@ -163,6 +194,7 @@ public final class StoreReplicas {
   }
 
   private void restoreData(Backup backup) {
+    lossCount++;
     primary.replaceRows(backup.store);
     primary.replaceProgress(backup.store);
     backups.subList(backups.indexOf(backup), backups.size()).clear();

@@ -45,6 +45,13 @@ final class BlobWatcher {
 
   private final Map<String, Long> committedLengths = new HashMap<>();
 
+  /**
+   * The last listing of the leader, which includes every checkpoint through {@link #listedEpoch}.
+   */
+  private final Map<String, Long> listedLengths = new HashMap<>();
+
+  private long listedEpoch;
+
   /** The number of blobs that have ever held each block. */
   private final Multiset<Block> copyCounts = HashMultiset.create();
 
@@ -62,9 +69,12 @@ final class BlobWatcher {
     return files == null ? List.of() : Stream.of(files).map(File::toPath).sorted().toList();
   }
 
-  /** Records a length that the leader has acknowledged. */
-  void recordCommittedLength(long blobId, long length) {
-    committedLengths.merge(blobId + ".blob", length, Math::max);
+  /** Records the committed lengths of all blobs, as listed after {@code epoch} was saved. */
+  void recordListing(long epoch, Map<Long, Long> lengthsByBlobId) {
+    listedEpoch = epoch;
+    listedLengths.clear();
+    lengthsByBlobId.forEach((blobId, length) -> listedLengths.put(blobId + ".blob", length));
+    listedLengths.forEach((name, length) -> committedLengths.merge(name, length, Math::max));
   }
 
   /** Returns the deletions since the previous call. */
@@ -90,9 +100,9 @@ final class BlobWatcher {
 
   /**
    * A block that its writer resent has copies in several blobs, of which one is committed. A copy
-   * counts if it is the last one or lies within a recorded committed length. That record can miss a
-   * blob's last checkpoints, so a copy also counts if it precedes a saved block with no other copy:
-   * the committed part of a blob is a prefix.
+   * counts if it lies within a recorded committed length, or no remaining copy can be the committed
+   * one. Without a leader there is no listing to show that, so a copy also counts if it precedes a
+   * saved block with no other copy: the committed part of a blob is a prefix.
    */
   private List<Observation.Deletion> findLostRows(String blobName, Contents deleted) {
     List<Observation.Deletion> deletions = new ArrayList<>();
@@ -102,7 +112,8 @@ final class BlobWatcher {
     for (Map.Entry<Block, Long> copy : deleted.endOffsets.reversed().entrySet()) {
       Block block = copy.getKey();
       if (copy.getValue() <= committedLength
-          || blobs.values().stream().noneMatch(other -> other.endOffsets.containsKey(block))) {
+          || blobs.entrySet().stream()
+              .noneMatch(other -> mayHoldCommittedCopy(other.getKey(), other.getValue(), block))) {
         lostRows.computeIfAbsent(block.epoch(), _ -> new BitSet()).or(block.vnodes());
       } else if (laterEpoch != null) {
         deletions.add(
@@ -114,6 +125,12 @@ final class BlobWatcher {
     }
     deletions.add(new Observation.Deletion(blobName, lostRows));
     return deletions;
+  }
+
+  private boolean mayHoldCommittedCopy(String blobName, Contents contents, Block block) {
+    Long endOffset = contents.endOffsets.get(block);
+    return endOffset != null
+        && (block.epoch() > listedEpoch || endOffset <= listedLengths.getOrDefault(blobName, 0L));
   }
 
   private void scanNewFrames(Path file, Contents contents) {

@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,20 +34,41 @@ class BlobWatcherTest {
     Files.write(getBlobFile(1), frame);
     Files.write(getBlobFile(2), frame);
     watcher = new BlobWatcher(List.of(directory));
-    watcher.recordCommittedLength(1, 0);
-    watcher.recordCommittedLength(2, frame.length);
     assertThat(watcher.scanDisks()).isEmpty();
   }
 
   @Test
   void countsTheCommittedCopyWhileTheAbandonedOneExists() throws IOException {
+    listCommittedCopy();
+
     assertThat(deleteBlob(2)).containsExactly(EPOCH);
   }
 
   @Test
+  void countsACopyThatWasCommittedAndDeletedBetweenTwoListings() throws IOException {
+    watcher.recordListing(EPOCH - 1, Map.of());
+    watcher.recordListing(EPOCH, Map.of());
+
+    assertThat(deleteBlob(2)).containsExactly(EPOCH);
+  }
+
+  @Test
+  void ignoresACopyWhileTheOtherMayYetBeCommitted() throws IOException {
+    watcher.recordListing(EPOCH - 1, Map.of());
+
+    assertThat(deleteBlob(1)).isEmpty();
+  }
+
+  @Test
   void ignoresTheAbandonedCopy() throws IOException {
+    listCommittedCopy();
+
     assertThat(deleteBlob(1)).isEmpty();
     assertThat(deleteBlob(2)).containsExactly(EPOCH);
+  }
+
+  private void listCommittedCopy() throws IOException {
+    watcher.recordListing(EPOCH, Map.of(2L, Files.size(getBlobFile(2))));
   }
 
   /** Returns the epochs whose rows count as deleted. */

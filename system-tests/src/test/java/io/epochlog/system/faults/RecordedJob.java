@@ -4,12 +4,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.epochlog.cli.common.Polling;
 import io.epochlog.cli.jobfile.JobFileParser;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.config.ClusterConfig;
+import io.epochlog.rpc.proto.BlobLocation;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.system.faults.Observation.Position;
@@ -167,10 +169,10 @@ final class RecordedJob implements AutoCloseable {
   private void recordUntilShutdown() {
     while (!recorder.isShutdown()) {
       try {
-        recorderAdmin
-            .listBlobs(recordStatus(recorderAdmin))
-            .forEach(
-                (id, blob) -> blobWatcher.recordCommittedLength(id, blob.getCommittedLength()));
+        JobStatus job = recordStatus(recorderAdmin);
+        blobWatcher.recordListing(
+            job.getCommittedEpoch(),
+            Maps.transformValues(recorderAdmin.listBlobs(job), BlobLocation::getCommittedLength));
       } catch (RpcException _) {
         // Without a leader nothing is acknowledged.
       }

@@ -1,0 +1,104 @@
+package io.epochlog.simulation.invariant;
+
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.fake.FakeNode;
+import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.LaneId;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.RewindSinkRequest;
+import io.epochlog.rpc.proto.SinkStatus;
+import io.epochlog.simulation.model.SimulatedSink;
+import io.epochlog.simulation.model.StoreReplicas;
+import io.epochlog.simulation.model.World;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * A sink is stopped for a {@code sink rewind} only while its store contradicts the log, and not
+ * again after a rewind that covers all its losses. This narrows the stops that {@link
+ * NoInternalErrors} accepts of a restored sink.
+ */
+public final class SinksStopOnlyForALoss extends Invariant {
+  /** A rewind with the flags that the sink's first {@code lossCount} losses need. */
+  private record SufficientRewind(int lossCount, long lastEarlierGeneration) {}
+
+  private final Map<String, SufficientRewind> rewindsBySinkId = new HashMap<>();
+
+  /** Creates the invariant. */
+  public SinksStopOnlyForALoss(World world) {
+    super(world);
+  }
+
+  @Override
+  public void observeAppliedCommand(Command command) {
+    if (!command.hasRewindSink()) {
+      return;
+    }
+    RewindSinkRequest rewind = command.getRewindSink();
+    LogState log = world.getMetadata().getJob(rewind.getJobName());
+    for (SinkState state : log.getSinks()) {
+      if (state.getSpec().getName().equals(rewind.getSinkName())) {
+        recordRewind(log, state, rewind);
+      }
+    }
+  }
+
+  @Override
+  public void observeResponse(FakeNode server, Request request, Response response) {
+    for (int index = 0; index < response.getReportLanes().getLanesCount(); index++) {
+      LaneId lane = request.getReportLanes().getLanes(index).getLane();
+      checkStop(
+          lane.getLogId(),
+          lane.getSinkId(),
+          lane.getGeneration(),
+          response.getReportLanes().getLanes(index).getClaimVerdict().getStopReason());
+    }
+    for (JobStatus job : response.getGetStatus().getJobsList()) {
+      for (SinkStatus sink : job.getSinksList()) {
+        // A coordinated sink's verdict goes to no lane.
+        if (world.getJob(job.getLogId()).getSink(sink.getSinkId()).isCoordinated()) {
+          checkStop(job.getLogId(), sink.getSinkId(), sink.getGeneration(), sink.getLastError());
+        }
+      }
+    }
+  }
+
+  private void recordRewind(LogState log, SinkState state, RewindSinkRequest rewind) {
+    String sinkId = state.getId().toString();
+    SimulatedSink sink = world.getJob(log.getId().toString()).getSink(sinkId);
+    StoreReplicas replicas = sink.getReplicas();
+    // The leader withholds the flags from shards whose state the operator cannot have seen.
+    boolean appliesFlags = rewind.getUnflaggedShardIndexesCount() == 0;
+    if (replicas.isConsistent()
+        && ((appliesFlags && rewind.getAcceptGap()) || !replicas.mayHaveGap())
+        && (sink.isCoordinated()
+            || (appliesFlags && rewind.getTrustTarget())
+            || !replicas.lacksProgress())) {
+      rewindsBySinkId.put(
+          sinkId,
+          new SufficientRewind(
+              replicas.getLossCount(), state.getReaders().getGeneration().value()));
+    } else {
+      rewindsBySinkId.remove(sinkId);
+    }
+  }
+
+  private void checkStop(String logId, String sinkId, long generation, String reason) {
+    SinkState state = world.findSink(logId, sinkId);
+    if (!reason.contains("sink rewind") || state == null) {
+      return;
+    }
+    StoreReplicas replicas = world.getJob(logId).getSink(sinkId).getReplicas();
+    require(replicas.contradictsLog(state), "the store matches the log: %s", reason);
+    SufficientRewind rewind = rewindsBySinkId.get(sinkId);
+    require(
+        rewind == null
+            || rewind.lossCount() < replicas.getLossCount()
+            || generation <= rewind.lastEarlierGeneration(),
+        "nothing was lost since the last rewind: %s",
+        reason);
+  }
+}
