@@ -123,17 +123,25 @@ record CsvHeader(
 
   /** The first of {@code lines} is the header. Of equally frequent counts, the lowest is usual. */
   private static int findUsualFieldCount(List<String> lines, char delimiter, FileOptions options) {
-    int nameCount = splitLine(lines.getFirst(), delimiter, options).size();
+    List<String> names = splitLine(lines.getFirst(), delimiter, options);
     Multiset<Integer> fieldCounts = TreeMultiset.create();
-    lines.stream()
-        .filter(line -> !line.equals(lines.getFirst()))
-        .flatMap(line -> parseLine(line, delimiter, options.allowsQuotes()).stream())
-        .filter(fields -> fields.getFieldCount() >= nameCount && !fields.getNames().isEmpty())
-        .forEach(fields -> fieldCounts.add(fields.getFieldCount()));
+    StringReader rows = new StringReader(String.join("\n", lines.subList(1, lines.size())));
+    try {
+      for (CsvFields fields :
+          new CsvFields(/* trim= */ true).createReader(delimiter, options.allowsQuotes(), rows)) {
+        if (fields.getFieldCount() >= names.size()
+            && !fields.getNames().isEmpty()
+            && !fields.getNames().equals(names)) {
+          fieldCounts.add(fields.getFieldCount());
+        }
+      }
+    } catch (CsvParseException _) {
+      // The sample may end within quotes. An invalid record is reported in its turn.
+    }
     return fieldCounts.isEmpty()
         ? parseLine(lines.getFirst(), delimiter, options.allowsQuotes())
             .map(CsvFields::getFieldCount)
-            .orElse(nameCount)
+            .orElse(names.size())
         : Multisets.copyHighestCountFirst(fieldCounts).iterator().next();
   }
 

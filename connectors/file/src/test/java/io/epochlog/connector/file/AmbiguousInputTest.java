@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Files that fit the schema in more than one way. In the tables, ~ is a line break and ^ a tab.
@@ -222,6 +223,15 @@ final class AmbiguousInputTest {
     files.writeFile("a.csv", "id, a, b\r1, \"a\nb\rc\", \"d\r\ne\r\"\r2, \"f\ng\", h\r");
 
     assertThat(files.readAll().rows()).containsExactly("1|a\nb\rc|d\r\ne\r", "2|f\ng|h");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 40})
+  void readsAPaddedFileWithLineBreaksInItsValues(int addressCount) throws IOException {
+    String text =
+        "id,name,email,,~" + "1,a,\"Main St~Dover, DE\",,~".repeat(addressCount) + "2,b,c,,";
+
+    assertThat(writeInput("users", text, null).readWithRestarts(100)).hasSize(addressCount + 1);
   }
 
   @Test
