@@ -9,5 +9,8 @@ column `_vnode`. Any other foreign key still makes dead letters, since checking 
 SQLite does not say which foreign key has failed, so there any such key of the table counts.
 
 **Cost.** A row with an impossible partition key, or whose parent never arrives, stops the sink until a `DEFAULT` partition exists or the constraint is dropped.
+An independent model tester showed that the sinks of a parent and a child table can also wait for each other, because each rolls back
+the change that the other needs. That is open, and no fix was built: it needs commits of a transaction's prefix.
+The expected failure is `PostgresRejectionContract.commitsTheRowsThatTheSinkOfAChildTableWaitsFor`.
 
 **Tests.** `PostgresRejectionContract.stopsAtARowWhosePartitionIsMissing`, `SqlValidRowContract.waitsForAParentRowOnlyIfASinkWritesItsTable`, `stopsAtADeleteThatTheRowsOfAnotherSinkStillReference`.

@@ -7,7 +7,8 @@
 **Cause.** Every error of class 22, and every duplicate in mode `append`, counted as the row's fault.
 
 **Fix.** The sink stops if a sequence is exhausted, has passed the range of its column, or feeds an unwritten column of the violated unique index.
+Another tester found two gaps: the `serial` of a table that a trigger fills counted as written if the job had a column of its name, and a trigger's own `nextval` did not count.
 
 **Cost.** One catalog query for each rejected duplicate or out-of-range number.
 
-**Test.** `PostgresRejectionContract.stopsAtAFaultOfASequence`.
+**Tests.** `PostgresRejectionContract.stopsAtAFaultOfASequence`, `stopsAtASequenceThatATriggerUses`.

@@ -35,6 +35,9 @@ final class ReplayGuard {
   static final String ADVICE =
       "pass " + OPTION + " only if the table does not have those rows, or is to get them again";
 
+  static final String EMPTY_TABLE_ADVICE =
+      "If the table was emptied for a reload, set deleted_keys: forget";
+
   /** A table that a sink shares with a present or former sink of {@code job}. */
   record SharedTarget(JobRecord job, TargetRecord target, String id) {
     String getSinkName() {
@@ -114,15 +117,25 @@ final class ReplayGuard {
     for (SharedTarget shared : search.findTargets(true)) {
       // A job that was dropped with a backlog may still have a commit in flight.
       boolean hasEnded = shared.job().getDropped() && shared.job().getDrained();
+      long rangeCount = Math.clamp(request.getSplitIdsCount(), 1, request.getJob().getVnodeCount());
       if (!hasEnded || !isEmpty.get()) {
         checkInput(shared, request.getJob(), request.getSplitIdsList());
-        checkSplitLayout(
-            shared,
-            request.getJob(),
-            Math.clamp(request.getSplitIdsCount(), 1, request.getJob().getVnodeCount()),
-            sink);
+        checkSplitLayout(shared, request.getJob(), rangeCount, sink);
+      } else if (mayKeepDeletedKeys(sink, shared.target().getSpec())) {
+        try {
+          checkSplitLayout(shared, request.getJob(), rangeCount, sink);
+        } catch (CommandException refusal) {
+          throw new CommandException(refusal.getMessage() + ". " + EMPTY_TABLE_ADVICE);
+        }
       }
     }
+  }
+
+  /** An empty table can have deleted versions, and each is only in its key's shard. */
+  static boolean mayKeepDeletedKeys(SinkSpec sink, SinkSpec former) {
+    return KeyVersions.hasVersions(sink)
+        && KeyVersions.hasVersions(former)
+        && !hasChoice(sink, "forget");
   }
 
   /**
@@ -133,14 +146,13 @@ final class ReplayGuard {
    */
   private static void checkDeletedVersions(
       List<SharedTarget> targets, SinkSpec sink, Supplier<Boolean> isEmpty) {
-    Optional<String> choice = new ConnectorOptions(sink.getConnector()).findString("deleted_keys");
-    if (choice.filter("forget"::equalsIgnoreCase).isPresent()) {
+    if (hasChoice(sink, "forget")) {
       return;
     }
     for (SharedTarget shared : targets) {
       boolean isRunning = !shared.target().hasLastEpoch();
       if (KeyVersions.hasVersions(shared.target().getSpec())
-          && (isRunning || (choice.isEmpty() && !isEmpty.get()))) {
+          && (isRunning || (!hasChoice(sink, "keep") && !isEmpty.get()))) {
         throw new CommandException(
             "sink %s would not know the versions of the keys that job %s has deleted from %s, and could bring them back at an older version. %s"
                 .formatted(
@@ -296,6 +308,14 @@ final class ReplayGuard {
                   input.get(),
                   OPTION));
     }
+  }
+
+  /** Returns whether the option {@code deleted_keys} of {@code sink} is {@code value}. */
+  private static boolean hasChoice(SinkSpec sink, String value) {
+    return new ConnectorOptions(sink.getConnector())
+        .findString("deleted_keys")
+        .filter(value::equalsIgnoreCase)
+        .isPresent();
   }
 
   private static boolean needsFixedShards(SinkSpec sink) {

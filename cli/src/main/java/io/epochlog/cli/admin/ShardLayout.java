@@ -43,7 +43,11 @@ record ShardLayout(ConnectorRegistry connectors, StoredJob job, SinkSpec sink) {
             Comparator.comparingLong(
                 target -> target.hasLastEpoch() ? target.getLastEpoch() : Long.MAX_VALUE))
         .filter(target -> !hasSameTables(target.getSpec()))
-        .filter(target -> !target.hasLastEpoch() || !isTargetEmpty())
+        .filter(
+            target ->
+                !target.hasLastEpoch()
+                    || ReplayGuard.mayKeepDeletedKeys(sink, target.getSpec())
+                    || !isTargetEmpty())
         .map(TargetRecord::getSpec)
         .ifPresent(
             other -> {
@@ -51,13 +55,16 @@ record ShardLayout(ConnectorRegistry connectors, StoredJob job, SinkSpec sink) {
                   ("sink %s (shards: %d) shares a table with sink %s (shards: %d), but sends some"
                           + " keys to another shard, so updates and deletes would miss their rows."
                           + " Load the input again into new tables, or move each row to its new"
-                          + " shard while the job is paused and pass %s")
+                          + " shard while the job is paused and pass %s%s")
                       .formatted(
                           sink.getName(),
                           sink.getShardCount(),
                           other.getName(),
                           other.getShardCount(),
-                          OPTION));
+                          OPTION,
+                          ReplayGuard.mayKeepDeletedKeys(sink, other)
+                              ? ". " + ReplayGuard.EMPTY_TABLE_ADVICE
+                              : ""));
             });
   }
 

@@ -51,11 +51,13 @@ final class TargetSearch {
     for (JobRecord other : jobs) {
       for (TargetRecord target : other.getTargetsList()) {
         knownSinkIds.add(SinkId.parse(target.getSinkId()));
-        if (target
-            .getSpec()
-            .getConnector()
-            .getType()
-            .equalsIgnoreCase(spec.getConnector().getType())) {
+        boolean hasEndedWithoutRows = target.hasLastEpoch() && target.getLastEpoch() == 0;
+        if (!hasEndedWithoutRows
+            && target
+                .getSpec()
+                .getConnector()
+                .getType()
+                .equalsIgnoreCase(spec.getConnector().getType())) {
           SinkTargets.identifyTargets(connectors, other.getSpec(), target.getSpec()).stream()
               .filter(ids::contains)
               .findFirst()

@@ -189,6 +189,34 @@ class ReplayGuardTest {
     guard.checkSink(second, keeping, Optional.empty(), false);
   }
 
+  @Test
+  void comparesTheLayoutOfAnEmptyTableUnlessItsDeletedKeysAreForgotten() {
+    ConnectorOptions options =
+        new ConnectorOptions(SHARDED_SINK.getConnector())
+            .withOption("table", "empty")
+            .withOption("version_column", "version");
+    SinkSpec sink = SHARDED_SINK.toBuilder().setConnector(options.toSpec()).build();
+    JobRecord.Builder first =
+        JobRecord.newBuilder().setSpec(createJob("first")).setDropped(true).setDrained(true);
+    first.addTargetsBuilder().setSinkId(UUID.randomUUID().toString()).setSpec(sink).setLastEpoch(1);
+    first.addSplitsBuilder().setVnodes(VnodeRanges.toMessage(new VnodeRange(0, VNODE_COUNT)));
+    ReplayGuard guard =
+        new ReplayGuard(CONNECTORS, List.of(first.build()), _ -> Optional.of(first.build()));
+    SubmitJobRequest.Builder second =
+        SubmitJobRequest.newBuilder()
+            .setJob(createJob("second"))
+            .addSinks(NewSink.newBuilder().setSpec(sink))
+            .addAllSplitIds(List.of("0", "1"));
+
+    assertThatThrownBy(() -> guard.checkSubmission(second.build()))
+        .hasMessageContainingAll("other shards", "deleted_keys: forget");
+    second
+        .getSinksBuilder(0)
+        .getSpecBuilder()
+        .setConnector(options.withOption("deleted_keys", "forget").toSpec());
+    guard.checkSubmission(second.build());
+  }
+
   private static JobSpec createJob(String name) {
     JobSpec.Builder job = JobSpec.newBuilder().setName(name).setVnodeCount(VNODE_COUNT);
     job.getSchemaBuilder().addColumns(ColumnMessage.newBuilder().setName("id").setType("int64"));

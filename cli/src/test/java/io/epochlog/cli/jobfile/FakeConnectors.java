@@ -55,11 +55,14 @@ public final class FakeConnectors {
     public Sink createSink(ConnectorOptions options, Schema schema) {
       options.getString("table");
       return new TableSink(
-          options.getList("url").size(), options.getEnum("mode", Mode.APPEND) == Mode.UPSERT);
+          options.getList("url").size(),
+          options.getEnum("mode", Mode.APPEND) == Mode.UPSERT,
+          options.getString("table").equals("empty"));
     }
   }
 
-  private record TableSink(int getShardCount, boolean requiresKeyOrder) implements Sink {
+  private record TableSink(int getShardCount, boolean requiresKeyOrder, boolean isTargetEmpty)
+      implements Sink {
     @Override
     public int getMaxConnections() {
       return 16;

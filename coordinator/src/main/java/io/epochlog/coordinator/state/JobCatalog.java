@@ -107,7 +107,9 @@ final class JobCatalog {
         && sink.getCommittedRowCount() == 0) {
       return;
     }
-    if (log.getSaved().getTotalRows() == 0) {
+    // Even a sink without rows has renamed its predecessor's key table, which the next one needs.
+    boolean hasRows = log.getSaved().getTotalRows() > 0;
+    if (!hasRows && !KeyVersions.hasVersions(sink.getSpec())) {
       return;
     }
     String sinkId = sink.getId().toString();
@@ -119,7 +121,7 @@ final class JobCatalog {
                 && target.getSpec().getConnector().equals(sink.getSpec().getConnector()));
     targets.add(
         createTarget(sink)
-            .setLastEpoch(log.getCommittedEpoch().value())
+            .setLastEpoch(hasRows ? log.getCommittedEpoch().value() : 0)
             .setEndVersion(version)
             .build());
     if (targets.size() > MAX_FORMER_TARGETS_PER_JOB) {
@@ -179,7 +181,7 @@ final class JobCatalog {
    */
   List<FormerSinkMessage> listRemovedSinks(
       Collection<LogState> logs, LogState ownLog, SinkSpec sink) {
-    Stream<RemovedSink> removed =
+    List<RemovedSink> removed =
         logs.stream()
             .flatMap(
                 log ->
@@ -188,8 +190,8 @@ final class JobCatalog {
                         .reversed()
                         .stream()
                         .filter(target -> log.findSink(target.getSinkId()) == null)
-                        .map(
-                            target -> new RemovedSink(log.getSpec(), !log.equals(ownLog), target)));
+                        .map(target -> new RemovedSink(log.getSpec(), !log.equals(ownLog), target)))
+            .toList();
     Stream<RemovedSink> dropped =
         droppedJobs.reversed().stream()
             .map(DroppedJob::withoutSplits)
@@ -199,7 +201,12 @@ final class JobCatalog {
                         .map(target -> new RemovedSink(job.getSpec(), true, target)));
     List<String> table = findTableName(sink);
     List<RemovedSink> selected = new ArrayList<>();
-    for (Stream<RemovedSink> sinks : List.of(removed, dropped)) {
+    // Other jobs do not displace the job's own sinks, whose versions are kept without an option.
+    for (Stream<RemovedSink> sinks :
+        List.of(
+            removed.stream().filter(former -> !former.isOtherJob()),
+            removed.stream().filter(RemovedSink::isOtherJob),
+            dropped)) {
       int otherNameCount = 0;
       int sameNameCount = 0;
       for (RemovedSink former : sinks.sorted(NEWEST_FIRST).toList()) {

@@ -10,12 +10,16 @@ import io.epochlog.rpc.proto.ClaimReport;
 import io.epochlog.rpc.proto.ClaimVerdict;
 import io.epochlog.rpc.proto.CommandIdentity;
 import io.epochlog.rpc.proto.FormerSinkMessage;
+import io.epochlog.rpc.proto.JobRecord;
+import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SinkStart;
 import io.epochlog.rpc.proto.StoreIdentityMessage;
+import io.epochlog.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -187,6 +191,29 @@ class SinkRemovalTest extends StateMachineFixture {
   }
 
   @Test
+  void namesAVersionedSinkThatEndedBeforeTheFirstRow() {
+    Command.Builder submission = createCommand();
+    NewSink.Builder sink = createSink(SECOND_SINK_ID);
+    sink.getSpecBuilder().getConnectorBuilder().addOptionsBuilder().setKey("version_column");
+    String logId = new UUID(0, 9).toString();
+    submission
+        .getSubmitJobBuilder()
+        .setLogId(logId)
+        .setJob(getLog().getSpec().toBuilder().setName("idle"))
+        .addSplitIds("split")
+        .addSinks(sink);
+    applyCommand(submission);
+    LogState idle = machine.getState().getJob("idle");
+    idle.findSink(SECOND_SINK_ID).getClaims().recordClaim(idle.getAllVnodes());
+
+    machine.getState().removeLog(idle);
+
+    assertThat(machine.getState().listFormerSinks(getLog(), getSink()))
+        .extracting(FormerSinkMessage::getSinkId)
+        .containsExactly(SECOND_SINK_ID);
+  }
+
+  @Test
   void listsEndedSinksNewestFirstWithVersionedOnesOfAnotherName() {
     SinkSpec.Builder versioned = SinkSpec.newBuilder();
     versioned.getConnectorBuilder().addOptionsBuilder().setKey("version_column");
@@ -215,6 +242,46 @@ class SinkRemovalTest extends StateMachineFixture {
                 .listRemovedSinks(List.of(getLog()), getLog(), versioned.build()))
         .extracting(FormerSinkMessage::getSinkId)
         .containsExactly("dropped-3", "removed", "dropped-1");
+  }
+
+  @Test
+  void listsAnEndedSinkHoweverManyOfOtherJobsFollowIt() {
+    SinkSpec.Builder versioned = SinkSpec.newBuilder();
+    versioned.getConnectorBuilder().addOptionsBuilder().setKey("version_column");
+    Command.Builder submission = createCommand();
+    String otherLogId = new UUID(0, 9).toString();
+    submission
+        .getSubmitJobBuilder()
+        .setLogId(otherLogId)
+        .setJob(getLog().getSpec().toBuilder().setName("other"))
+        .addSplitIds("split")
+        .addSinks(createSink(SECOND_SINK_ID));
+    applyCommand(submission);
+    SnapshotHeader.Builder stored = SnapshotHeader.newBuilder();
+    stored
+        .addFormerTargetsBuilder()
+        .setLogId(LOG_ID)
+        .addTargetsBuilder()
+        .setSinkId("own")
+        .setSpec(versioned);
+    JobRecord.Builder other = stored.addFormerTargetsBuilder().setLogId(otherLogId);
+    for (int version = 1; version <= 17; version++) {
+      other
+          .addTargetsBuilder()
+          .setSinkId("other-" + version)
+          .setSpec(versioned)
+          .setEndVersion(version);
+    }
+
+    List<String> ids =
+        new JobCatalog(stored.build())
+            .listRemovedSinks(machine.getState().getLogs(), getLog(), versioned.build()).stream()
+                .map(FormerSinkMessage::getSinkId)
+                .toList();
+
+    assertThat(ids).contains("own", "other-2");
+    ExpectedFailure.assertFailsWith(
+        "the 17th sink", () -> assertThat(ids).as("the 17th sink").contains("other-1"));
   }
 
   private void advanceClock(int stepCount, boolean isUp) {

@@ -48,7 +48,7 @@ final class PostgresSession implements SqlSession {
   private static final int CONNECT_TIMEOUT_SECONDS = 5;
   private static final String DEADLOCK_STATE = "40P01";
   static final String LOCK_TIMEOUT_STATE = "55P03";
-  private static final String CANCELED_STATE = "57014";
+  static final String CANCELED_STATE = "57014";
 
   /** A prepared statement is missing or exists already, as in another client's session. */
   private static final Set<String> STATEMENT_NAME_STATES = Set.of("26000", "42P05");
@@ -194,6 +194,7 @@ final class PostgresSession implements SqlSession {
         new TransactionPrologue(opened, guard, table, columns, sqlOptions.mode(), backendPid);
     CopyChannel channel = new CopyChannel(opened, hazards.hasReceivedMessages());
     if (sqlOptions.mode() == WriteMode.APPEND) {
+      new TruncatedTableCheck(opened, tables).verifyRows(columns, options.timeout());
       Map<ColumnMapping, PostgresType> types = PostgresType.readTargetTypes(opened, table, columns);
       CopyWriter copy =
           new CopyWriter(channel, table, columns, types, /* hasControlColumns= */ false);

@@ -89,6 +89,17 @@ final class RowErrors {
         THEN pg_sequence_last_value(seqrelid) >= 2 ^ (8 * attlen - 1) END
       """;
 
+  /**
+   * Selects an index with other than the named columns, if a trigger of its table calls nextval.
+   */
+  private static final String TRIGGER_SEQUENCE_SQL =
+      """
+      SELECT FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid JOIN pg_namespace ON pg_namespace.oid = relnamespace
+      WHERE nspname = ? AND relname = ?
+        AND NOT indkey::int2[] <@ ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = indrelid AND attname = ANY (?))
+        AND EXISTS (SELECT FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid WHERE tgrelid = indrelid AND prosrc ~* 'nextval')
+      """;
+
   private RowErrors() {}
 
   static boolean isRowError(SQLException error) {
@@ -143,13 +154,14 @@ final class RowErrors {
       case "2200H" -> true;
       case "22003" ->
           hasRow(connection, SEQUENCES_SQL + EXCEEDS_TYPE_SQL, writtenNames, table.toString());
-      case "23505" ->
-          hasRow(
-              connection,
-              SEQUENCES_SQL + IS_IN_INDEX_SQL,
-              writtenNames,
-              String.valueOf(message.getSchema()),
-              String.valueOf(message.getConstraint()));
+      case "23505" -> {
+        String schema = String.valueOf(message.getSchema());
+        String index = String.valueOf(message.getConstraint());
+        // The sink writes no column of a table that a trigger inserts into.
+        String[] names = isFromStatement(error) ? writtenNames : new String[0];
+        yield hasRow(connection, SEQUENCES_SQL + IS_IN_INDEX_SQL, names, schema, index)
+            || hasRow(connection, TRIGGER_SEQUENCE_SQL, schema, index, names);
+      }
       default -> false;
     };
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import io.epochlog.client.connector.FormerSink;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.core.id.SinkId;
+import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.PostgresServer;
@@ -275,6 +276,41 @@ abstract class PostgresRejectionContract extends PostgresLockContract {
     assertThatCode(attempt).doesNotThrowAnyException();
     assertThat(readIds()).hasSize(21);
     assertThat(queryText("SELECT _seq FROM rejects")).hasSize(mode.equals("append") ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"NEW.number = nextval('audit_id_seq')", "INSERT INTO audit DEFAULT VALUES"})
+  void stopsAtASequenceThatATriggerUses(String statement) throws Exception {
+    executeSql(
+        """
+        CREATE TABLE events (id bigint, name text, number integer UNIQUE);
+        CREATE TABLE audit (id serial PRIMARY KEY);
+        INSERT INTO audit SELECT generate_series(1, 20);
+        INSERT INTO events (number) TABLE audit
+        """);
+    createTrigger("BEFORE INSERT", statement);
+    SinkDriver driver = openDriver(SCHEMA, createDeadLetterOptions("append")).addRow(0, 1, "a");
+
+    assertFailure(REJECTED, driver::commitRows).contains("comes from a sequence");
+  }
+
+  /** Each transaction has the change that the other waits for, and is rolled back as a whole. */
+  @Test
+  void commitsTheRowsThatTheSinkOfAChildTableWaitsFor() throws Exception {
+    executeSql(
+        """
+        CREATE TABLE events (id bigint PRIMARY KEY, name text);
+        CREATE TABLE children (parent bigint REFERENCES events, _vnode integer);
+        INSERT INTO events VALUES (1); INSERT INTO children VALUES (1)
+        """);
+    SinkDriver driver = openDriver(SCHEMA, createDeadLetterOptions("upsert"));
+    driver.addRow(0, 2, "new").addChange(Operation.DELETE, 0, 1, "");
+    assertFailure(REJECTED, driver::commitRows).contains("has stopped at this constraint too");
+
+    List<Long> ids = readIds();
+    ExpectedFailure.assertFailsWith(
+        "the new parent", () -> assertThat(ids).as("the new parent").contains(2L));
   }
 
   @ParameterizedTest

@@ -49,7 +49,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
-final class PostgresSinkTest extends PostgresRejectionContract {
+final class PostgresSinkTest extends PostgresSuccessionContract {
   private static PostgresServer server;
 
   @BeforeAll

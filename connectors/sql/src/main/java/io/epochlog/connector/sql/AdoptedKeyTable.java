@@ -3,8 +3,10 @@ package io.epochlog.connector.sql;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
+import com.google.common.primitives.Shorts;
 import com.google.protobuf.ByteString;
 import io.epochlog.core.id.SinkId;
+import io.epochlog.core.id.VnodeRange;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -59,19 +61,28 @@ final class AdoptedKeyTable implements KeyTable {
     }
   }
 
-  /** Returns whether any key's newest change, by whichever job, is of {@code kind}. */
-  static boolean hasNewestChange(Connection connection, TableName table, KeyChange.Kind kind)
+  /**
+   * Returns whether any key's newest change, by whichever job, is of {@code kind}.
+   *
+   * @param vnodes those of the changes that count, or nothing for all
+   */
+  static boolean hasNewestChange(
+      Connection connection, TableName table, KeyChange.Kind kind, Optional<VnodeRange> vnodes)
       throws SQLException {
     int position = KeyHistory.KIND_OFFSET + 1;
     String sql =
-        "SELECT 1 FROM %s WHERE substr(history, CASE WHEN substr(history, 1, 1) = ? THEN %d ELSE %d END, 1) = ? LIMIT 1"
+        "SELECT 1 FROM %s WHERE substr(history, CASE WHEN substr(history, 1, 1) = ? THEN %d ELSE %d END, 3) BETWEEN ? AND ? LIMIT 1"
             .formatted(table, 1 + Long.BYTES + position, position);
+    byte[] kindBytes = {(byte) kind.ordinal()};
+    int firstVnode = vnodes.map(VnodeRange::start).orElse(0);
+    int lastVnode = vnodes.map(range -> range.end() - 1).orElse(0xffff);
     return !Statements.queryRows(
             connection,
             sql,
             row -> row.getInt(1),
             new byte[] {TAG_MARKER},
-            new byte[] {(byte) kind.ordinal()})
+            Bytes.concat(kindBytes, Shorts.toByteArray((short) firstVnode)),
+            Bytes.concat(kindBytes, Shorts.toByteArray((short) lastVnode)))
         .isEmpty();
   }
 

@@ -6,6 +6,7 @@ import io.epochlog.client.connector.FormerSink.Succession;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.id.VnodeRange;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -240,7 +241,7 @@ final class FormerSinks {
     for (FormerSink former : writers) {
       Optional<TableName> source = findKeyTable(former);
       if (source.isPresent()) {
-        if (isOtherJob(former) && !wasTableReplaced(former) && mayHaveOnlyDeletes(source.get())) {
+        if (isOtherJob(former) && mayHaveOnlyDeletes(former, source.get())) {
           stopWithoutKeyTable(
               keyTable,
               "the table is empty, and its last job may have deleted every key (see its key table %s). Set the sink option deleted_keys: keep if the table is as that job left it, or forget if it is to be loaded again"
@@ -261,8 +262,8 @@ final class FormerSinks {
     for (FormerSink later : claim.formerSinks().subList(0, claim.formerSinks().indexOf(removed))) {
       mayBeOutdated |= isOtherJob(later) && hasSameTable(later) && hasStoredProgress(later);
     }
-    if (!mayHaveRows()) {
-      return !mayBeOutdated && mayHaveOnlyDeletes(source);
+    if (!mayHaveRows() && !mayHaveOnlyDeletes(removed, source)) {
+      return false;
     }
     if (mayBeOutdated) {
       stopWithoutKeyTable(
@@ -274,11 +275,14 @@ final class FormerSinks {
   }
 
   /** Tells an empty table whose sink has deleted every key from one that someone has emptied. */
-  private boolean mayHaveOnlyDeletes(TableName source) throws SQLException {
+  private boolean mayHaveOnlyDeletes(FormerSink former, TableName source) throws SQLException {
     try {
+      // After a change of shards, a key table has outdated entries of the other shards' keys.
       return catalog.hasTable(catalog.resolveName(options.table()))
-          && !AdoptedKeyTable.hasNewestChange(connection, source, KeyChange.Kind.UPSERT)
-          && AdoptedKeyTable.hasNewestChange(connection, source, KeyChange.Kind.DELETE);
+          && !AdoptedKeyTable.hasNewestChange(
+              connection, source, KeyChange.Kind.UPSERT, readClaimedVnodes(former))
+          && AdoptedKeyTable.hasNewestChange(
+              connection, source, KeyChange.Kind.DELETE, Optional.empty());
     } catch (SQLException e) {
       if (INSUFFICIENT_PRIVILEGE.equals(e.getSQLState())) {
         return true;
@@ -289,6 +293,22 @@ final class FormerSinks {
       }
       return false;
     }
+  }
+
+  private Optional<VnodeRange> readClaimedVnodes(FormerSink former) throws SQLException {
+    TableName table = resolveProgressTable(former);
+    String sql =
+        "SELECT min(start_vnode), max(end_vnode) FROM %s WHERE sink_id = ? GROUP BY sink_id"
+            .formatted(table);
+    return catalog.hasTable(table)
+        ? Statements.queryRows(
+                connection,
+                sql,
+                row -> new VnodeRange(row.getInt(1), row.getInt(2)),
+                former.sinkId().toString())
+            .stream()
+            .findFirst()
+        : Optional.empty();
   }
 
   /** Returns if another reader of this sink has got its key table in the meantime. */
@@ -334,7 +354,9 @@ final class FormerSinks {
     if (found.size() == 1 && !formers.isEmpty() && hasCertainKeyTable(formers.getFirst())) {
       moveKeyTable(
           found.iterator().next(), keyTable, /* replacesTarget= */ false, /* isOtherJob= */ true);
-    } else if (!found.isEmpty() || mayHaveRows()) {
+    } else if (!found.isEmpty()
+        || formers.stream().anyMatch(FormerSinks::hasVersions)
+        || mayHaveRows()) {
       stopWithoutKeyTable(
           keyTable,
           "deleted_keys is keep, but no single key table certainly belongs to this table's last job (found, newest first: %s%s). Rename the table epochlog_keys_* that does to %s, if that job had the same key and version_column; or set deleted_keys: forget"
@@ -369,7 +391,7 @@ final class FormerSinks {
       } catch (SQLException e) {
         // The search path of another role may have a schema that this one cannot use.
         if (former.succession() == Succession.INHERITED
-            || name.schema() != null
+            || candidate.equals(name)
             || !INSUFFICIENT_PRIVILEGE.equals(e.getSQLState())) {
           throw e;
         }
@@ -407,6 +429,10 @@ final class FormerSinks {
     return (isOtherJob(former) || former.succession() == Succession.REMOVED)
         && !former.tableIds().isEmpty()
         && !hasSameId(former);
+  }
+
+  private static boolean hasVersions(FormerSink former) {
+    return former.options().findString("version_column").isPresent();
   }
 
   private static boolean isOtherJob(FormerSink former) {
@@ -507,7 +533,8 @@ final class FormerSinks {
 
   /**
    * A predecessor in the same table may have found {@code table} through another search path. This
-   * session's comes last.
+   * session's comes last. A renamed schema has taken {@code table} along, so the schemas of this
+   * sink's tables are tried before that.
    */
   private List<TableName> listLocations(FormerSink former, TableName table) throws SQLException {
     List<String> schemas =
@@ -516,14 +543,24 @@ final class FormerSinks {
             : List.of();
     List<TableName> locations = new ArrayList<>();
     if (!schemas.isEmpty()) {
-      TableName target = catalog.resolveName(options.table());
-      String targetSchema = target.schema() != null ? target.schema() : session.findSchema(target);
-      for (String schema : Iterables.concat(List.of(targetSchema), schemas)) {
+      for (String schema : Iterables.concat(List.of(findSchema(options.table())), schemas)) {
         locations.add(new TableName(schema, table.name()));
+      }
+    }
+    if (former.succession() != Succession.INHERITED && hasSameId(former)) {
+      locations.add(table);
+      locations.add(new TableName(findSchema(options.table()), table.name()));
+      if (options.progressTable() != null) {
+        locations.add(new TableName(findSchema(options.progressTable()), table.name()));
       }
     }
     locations.add(table);
     return locations;
+  }
+
+  private String findSchema(TableName table) throws SQLException {
+    TableName resolved = catalog.resolveName(table);
+    return resolved.schema() != null ? resolved.schema() : session.findSchema(resolved);
   }
 
   private TableName getProgressName(FormerSink former) throws SQLException {

@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The newest change of one key in each vnode. The first is the one that the target table shows. */
 final class KeyHistory {
-  /** The offset of the {@link Kind} of the first change in an encoded history. */
+  /**
+   * The offset of the {@link Kind} of the first change in an encoded history. Its vnode follows.
+   */
   static final int KIND_OFFSET = 5;
 
   private static final int FORMAT_VERSION = 1;

@@ -72,7 +72,7 @@ final class RejectionPolicy {
       case CROSS_KEY -> Optional.of(CROSS_KEY_ADVICE);
       case OTHER_SINK ->
           Optional.of(
-              "; a sink writes the foreign key's other table too, so the row may be valid and is no dead letter. Wait for that sink, or drop the constraint");
+              "; a sink writes the foreign key's other table too, so the row may be valid and is no dead letter. Wait for that sink. If it has stopped at this constraint too, drop the constraint");
       case MISSING_PARTITION ->
           Optional.of(
               "; the row may be valid and is no dead letter. Create its partition, or a DEFAULT partition");

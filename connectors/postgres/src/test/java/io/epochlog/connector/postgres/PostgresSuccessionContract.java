@@ -1,0 +1,164 @@
+package io.epochlog.connector.postgres;
+
+import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
+import static io.epochlog.core.row.Operation.DELETE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.client.connector.FormerSink;
+import io.epochlog.client.connector.FormerSink.Succession;
+import io.epochlog.client.connector.StoreIdentity;
+import io.epochlog.core.id.SinkId;
+import io.epochlog.testing.SinkDriver;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Adds the tests of a table that was restored, pruned or moved while no sink was connected. */
+abstract class PostgresSuccessionContract extends PostgresRejectionContract {
+  private static final SinkId FORMER_ID = new SinkId(new UUID(1, 1));
+  private static final SinkId NEXT_ID = new SinkId(new UUID(2, 2));
+  private static final String RELOAD_SQL =
+      "CREATE TABLE kept AS SELECT * FROM events WHERE %s; TRUNCATE events; INSERT INTO events TABLE kept";
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void stopsAtATruncatedTableThatLacksItsNewestRows(boolean isProgressRestored) throws Exception {
+    commitRowsOneByOne();
+    executeSql(RELOAD_SQL.formatted("id <= 2"));
+
+    String error = assertFailure(REJECTED, () -> openDriver(2)).contains("was truncated").actual();
+    assertFailure(REJECTED, () -> openDriver(2));
+
+    executeSql(
+        isProgressRestored
+            ? "TRUNCATE epochlog_progress; INSERT INTO epochlog_progress TABLE saved_progress"
+            : error.substring(error.indexOf("UPDATE")));
+    assertThat(openDriver(2).getCommittedRowCount()).isEqualTo(isProgressRestored ? 2 : 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "|TRUNCATE events",
+        "id > 2|",
+        "id IN (1, 3)|",
+        "true|",
+        "|DELETE FROM events WHERE id > 2",
+        "|DELETE FROM events WHERE id > 2&VACUUM FULL events",
+        "|DELETE FROM events WHERE id > 2; CREATE INDEX by_id ON events (id); CLUSTER events USING by_id",
+        "|DELETE FROM events WHERE id > 2; ALTER TABLE events ALTER id TYPE integer"
+      })
+  void continuesAfterPruningAndMaintenance(String keptCondition, String script) throws Exception {
+    commitRowsOneByOne();
+    for (String sql :
+        (script != null ? script : RELOAD_SQL.formatted(keptCondition)).split("&", -1)) {
+      executeSql(sql);
+    }
+
+    assertThat(openDriver(2).getCommittedRowCount()).isEqualTo(4);
+  }
+
+  @Test
+  void continuesAfterAnotherSinkHasFilledItsTruncatedTable() throws Exception {
+    commitRowsOneByOne();
+    executeSql("TRUNCATE events");
+    try (SinkDriver other = createDriver(SCHEMA, Map.of(), NEXT_ID, List.of())) {
+      other.claimVnodes();
+      other.addRow(0, 1, "other").commitRows();
+    }
+
+    assertThat(openDriver(2).getCommittedRowCount()).isEqualTo(4);
+  }
+
+  @Test
+  void keepsTheDeletedVersionsOfATableInARenamedSchema() throws Exception {
+    executeSql("CREATE SCHEMA staging");
+    FormerSink former = deleteOnlyKey("staging.events", Succession.REPLACED);
+    executeSql("ALTER SCHEMA staging RENAME TO extensions");
+
+    commitLateRow(Map.of("table", "extensions.events"), former);
+
+    assertThat(queryText("SELECT id FROM extensions.events")).isEmpty();
+  }
+
+  /** The copied entry is an upsert in vnode 4095. */
+  @Test
+  void ignoresTheKeysOfOtherShardsInTheKeyTableOfAnEmptyTable() throws Exception {
+    FormerSink former = deleteOnlyKey("events", Succession.REMOVED);
+    executeSql(
+        "INSERT INTO %1$s SELECT 2, overlay(history PLACING '\\x000fff' FROM 6) FROM %1$s"
+            .formatted(getFormerKeyTable()));
+
+    commitLateRow(Map.of(), former);
+
+    assertThat(readIds()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REMOVED,was replaced", "OTHER_JOB,deleted every key"})
+  void asksForTheDeletesOfAnEmptyTableThatWasRestored(Succession succession, String expectedError)
+      throws Exception {
+    FormerSink former = deleteOnlyKey("events", succession);
+    executeSql(
+        "CREATE TABLE restored (LIKE events INCLUDING ALL); DROP TABLE events; ALTER TABLE restored RENAME TO events");
+
+    assertFailure(REJECTED, () -> commitLateRow(Map.of(), former)).contains(expectedError);
+  }
+
+  @Test
+  void stopsIfTheKeyTableToKeepIsGoneAndTheTableIsEmpty() throws Exception {
+    FormerSink former = deleteOnlyKey("events", Succession.OTHER_JOB);
+    executeSql("ALTER TABLE %s RENAME TO taken_over".formatted(getFormerKeyTable()));
+
+    assertFailure(REJECTED, () -> commitLateRow(Map.of("deleted_keys", "keep"), former))
+        .contains("_previous");
+  }
+
+  private void commitRowsOneByOne() throws Exception {
+    try (SinkDriver driver = openDriver(1)) {
+      for (int id = 1; id <= 4; id++) {
+        driver.addRow(0, id, "row").commitRows();
+        if (id == 2) {
+          executeSql("CREATE TABLE saved_progress AS TABLE epochlog_progress");
+        }
+      }
+    }
+  }
+
+  private FormerSink deleteOnlyKey(String table, Succession succession) throws Exception {
+    try (SinkDriver driver = createVersionedDriver(Map.of("table", table), FORMER_ID, List.of())) {
+      driver.claimVnodes();
+      driver.addChange(DELETE, 0, 1, 3, "").commitRows();
+      StoreIdentity store = driver.getConnection().identifyStore();
+      return new FormerSink(
+          FORMER_ID,
+          getConnectionOptions().withOption("table", table).withOption("version_column", "version"),
+          succession,
+          List.of(store.systemId() + "/" + store.tableId()));
+    }
+  }
+
+  private void commitLateRow(Map<String, String> options, FormerSink former) throws Exception {
+    try (SinkDriver driver = createVersionedDriver(options, NEXT_ID, List.of(former))) {
+      driver.claimVnodes();
+      driver.addRow(0, 1, 2, "late").commitRows();
+    }
+  }
+
+  private SinkDriver createVersionedDriver(
+      Map<String, String> options, SinkId sinkId, List<FormerSink> formers) {
+    Map<String, String> versioned = new HashMap<>(VERSIONED);
+    versioned.putAll(options);
+    return createDriver(VERSIONED_SCHEMA, versioned, sinkId, formers);
+  }
+
+  private static String getFormerKeyTable() {
+    return "epochlog_keys_" + FORMER_ID.toString().replace("-", "");
+  }
+}
