@@ -32,6 +32,9 @@ interface HashCodeFormula {
 
   int computeHashCode(RowBatch rows, int row);
 
+  /** Returns whether it also matches a selector whose time zone equals UTC only in winter. */
+  boolean hasLocalTime();
+
   /**
    * Flink state holds indexes into this list, and its size if it exceeds {@link
    * #listBasicFormulas}. So a change needs a new name for that state.
@@ -200,6 +203,11 @@ interface HashCodeFormula {
       }
       return hashCode;
     }
+
+    @Override
+    public boolean hasLocalTime() {
+      return fields.stream().anyMatch(field -> field.conversion() == Conversion.LOCAL_DATE_TIME);
+    }
   }
 
   /** A selector that formats the values as one string. */
@@ -207,6 +215,11 @@ interface HashCodeFormula {
     @Override
     public int computeHashCode(RowBatch rows, int row) {
       return hashText(rows, row, Conversion.OBJECT);
+    }
+
+    @Override
+    public boolean hasLocalTime() {
+      return false;
     }
 
     int hashText(RowBatch rows, int row, Conversion time) {
@@ -223,6 +236,11 @@ interface HashCodeFormula {
     @Override
     public int computeHashCode(RowBatch rows, int row) {
       return text.hashText(rows, row, time);
+    }
+
+    @Override
+    public boolean hasLocalTime() {
+      return time == Conversion.LOCAL_DATE_TIME;
     }
   }
 }

@@ -29,6 +29,7 @@ final class HeldRecordState<T> {
 
   private final OperatorStateStore store;
   private final TypeSerializer<List<T>> serializer;
+  private final RecordDigests<T> digests;
 
   /**
    * Union state lets each subtask select its keys after a rescale. It is registered only when
@@ -36,7 +37,9 @@ final class HeldRecordState<T> {
    */
   private @Nullable ListState<byte[]> state;
 
-  HeldRecordState(OperatorStateStore store, TypeSerializer<T> recordSerializer) {
+  HeldRecordState(
+      OperatorStateStore store, TypeSerializer<T> recordSerializer, RecordDigests<T> digests) {
+    this.digests = digests;
     this.store = store;
     serializer = new ListSerializer<>(recordSerializer);
   }
@@ -61,12 +64,17 @@ final class HeldRecordState<T> {
       // From now on the new state exists, so no restore opens the typed one again.
       getState().clear();
     }
-    return records;
+    // A restored serializer gives a Row no field names, and the present one's copy does.
+    return serializer.copy(records);
   }
 
   void storeRecords(List<T> records) throws Exception {
     if (!records.isEmpty()) {
       DataOutputSerializer output = new DataOutputSerializer(1024);
+      int columnCount = digests.schema().getColumnCount();
+      output.writeInt(columnCount);
+      output.writeLong(digests.computeRowDigest(records, columnCount));
+      output.writeInt(digests.computeClassDigest(records));
       TypeSerializerSnapshot.writeVersionedSnapshot(output, serializer.snapshotConfiguration());
       serializer.serialize(records, output);
       // The checkpoint's metadata grows with the number of elements, so there is one.
@@ -78,12 +86,27 @@ final class HeldRecordState<T> {
 
   private List<T> decodeRecords(byte[] bytes, ClassLoader classLoader) throws IOException {
     DataInputDeserializer input = new DataInputDeserializer(bytes);
-    TypeSerializerSnapshot<List<T>> stored =
-        TypeSerializerSnapshot.readVersionedSnapshot(input, classLoader);
-    if (serializer.snapshotConfiguration().resolveSchemaCompatibility(stored).isIncompatible()) {
-      throw createTypeError("holds", null);
+    int columnCount = input.readInt();
+    long rowDigest = input.readLong();
+    int classDigest = input.readInt();
+    try {
+      TypeSerializerSnapshot<List<T>> stored =
+          TypeSerializerSnapshot.readVersionedSnapshot(input, classLoader);
+      var compatibility = serializer.snapshotConfiguration().resolveSchemaCompatibility(stored);
+      if (!compatibility.isIncompatible()) {
+        List<T> records = serializer.copy(stored.restoreSerializer().deserialize(input));
+        boolean isChanged =
+            compatibility.isCompatibleAfterMigration()
+                || digests.computeClassDigest(records) != classDigest;
+        // Rows are compared only after a change, because a mapper may add the present time.
+        if (!isChanged || digests.computeRowDigest(records, columnCount) == rowDigest) {
+          return records;
+        }
+      }
+    } catch (IOException | RuntimeException e) {
+      throw createTypeError("holds", e);
     }
-    return stored.restoreSerializer().deserialize(input);
+    throw createTypeError("holds", null);
   }
 
   private ListState<byte[]> getState() throws Exception {

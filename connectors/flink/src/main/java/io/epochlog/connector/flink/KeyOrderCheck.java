@@ -8,6 +8,7 @@ import io.epochlog.core.schema.Schema;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Proves that the key selector gives each schema key one vnode, in one of two ways: one {@link
@@ -82,8 +83,18 @@ final class KeyOrderCheck {
     return rejectedFormulas.nextClearBit(0) < formulas.size();
   }
 
+  private boolean hasFormulaWithoutLocalTime() {
+    return IntStream.iterate(
+            rejectedFormulas.nextClearBit(0),
+            index -> index < formulas.size(),
+            index -> rejectedFormulas.nextClearBit(index + 1))
+        .anyMatch(index -> !formulas.get(index).hasLocalTime());
+  }
+
   private void discardRedundantKeys() {
-    if (hasFormula() && (!keys.isComplete() || keys.getKeyCount() > MAX_KEY_COUNT_WITH_FORMULA)) {
+    if (keys.isComplete()
+        ? keys.getKeyCount() > MAX_KEY_COUNT_WITH_FORMULA && hasFormulaWithoutLocalTime()
+        : hasFormula()) {
       keys.discardKeys();
     }
   }

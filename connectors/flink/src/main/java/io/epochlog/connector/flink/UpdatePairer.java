@@ -130,7 +130,11 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
     context
         .getOperatorStateStore()
         .getListState(new ListStateDescriptor<>("empty", IntSerializer.INSTANCE));
-    state = new HeldRecordState<>(context.getOperatorStateStore(), serializer);
+    state =
+        new HeldRecordState<>(
+            context.getOperatorStateStore(),
+            serializer,
+            new RecordDigests<>(client.getSchema(), mapper));
     KeyPartitioning partitioning =
         new KeyPartitioning(client.getVnodes(), getRuntimeContext().getTaskInfo());
     for (T record : state.restoreRecords(getUserCodeClassloader())) {

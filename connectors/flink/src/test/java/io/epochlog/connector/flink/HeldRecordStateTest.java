@@ -3,8 +3,13 @@ package io.epochlog.connector.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.ColumnType;
+import io.epochlog.core.schema.Schema;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import org.apache.flink.api.common.ExecutionConfig;
 import org.apache.flink.api.common.serialization.SerializerConfigImpl;
 import org.apache.flink.api.common.state.ListStateDescriptor;
@@ -20,21 +25,31 @@ import org.apache.flink.runtime.state.OperatorStateHandle;
 import org.apache.flink.runtime.state.memory.MemCheckpointStreamFactory;
 import org.apache.flink.types.Row;
 import org.apache.flink.types.RowKind;
+import org.apache.flink.util.TemporaryClassLoaderContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
-/** A job of {@link Row} is restored with one more field. */
+/** A job is restored with the same record type, or with another. */
 class HeldRecordStateTest {
   private static final List<Row> RECORDS = List.of(Row.ofKind(RowKind.UPDATE_BEFORE, 1L, 2L));
 
+  private static final Schema SCHEMA =
+      new Schema(
+          List.of(new Column("id", ColumnType.INT64), new Column("amount", ColumnType.INT64)),
+          List.of("id"));
+  private static final RecordDigests<Row> ROW_DIGESTS =
+      new RecordDigests<>(SCHEMA, (record, row) -> row.setLong(0, record.<Long>getFieldAs(0)));
+
+  @TempDir Path directory;
   private OperatorStateBackend backend;
   private HeldRecordState<Row> state;
 
   @BeforeEach
   void startJob() throws Exception {
     backend = createBackend(List.of());
-    state = new HeldRecordState<>(backend, createSerializer(2));
+    state = new HeldRecordState<>(backend, createSerializer(2), ROW_DIGESTS);
   }
 
   @AfterEach
@@ -49,6 +64,28 @@ class HeldRecordStateTest {
     state.storeRecords(List.of());
 
     assertThat(restoreJob(3)).isEmpty();
+  }
+
+  @Test
+  void restoresTheFieldNamesOfRows() throws Exception {
+    state.storeRecords(RECORDS);
+
+    assertThat(restoreJob(2).get(0).getField("f1")).isEqualTo(2L);
+  }
+
+  @Test
+  void refusesAChangedPojoOnlyIfItGivesOtherColumns() throws Exception {
+    assertThat(restorePayment(Types::POJO, "id", "amount", "fee")).hasSize(1);
+    assertThatThrownBy(() -> restorePayment(Types::POJO, "id", "total"))
+        .hasStackTraceContaining("with the former type");
+  }
+
+  /** Kryo writes the fields in the order of their names. */
+  @Test
+  void refusesAKryoClassWhoseFieldsHaveChangedPlaces() throws Exception {
+    assertThat(restorePayment(Types::GENERIC, "id", "amount")).hasSize(1);
+    assertThatThrownBy(() -> restorePayment(Types::GENERIC, "id", "income"))
+        .hasStackTraceContaining("with the former type");
   }
 
   @Test
@@ -81,8 +118,53 @@ class HeldRecordStateTest {
         .add(RECORDS);
   }
 
+  /** Stores a payment with an id and an amount, and restores it with {@code fieldNames}. */
+  private List<Object> restorePayment(
+      Function<Class<Object>, TypeInformation<Object>> typeCreator, String... fieldNames)
+      throws Exception {
+    Class<?> stored = PaymentClass.compileClass(directory, "id", "amount");
+    Object payment = stored.getConstructor().newInstance();
+    stored.getField("id").setLong(payment, 1);
+    stored.getField("amount").setLong(payment, 2);
+    try (var unused = TemporaryClassLoaderContext.of(stored.getClassLoader())) {
+      createPaymentState(typeCreator, stored, "amount").storeRecords(List.of(payment));
+    }
+    restoreBackend();
+    Class<?> restored = PaymentClass.compileClass(directory, fieldNames);
+    try (var unused = TemporaryClassLoaderContext.of(restored.getClassLoader())) {
+      return createPaymentState(typeCreator, restored, fieldNames[1])
+          .restoreRecords(restored.getClassLoader());
+    }
+  }
+
+  @SuppressWarnings("unchecked") // The class is known only at run time.
+  private HeldRecordState<Object> createPaymentState(
+      Function<Class<Object>, TypeInformation<Object>> typeCreator,
+      Class<?> type,
+      String amountName) {
+    RowMapper<Object> mapper =
+        (record, row) -> {
+          try {
+            row.setLong(0, type.getField("id").getLong(record))
+                .setLong(1, type.getField(amountName).getLong(record));
+          } catch (ReflectiveOperationException e) {
+            throw new LinkageError("the payment lacks a field", e);
+          }
+        };
+    return new HeldRecordState<>(
+        backend,
+        typeCreator.apply((Class<Object>) type).createSerializer(new SerializerConfigImpl()),
+        new RecordDigests<>(SCHEMA, mapper));
+  }
+
   /** Takes a checkpoint, and restores it with rows of {@code fieldCount} fields. */
   private List<Row> restoreJob(int fieldCount) throws Exception {
+    restoreBackend();
+    state = new HeldRecordState<>(backend, createSerializer(fieldCount), ROW_DIGESTS);
+    return state.restoreRecords(getClass().getClassLoader());
+  }
+
+  private void restoreBackend() throws Exception {
     var snapshot =
         backend.snapshot(
             1,
@@ -92,8 +174,6 @@ class HeldRecordStateTest {
     snapshot.run();
     backend.dispose();
     backend = createBackend(List.of(snapshot.get().getJobManagerOwnedSnapshot()));
-    state = new HeldRecordState<>(backend, createSerializer(fieldCount));
-    return state.restoreRecords(getClass().getClassLoader());
   }
 
   private OperatorStateBackend createBackend(List<OperatorStateHandle> handles) throws Exception {

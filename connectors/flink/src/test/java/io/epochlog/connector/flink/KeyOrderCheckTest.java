@@ -13,6 +13,7 @@ import io.epochlog.core.schema.Schema;
 import java.sql.Timestamp;
 import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -98,11 +99,9 @@ class KeyOrderCheckTest {
 
   static Stream<BiFunction<Long, Instant, Object>> listTimeSelectors() {
     return Stream.of(
-        (id, time) -> Row.of(id, LocalDateTime.ofInstant(time, ZoneOffset.UTC)),
         (id, time) -> Tuple2.of(id, time.getEpochSecond()),
         (id, time) -> Tuple2.of(id, Timestamp.from(time)),
-        (id, time) -> id + "|" + time.toEpochMilli(),
-        (id, time) -> id + "_" + LocalDateTime.ofInstant(time, ZoneOffset.UTC));
+        (id, time) -> id + "|" + time.toEpochMilli());
   }
 
   @ParameterizedTest
@@ -115,6 +114,35 @@ class KeyOrderCheckTest {
 
     assertThat(restored.isProven()).isTrue();
     assertThat(restored.toBytes()).hasSizeLessThan(100);
+  }
+
+  @Test
+  void selectorWithALocalTimeInUtcIsProvenBeyondTheKeyLimit() {
+    for (BiFunction<Long, LocalDateTime, Object> selector :
+        List.<BiFunction<Long, LocalDateTime, Object>>of(Row::of, (id, time) -> id + "_" + time)) {
+      KeyOrderCheck check = new KeyOrderCheck(WINDOW_SCHEMA);
+      check.addRows(
+          createWindowRows(
+              KeyOrderCheck.MAX_KEY_COUNT + 1,
+              (id, time) -> selector.apply(id, LocalDateTime.ofInstant(time, ZoneOffset.UTC))),
+          partitioning);
+
+      assertThat(check.isProven()).isTrue();
+      assertThat(check.toBytes()).hasSizeLessThan(100);
+    }
+  }
+
+  @Test
+  void selectorWithALocalTimeThatEqualsUtcOnlyInWinterIsProvenByItsKeys() {
+    BiFunction<Long, Instant, Object> selector =
+        (id, time) -> Row.of(id, LocalDateTime.ofInstant(time, ZoneId.of("Europe/London")));
+    KeyOrderCheck check = new KeyOrderCheck(WINDOW_SCHEMA);
+
+    // The rows start in November, and the last are in April.
+    check.addRows(createWindowRows(KEY_COUNT, selector), partitioning);
+    check.addRows(createWindowRows(220_000, selector), partitioning);
+
+    assertThat(check.isProven()).isTrue();
   }
 
   /** That release has not compared its rows with the formulas that it lacks. */
