@@ -11,3 +11,5 @@
 **Cost.** A Base64 file with such a value needs `hex_bytes: false`; by arithmetic, that is 1 of 130 random values of 3 bytes, and 1 of 33,000 of 6 bytes.
 
 **Test.** Cases of `ValueSpellingTest`.
+
+**Sibling.** The Kafka source's plain JSON misread the same values. It now stops likewise, has the same option, and applies it to a tombstone's key too. Test: `ConnectRecordTest.plainJsonNeedsAnOptionForBytesThatAreHexadecimalAndBase64`.

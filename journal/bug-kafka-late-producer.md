@@ -10,7 +10,7 @@
 
 **Fix.** After the last stage, `KeyMoveWatch` on each worker reads all partitions, and releases offsets only while no schema key is in two of them. Both records of a moved key stay unsaved, or only the older is saved, so another `job update` orders them. The end of the watch is saved in each offset, so that a recovery does not repeat it.
 
-An independent model tester showed that the first version ignored a rejected record, so 20 of 20 keys ended stale once a column made it valid. Such a record now counts by its record key. Without one, the update at first refused to release it after a later row, but another independent model tester passed that check with a correction file, and with a second growth. The watch now holds all partitions at such a record, so no later row is saved before its key is known (`watchHoldsAllPartitionsAtARejectedRecordWithoutAKey`).
+An independent model tester showed that the first version ignored a rejected record, so 20 of 20 keys ended stale once a column made it valid. Such a record now counts by its record key. Without one, the update at first refused to release it after a later row, but another independent model tester passed that check with a correction file, and with a second growth. The watch now holds all partitions at such a record, so no later row is saved before its key is known (`watchHoldsAllPartitionsAtARejectedRecordWithoutAKey`). A third tester showed that this also stopped at an aborted record, and at a skipped one whose range a second `job skip` had dropped. Such records are now read again as committed, and ranges stay during the watch.
 
 The same tester saw stalls of 16 to 32 s while one bootstrap server was silent, because each scan has new clients. They now connect to the leaders that the previous scan found. Test: `watchContinuesWhileItsBootstrapServerIsSilent`.
 

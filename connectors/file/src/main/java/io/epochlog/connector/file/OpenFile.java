@@ -1,35 +1,14 @@
 package io.epochlog.connector.file;
 
-import io.epochlog.connector.text.Convention;
 import io.epochlog.connector.text.Conventions;
 import io.epochlog.core.schema.Schema;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The lines of a file, and a parser that is created again after it has failed or grown. */
 final class OpenFile implements Closeable {
-  /** Adds the option {@code hex_bytes} to the conventions that the file's values show. */
-  private record DeclaredConventions(Conventions shown, @Nullable Boolean hasHexBytes)
-      implements Conventions {
-    @Override
-    public boolean isRecorded(Convention convention) {
-      return shown.isRecorded(convention);
-    }
-
-    @Override
-    public void recordConvention(Convention convention) {
-      shown.recordConvention(convention);
-    }
-
-    @Override
-    public Optional<Convention> resolveAmbiguity(Convention candidate) {
-      return shown.resolveAmbiguity(candidate);
-    }
-  }
-
   private final Path file;
   private final FileOptions options;
   private final Schema schema;
@@ -45,7 +24,7 @@ final class OpenFile implements Closeable {
     this.file = file;
     this.options = options;
     this.schema = schema;
-    this.conventions = new DeclaredConventions(conventions, options.hexBytes());
+    this.conventions = new Conventions.DeclaredConventions(conventions, options.hexBytes());
     this.memory = memory;
     lines = new LineReader(file, options.encoding(), memory);
   }

@@ -212,6 +212,11 @@ record KafkaOptions(
         Math.max(baseline.getEndOffset(partition), getOrZero(stage.watchOffsets(), partition)));
   }
 
+  /** Returns a number that changes with each last stage, and with each recreation of the topic. */
+  long getPlanId() {
+    return stage.watchEndMillis() > 0 ? stage.watchEndMillis() : baseline.recreationLossCount();
+  }
+
   /** Returns whether records of several partitions precede the submission or the acceptance. */
   boolean hasHistory() {
     List<Long> ends = baseline.endOffsets();

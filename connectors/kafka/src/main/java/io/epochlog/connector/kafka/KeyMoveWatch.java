@@ -13,7 +13,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.IsolationLevel;
 import org.jspecify.annotations.Nullable;
@@ -68,13 +67,17 @@ final class KeyMoveWatch {
   /**
    * Creates a watch whose scans use the fetch sizes of {@code selected}.
    *
-   * @param startQuery the start offsets of a watch that begins now, or null for the stored watch
+   * @param startQuery the start offsets of a {@link TriggeredWatch}, or null for the watch of the
+   *     options
+   * @param endMillis when the watch ends
    */
   KeyMoveWatch(
       ConnectorOptions selected,
       Set<InputRequirement> requirements,
       Schema schema,
-      TopicAdmin.@Nullable Query<List<Long>> startQuery) {
+      TopicAdmin.@Nullable Query<List<Long>> startQuery,
+      long endMillis) {
+    this.endMillis = endMillis;
     this.selected = selected;
     guard = new TopicGuard(KafkaOptions.parse(selected), requirements);
     this.schema = schema;
@@ -84,11 +87,9 @@ final class KeyMoveWatch {
     if (startQuery == null) {
       List<Long> starts = options.stage().watchOffsets();
       this.startQuery = _ -> starts;
-      endMillis = options.stage().watchEndMillis();
       releasedOffsets = starts;
     } else {
       this.startQuery = startQuery;
-      endMillis = clock.milliseconds() + DURATION.toMillis();
       releasedOffsets = Collections.nCopies(options.getPartitionCount(), 0L);
     }
   }
@@ -98,6 +99,19 @@ final class KeyMoveWatch {
     List<Long> starts = options.stage().watchOffsets();
     List<Long> watermarks =
         TopicAdmin.runQuery(options, admin -> admin.fetchHighWatermarks(starts.size()));
+    KeylessRejections rejections = new KeylessRejections(starts.size());
+    return findConflict(options, schema, starts, watermarks, rejections).isPresent()
+        || rejections.findError(options, schema).isPresent();
+  }
+
+  /** Scans at least as much of a range as a watch, and fills {@code rejections}. */
+  static Optional<KeyLocations.Conflict> findConflict(
+      KafkaOptions options,
+      Schema schema,
+      List<Long> starts,
+      List<Long> limits,
+      KeylessRejections rejections)
+      throws IOException {
     List<Long> existingStarts =
         TopicAdmin.runQuery(options, admin -> admin.skipDeletedOffsets(starts));
     List<Long> ends =
@@ -105,10 +119,9 @@ final class KeyMoveWatch {
             .mapToObj(
                 partition ->
                     Math.min(
-                        Math.min(watermarks.get(partition), options.getEndOffset(partition)),
+                        Math.min(limits.get(partition), options.getEndOffset(partition)),
                         existingStarts.get(partition) + 2 * MAX_RECORD_COUNT))
             .toList();
-    AtomicBoolean hasUnknownKey = new AtomicBoolean();
     try (KeyLocations keys = new KeyLocations(KeyLocations.MAX_MEMORY_KEY_COUNT)) {
       var _ =
           TopicScan.scanInParallel(
@@ -119,24 +132,22 @@ final class KeyMoveWatch {
               () -> {
                 RecordKeys hasher = new RecordKeys(options, schema);
                 return (partition, chunk, index) -> {
-                  if (!addRecord(options, hasher, keys, partition, chunk, index)) {
-                    hasUnknownKey.set(true);
-                  }
-                  return !keys.hasConflict() && !hasUnknownKey.get();
+                  addRecord(options, hasher, keys, rejections, partition, chunk, index);
+                  return !keys.hasConflict();
                 };
               });
-      return hasUnknownKey.get() || keys.findConflict().isPresent();
+      return keys.findConflict();
     }
   }
 
   /**
    * A rejected record that stops its partition may become a row later, so its record key counts.
-   * Returns false if it has none.
    */
-  private static boolean addRecord(
+  private static void addRecord(
       KafkaOptions options,
       RecordKeys hasher,
       KeyLocations keys,
+      KeylessRejections rejections,
       int partition,
       RecordChunk chunk,
       int index) {
@@ -145,8 +156,9 @@ final class KeyMoveWatch {
     if (entry.keyLength() > 0) {
       keys.addRecord(
           RecordKeySample.hashRecordKey(chunk, index), partition, entry.offset(), isStopped);
+    } else if (isStopped) {
+      rejections.addRecord(partition, entry.offset());
     }
-    return !isStopped || entry.keyLength() > 0;
   }
 
   /** Returns whether no record needs to wait any longer. */
@@ -246,25 +258,22 @@ final class KeyMoveWatch {
     keys = table;
     hasher = recordKeys;
     long[] totalCount = {recordCount};
-    List<String> unknownKeyErrors = new ArrayList<>();
+    KeylessRejections rejections = new KeylessRejections(ends.size());
     TopicScan.scanRecords(
         scanOptions,
         IsolationLevel.READ_UNCOMMITTED,
         TopicScan.createPositions(scannedOffsets),
         ends,
         (partition, chunk, index) -> {
-          // Any other watch also reads records that the job has passed.
-          if (!addRecord(options, recordKeys, table, partition, chunk, index) && isStored) {
-            unknownKeyErrors.add(
-                describeUnknownKey(
-                    partition, chunk.getEntry(index).offset(), recordKeys.getLastRejection()));
-          }
-          return unknownKeyErrors.isEmpty()
-              && !table.hasConflict()
-              && ++totalCount[0] < MAX_RECORD_COUNT;
+          addRecord(options, recordKeys, table, rejections, partition, chunk, index);
+          return !table.hasConflict() && ++totalCount[0] < MAX_RECORD_COUNT;
         });
-    if (!unknownKeyErrors.isEmpty() && !table.hasConflict()) {
-      throw new TopicChangeException(unknownKeyErrors.getFirst());
+    // A triggered watch also reads records that the job had passed before it began.
+    if (isStored && !table.hasConflict()) {
+      Optional<String> rejection = rejections.findError(scanOptions, schema);
+      if (rejection.isPresent()) {
+        throw new TopicChangeException(rejection.orElseThrow());
+      }
     }
     recordCount = totalCount[0];
     Optional<KeyLocations.Conflict> conflict = table.findConflict();
@@ -284,17 +293,6 @@ final class KeyMoveWatch {
     }
     scannedOffsets = ends;
     releasedOffsets = released;
-  }
-
-  private String describeUnknownKey(int partition, long offset, String rejection) {
-    return "%s: %s; it has no record key and may belong to a key that has moved since the last job update, so all partitions wait; to continue, run epochlog job skip JOB %s:%d:%d, or set dead_letter_topic, or %s. If the job has passed the record, run job update"
-        .formatted(
-            options.describePosition(partition, offset),
-            rejection,
-            options.topic(),
-            partition,
-            offset,
-            RecordCorrection.locateFiles(options, partition, offset).describeChoices());
   }
 
   /** Each scan has new clients, and a silent bootstrap server would delay many of them. */

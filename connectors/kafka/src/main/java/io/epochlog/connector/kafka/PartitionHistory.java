@@ -7,6 +7,7 @@ import io.epochlog.connector.kafka.format.FieldHistory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a partition's saved records have shown, for the checks of later ones. Unless it is empty, it
@@ -24,11 +25,13 @@ final class PartitionHistory {
   private int gapLossCount;
   private long watchEndMillis;
   private int hashMask;
+  private long matchStartMillis;
   private boolean hasMixedPlacement;
 
-  /** The {@code watchEndMillis} of the options under which a key has moved; a new plan ends it. */
-  private long movedKeyPlanMillis = NO_MOVED_KEY;
+  /** The {@link KafkaOptions#getPlanId} under which a key has moved. */
+  private long movedKeyPlanId = NO_MOVED_KEY;
 
+  private TriggeredWatch.@Nullable Trigger trigger;
   private ByteString remainder;
 
   /** Reads the prefix of a split's offset, if it has one. */
@@ -48,10 +51,20 @@ final class PartitionHistory {
       if (!input.isAtEnd()) {
         hashMask = input.readInt32();
         hasMixedPlacement = input.readBool();
-        movedKeyPlanMillis = input.readSInt64();
+        movedKeyPlanId = input.readSInt64();
       }
       for (int index = 0; index < keySlots.length && !input.isAtEnd(); index++) {
         keySlots[index] = input.readFixed64();
+      }
+      matchStartMillis = input.isAtEnd() ? 0 : input.readSInt64();
+      if (!input.isAtEnd()) {
+        trigger =
+            new TriggeredWatch.Trigger(
+                input.readInt64(),
+                input.readInt64(),
+                input.readSInt64(),
+                matchStartMillis,
+                input.readInt64());
       }
     } catch (IOException e) {
       throw new IllegalArgumentException(
@@ -66,9 +79,12 @@ final class PartitionHistory {
 
   /** Returns the split's offset, which contains {@code offset}. */
   ByteString addPrefix(ByteString offset) {
-    boolean hasKeySlots = Arrays.stream(keySlots).anyMatch(slot -> slot != 0);
     boolean hasSuffix =
-        hasKeySlots || hashMask != 0 || hasMixedPlacement || movedKeyPlanMillis != NO_MOVED_KEY;
+        trigger != null
+            || Arrays.stream(keySlots).anyMatch(slot -> slot != 0)
+            || hashMask != 0
+            || hasMixedPlacement
+            || movedKeyPlanId != NO_MOVED_KEY;
     if (fields.isEmpty()
         && !hasCoarseKey
         && gapOffset == NO_GAP
@@ -89,10 +105,17 @@ final class PartitionHistory {
       if (hasSuffix) {
         output.writeInt32NoTag(hashMask);
         output.writeBoolNoTag(hasMixedPlacement);
-        output.writeSInt64NoTag(movedKeyPlanMillis);
+        output.writeSInt64NoTag(movedKeyPlanId);
+        for (long slot : keySlots) {
+          output.writeFixed64NoTag(slot);
+        }
+        output.writeSInt64NoTag(matchStartMillis);
       }
-      for (int index = 0; index < keySlots.length && hasKeySlots; index++) {
-        output.writeFixed64NoTag(keySlots[index]);
+      if (trigger != null) {
+        output.writeInt64NoTag(trigger.planId());
+        output.writeInt64NoTag(trigger.offset());
+        output.writeSInt64NoTag(trigger.timestampMillis());
+        output.writeInt64NoTag(trigger.endMillis());
       }
       output.flush();
     } catch (IOException e) {
@@ -146,7 +169,13 @@ final class PartitionHistory {
     return hashMask;
   }
 
-  void setHashMask(int mask) {
+  /** Returns the timestamp of the first record that those hashes have placed, or 0. */
+  long getMatchStartMillis() {
+    return matchStartMillis;
+  }
+
+  void setHashMask(int mask, long startMillis) {
+    matchStartMillis = startMillis;
     hashMask = mask;
   }
 
@@ -160,18 +189,27 @@ final class PartitionHistory {
   }
 
   /** Returns whether a {@link TriggeredWatch} has found a moved key since the last plan. */
-  boolean hasMovedKey(KafkaOptions.Stage stage) {
-    return !stage.isOpen() && movedKeyPlanMillis == stage.watchEndMillis();
+  boolean hasMovedKey(KafkaOptions options) {
+    return !options.stage().isOpen() && movedKeyPlanId == options.getPlanId();
   }
 
-  void markMovedKey(KafkaOptions.Stage stage) {
-    movedKeyPlanMillis = stage.watchEndMillis();
+  void markMovedKey(KafkaOptions options) {
+    movedKeyPlanId = options.getPlanId();
+  }
+
+  /** Returns the record that has started a watch since the last plan, unless that has finished. */
+  TriggeredWatch.@Nullable Trigger getTrigger(KafkaOptions options) {
+    return trigger != null && trigger.planId() == options.getPlanId() ? trigger : null;
+  }
+
+  void setTrigger(TriggeredWatch.@Nullable Trigger newTrigger) {
+    trigger = newTrigger;
   }
 
   /** Returns whether there was a mark. */
   boolean clearMovedKey() {
-    boolean wasMarked = movedKeyPlanMillis != NO_MOVED_KEY;
-    movedKeyPlanMillis = NO_MOVED_KEY;
+    boolean wasMarked = movedKeyPlanId != NO_MOVED_KEY;
+    movedKeyPlanId = NO_MOVED_KEY;
     return wasMarked;
   }
 }

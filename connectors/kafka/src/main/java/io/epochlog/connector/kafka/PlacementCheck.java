@@ -27,11 +27,12 @@ final class PlacementCheck {
   private final boolean isEnabled;
   private final int minKeyCount;
 
-  /** These three describe the records since the last mismatch, until they suffice as evidence. */
+  /** These four describe the records since the last mismatch, until they suffice as evidence. */
   private final Set<Long> matchedKeyHashes = new HashSet<>();
 
   private int matchedHashMask = PartitionerModel.ALL_HASHES;
   private int matchedRecordCount;
+  private long matchStartMillis;
 
   private boolean awaitsFirstRecord;
   private long checkedOffset = -1;
@@ -61,16 +62,26 @@ final class PlacementCheck {
             && startOffset == 0
             && options.baseline().getEndOffset(partition) == 0
             && options.hasHistory();
-    if (!guard.needsKeyOrder() || !history.hasMovedKey(options.stage())) {
+    if (!guard.needsKeyOrder() || !history.hasMovedKey(options)) {
       if (history.clearMovedKey()) {
         historyListener.run();
       }
+    }
+    if (!guard.needsKeyOrder()
+        && (history.getHashMask() != 0 || history.getTrigger(options) != null)) {
+      history.setHashMask(0, 0);
+      history.setTrigger(null);
+      historyListener.run();
+    }
+    TriggeredWatch.Trigger trigger = history.getTrigger(options);
+    if (isEnabled && trigger != null && !isStopped()) {
+      ownWatch = sharedWatch.startWatch(partition, trigger);
     }
   }
 
   /** Returns whether the partition is stopped until {@code job update} orders its records. */
   boolean isStopped() {
-    return history.hasMovedKey(options.stage());
+    return history.hasMovedKey(options);
   }
 
   @Nullable SplitError getError() {
@@ -90,14 +101,17 @@ final class PlacementCheck {
   void pollWatch(Runnable inputListener) {
     if (ownWatch != null && ownWatch.isFinished()) {
       ownWatch = null;
-      history.markMixedPlacement();
+      history.setTrigger(null);
+      if (history.getHashMask() != 0) {
+        history.markMixedPlacement();
+      }
       resetEvidence();
       historyListener.run();
     }
     KeyMoveWatch watch = sharedWatch.getActiveWatch();
     if (watch != null && watch.hasConflict()) {
       if (!isStopped()) {
-        history.markMovedKey(options.stage());
+        history.markMovedKey(options);
         historyListener.run();
       }
     } else if (watch != null && watch.isExpired()) {
@@ -131,7 +145,8 @@ final class PlacementCheck {
   private void checkRecords(RecordChunk chunk, long limitOffset, boolean isWatched) {
     if (awaitsFirstRecord && !isWatched) {
       awaitsFirstRecord = false;
-      var _ = sharedWatch.startWatch(partition, chunk.getEntry(0));
+      startWatch(chunk.getEntry(0));
+      return;
     }
     for (int index = 0; index < chunk.getRecordCount(); index++) {
       RecordChunk.Entry entry = chunk.getEntry(index);
@@ -142,7 +157,7 @@ final class PlacementCheck {
         if (history.getHashMask() != 0
             && !isWatched
             && entry.offset() >= options.getOrderedOffset(partition)) {
-          ownWatch = sharedWatch.startWatch(partition, entry);
+          startWatch(entry);
         } else {
           resetEvidence();
         }
@@ -150,6 +165,19 @@ final class PlacementCheck {
         return;
       }
     }
+  }
+
+  private void startWatch(RecordChunk.Entry entry) {
+    TriggeredWatch.Trigger trigger =
+        new TriggeredWatch.Trigger(
+            options.getPlanId(),
+            entry.offset(),
+            entry.timestampMillis(),
+            history.getMatchStartMillis(),
+            System.currentTimeMillis() + KeyMoveWatch.DURATION.toMillis());
+    history.setTrigger(trigger);
+    historyListener.run();
+    ownWatch = sharedWatch.startWatch(partition, trigger);
   }
 
   /** Returns whether a hash places the record here that has placed the preceding ones too. */
@@ -165,13 +193,16 @@ final class PlacementCheck {
       return mask != 0;
     }
     matchedHashMask = mask;
+    if (matchedRecordCount == 0) {
+      matchStartMillis = chunk.getEntry(index).timestampMillis();
+    }
     matchedRecordCount = Math.min(matchedRecordCount + 1, MIXED_RECORD_COUNT);
     if (matchedKeyHashes.size() < minKeyCount) {
       matchedKeyHashes.add(RecordKeySample.hashRecordKey(chunk, index));
     }
     if (matchedKeyHashes.size() == minKeyCount
         && (!history.hasMixedPlacement() || matchedRecordCount == MIXED_RECORD_COUNT)) {
-      history.setHashMask(mask);
+      history.setHashMask(mask, matchStartMillis);
       historyListener.run();
     }
     return true;
@@ -182,7 +213,7 @@ final class PlacementCheck {
     matchedHashMask = PartitionerModel.ALL_HASHES;
     matchedRecordCount = 0;
     if (history.getHashMask() != 0) {
-      history.setHashMask(0);
+      history.setHashMask(0, 0);
       historyListener.run();
     }
   }

@@ -21,7 +21,6 @@ final class RecordKeys {
   private final RowBatch row;
   private final boolean hasDeadLetters;
   private final BitSet largeColumns = new BitSet();
-  private String lastRejection = "";
 
   RecordKeys(KafkaOptions options, Schema schema) {
     handler = new RecordHandler(schema, options);
@@ -77,14 +76,8 @@ final class RecordKeys {
       }
       return true;
     } catch (InputException e) {
-      lastRejection = String.valueOf(e.getMessage());
       return becomesDeadLetter(e);
     }
-  }
-
-  /** Returns why {@link #addKeys} has last returned false. */
-  String getLastRejection() {
-    return lastRejection;
   }
 
   /** Returns the indexes of the columns in which a hashed change event had a large value. */

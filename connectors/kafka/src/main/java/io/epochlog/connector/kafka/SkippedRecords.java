@@ -42,7 +42,7 @@ record SkippedRecords(List<OffsetRange> ranges) {
 
   /**
    * Returns the options of {@code state} with {@code added}, and without ranges that the job has
-   * passed.
+   * passed and no {@link KeyMoveWatch} reads again.
    */
   static ConnectorOptions addRanges(SourceState state, List<String> added) throws IOException {
     KafkaOptions options = KafkaOptions.parse(state.options());
@@ -51,10 +51,18 @@ record SkippedRecords(List<OffsetRange> ranges) {
             options, admin -> admin.fetchHighWatermarks(admin.fetchPartitionCount()));
     List<PartitionPosition> positions = options.getPositions(state.splits(), ends.size());
     Set<OffsetRange> ranges = new LinkedHashSet<>(options.skippedRecords().ranges());
+    boolean isWatched =
+        state.splits().stream()
+            .anyMatch(
+                split ->
+                    new PartitionHistory(split.offset()).getWatchEndMillis()
+                        < options.stage().watchEndMillis());
     ranges.removeIf(
         range ->
             range.partition() >= ends.size()
-                || range.lastOffset() < positions.get(range.partition()).offset());
+                || (range.lastOffset() < positions.get(range.partition()).offset()
+                    && (!isWatched
+                        || range.lastOffset() < options.getOrderedOffset(range.partition()))));
     for (String text : added) {
       OffsetRange range = OffsetRange.parse(text);
       if (range.partition() >= ends.size()) {

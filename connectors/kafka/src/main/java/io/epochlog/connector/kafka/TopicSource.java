@@ -43,7 +43,13 @@ final class TopicSource {
     deadLetters =
         new DeadLetterPublisher(KafkaOptions.parse(limitFetches(selected, 1 << 20)), schema);
     ConnectorOptions watchOptions = limitFetches(selected, 512 << 10);
-    watch = new KeyMoveWatch(watchOptions, requirements, schema, /* startQuery= */ null);
+    watch =
+        new KeyMoveWatch(
+            watchOptions,
+            requirements,
+            schema,
+            /* startQuery= */ null,
+            options.stage().watchEndMillis());
     triggeredWatch = new TriggeredWatch(watchOptions, guard, schema);
     snapshotSample =
         new SnapshotSample(KafkaOptions.parse(limitFetches(selected, 64 << 10)), schema);

@@ -99,7 +99,10 @@ final class UpdateResolver {
 
   private boolean isStoppedByWatch(KafkaOptions options) throws IOException {
     if (current.splits().stream()
-        .anyMatch(split -> new PartitionHistory(split.offset()).hasMovedKey(stored.stage()))) {
+        .anyMatch(split -> new PartitionHistory(split.offset()).hasMovedKey(stored))) {
+      if (options.baseline().getLossCount() == stored.baseline().getLossCount()) {
+        TriggeredWatch.checkSavedRecords(stored, current.schema(), current.splits());
+      }
       return true;
     }
     boolean isWatched =

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -136,6 +137,26 @@ class LateKeyMoveTest {
 
     job.skipRecords(topic.getName() + ":2:0");
     assertThat(job.resumeJob().pollRows(1).getLongs(1)).containsExactly(2L);
+
+    sendRow(2, 2, 3);
+    job.resumeJob().pollRows(1);
+    sendRecord(2, 4, null, "bad");
+    sendRow(0, 1, 5);
+    job.skipRecords(topic.getName() + ":2:2");
+    assertThat(job.resumeJob().pollRows(1).getLongs(1)).containsExactly(5L);
+  }
+
+  @Test
+  void watchPassesAnAbortedRecordThatIsInvalidAndHasNoKey() throws Exception {
+    SourceJob job = submitAndGrow();
+    KafkaProducer<String, String> producer = topic.createProducer();
+    producer.beginTransaction();
+    producer.send(topic.createRecord(2, null, "bad")).get();
+    producer.abortTransaction();
+    sendRow(0, 1, 2);
+
+    assertThat(pollUntilRowOrError(job).getLongs(1)).containsExactly(2L);
+    assertThat(job.updateJob(setup).orderBarrier()).isFalse();
   }
 
   @Test
@@ -173,7 +194,8 @@ class LateKeyMoveTest {
               options.withOption("bootstrap_servers", "127.0.0.1:" + proxy.getPort()),
               Set.of(KEY_ORDER),
               SourceJob.SCHEMA,
-              /* startQuery= */ null);
+              /* startQuery= */ null,
+              Long.MAX_VALUE);
       for (int rowCount = 1; rowCount <= 2; rowCount++) {
         sendRow(0, rowCount, 1);
         long endOffset = rowCount;

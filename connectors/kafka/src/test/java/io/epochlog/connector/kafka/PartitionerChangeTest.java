@@ -7,7 +7,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.Source;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import io.epochlog.testing.SourceDriver;
@@ -16,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongToIntFunction;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -88,6 +92,81 @@ class PartitionerChangeTest {
     sendRows(0, 1, 2, id -> 1 - hashKey(id, 2));
     assertThat(driver.pollUntilError().message()).contains(MOVED_KEY);
     assertThat(driver.getLongs(1)).containsOnly(1L);
+  }
+
+  @Test
+  void watchOfAMismatchSurvivesARestart() throws Exception {
+    SourceJob job = submitAndMisplaceKey();
+    sendRows(KEY_COUNT, 1, 2, id -> hashKey(id, 2));
+
+    SourceDriver driver = job.resumeJob();
+    assertThat(driver.pollUntilError().message()).contains(MOVED_KEY);
+    assertThat(driver.getLongs(0)).isEmpty();
+  }
+
+  @Test
+  void refusesTheUpdateIfAnotherWorkerHasSavedTheMovedKey() throws Exception {
+    SourceJob job = submitAndMisplaceKey();
+    sendRows(KEY_COUNT, 1, 2, id -> hashKey(id, 2));
+    job.resumeSplit(hashKey(KEY_COUNT, 2)).pollRows(1);
+    sendRows(KEY_COUNT + 1, 1, 3, _ -> 1 - hashKey(KEY_COUNT, 2));
+    job.resumeJob().pollUntilError();
+
+    assertThatThrownBy(() -> job.updateJob(setup.setOption("partitions", "2")))
+        .hasMessageContainingAll("has saved both", "accept_loss: 1");
+    job.updateJob(setup.setOption("accept_loss", "1"));
+    assertThat(job.resumeJob().pollToEnd().getLongs(1)).containsExactly(3L);
+  }
+
+  @Test
+  void passesAMismatchAlthoughKeysHaveMovedBeforeASinkNeededKeyOrder() throws Exception {
+    SourceJob job = submitJob(EVERY_RECORD);
+    sendRows(0, KEY_COUNT, 1, id -> 1 - hashKey(id, 2));
+    sendRows(0, KEY_COUNT, 2, id -> hashKey(id, 2));
+    Map<String, ByteString> offsets =
+        job.resumeJob().pollRows(2 * KEY_COUNT).getReader().getOffsets();
+    Source source =
+        new KafkaSourceFactory()
+            .createSource(
+                job.getState(/* active= */ true, /* drained= */ true).options(),
+                SourceJob.SCHEMA,
+                16,
+                Set.of(KEY_ORDER));
+    try (SourceDriver driver =
+        new SourceDriver(source, SourceJob.SCHEMA, List.of("0", "1"), offsets)) {
+      sendRows(0, KEY_COUNT, 3, id -> hashKey(id, 2));
+      driver.pollRows(KEY_COUNT);
+      sendRows(KEY_COUNT, 1, 4, id -> 1 - hashKey(id, 2));
+
+      assertThat(driver.pollRows(KEY_COUNT + 1).getReader().getErrors()).isEmpty();
+    }
+  }
+
+  @Test
+  void recreatedTopicEndsTheStop() throws Exception {
+    SourceJob job = submitAndMisplaceKey();
+    sendRows(KEY_COUNT, 1, 2, id -> hashKey(id, 2));
+    job.resumeJob().pollUntilError();
+    topic.recreateTopic(2);
+    job.updateJob(setup.setOption("accept_loss", "1"));
+    sendRows(0, 1, 3, id -> hashKey(id, 2));
+
+    assertThat(job.resumeJob().pollRows(1).getLongs(1)).containsExactly(3L);
+  }
+
+  /** Format version 2 has stored no offsets of a growth's last barrier. */
+  @Test
+  void passesAMismatchWithAnOldTimestampAfterAGrowthOfFormatVersion2() throws Exception {
+    ConnectorOptions stored = setup.resolveOptions().withOption("partitions", "3");
+    sendRows(0, KEY_COUNT, 1, id -> hashKey(id, 2));
+    topic.addPartitions(3);
+    jobs.add(new SourceJob(stored, KEY_ORDER));
+    SourceDriver driver = jobs.getLast().resumeJob().pollRows(KEY_COUNT);
+    sendRows(0, KEY_COUNT, 2, id -> hashKey(id, 3));
+    driver.pollRows(2 * KEY_COUNT);
+    sendRows(KEY_COUNT, 1, 0, id -> (hashKey(id, 3) + 1) % 3);
+
+    assertThat(driver.pollRows(2 * KEY_COUNT + 1).getReader().getErrors()).isEmpty();
   }
 
   @Test
@@ -174,6 +253,17 @@ class PartitionerChangeTest {
 
     assertThatThrownBy(() -> job.updateJob(setup.setOption("partitions", "2")))
         .hasMessageContainingAll("Their timestamps are equal", "trust_timestamps");
+  }
+
+  /** Returns a job that has saved the key {@link #KEY_COUNT} from the wrong partition. */
+  private SourceJob submitAndMisplaceKey() throws Exception {
+    SourceJob job = submitJob(KEY_ORDER);
+    sendRows(0, KEY_COUNT, 1, id -> hashKey(id, 2));
+    SourceDriver driver = job.resumeJob().pollRows(KEY_COUNT);
+    sendRows(KEY_COUNT, 1, 1, id -> 1 - hashKey(id, 2));
+    driver.pollRows(KEY_COUNT + 1);
+    job.close();
+    return job;
   }
 
   private List<String> planFirstStage(SourceJob job, String trustKey) throws IOException {

@@ -58,6 +58,14 @@ final class SourceJob implements AutoCloseable {
     return driver;
   }
 
+  /** Starts a new source that reads one partition, as on another worker. */
+  SourceDriver resumeSplit(int partition) {
+    close();
+    driver =
+        new SourceDriver(createSource(), SCHEMA, List.of(Integer.toString(partition)), offsets);
+    return driver;
+  }
+
   SourceState getState(boolean active, boolean drained) {
     close();
     List<Split> splits = new ArrayList<>();

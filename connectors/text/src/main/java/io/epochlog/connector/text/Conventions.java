@@ -23,6 +23,11 @@ public interface Conventions {
         public Optional<Convention> resolveAmbiguity(Convention candidate) {
           return Optional.empty();
         }
+
+        @Override
+        public boolean isStream() {
+          return true;
+        }
       };
 
   /** Returns whether a value has shown {@code convention}. */
@@ -38,8 +43,37 @@ public interface Conventions {
   /** Returns {@code candidate} or its opposite, if the input's other values show one of them. */
   Optional<Convention> resolveAmbiguity(Convention candidate);
 
+  /** Returns whether no value can record a convention, as under {@link #NONE}. */
+  default boolean isStream() {
+    return false;
+  }
+
   /** Returns whether bytes are hexadecimal and not Base64, or null if a value must not be both. */
   default @Nullable Boolean hasHexBytes() {
     return false;
+  }
+
+  /** Adds the option {@code hex_bytes} to the conventions that the values show. */
+  record DeclaredConventions(Conventions shown, @Nullable Boolean hasHexBytes)
+      implements Conventions {
+    @Override
+    public boolean isRecorded(Convention convention) {
+      return shown.isRecorded(convention);
+    }
+
+    @Override
+    public void recordConvention(Convention convention) {
+      shown.recordConvention(convention);
+    }
+
+    @Override
+    public Optional<Convention> resolveAmbiguity(Convention candidate) {
+      return shown.resolveAmbiguity(candidate);
+    }
+
+    @Override
+    public boolean isStream() {
+      return shown.isStream();
+    }
   }
 }

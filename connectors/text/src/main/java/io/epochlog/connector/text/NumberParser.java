@@ -30,7 +30,7 @@ public final class NumberParser {
   private static final Pattern NONZERO_PATTERN = Pattern.compile("[^eE]*[1-9].*");
 
   /** The parser of JSON's numbers, and of numbers in its strings. */
-  static final NumberParser JSON = new NumberParser('.', Conventions.NONE, true, true);
+  public static final NumberParser JSON = new NumberParser('.', Conventions.NONE, true, true);
 
   private final @Nullable Character decimalSeparator;
   private final boolean isPointDeclared;

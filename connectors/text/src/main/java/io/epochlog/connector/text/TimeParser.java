@@ -251,7 +251,7 @@ final class TimeParser {
     // Locales that write dots put the day first.
     boolean hasDots = separator.equals(".");
     int firstNumber = Integer.parseInt(first);
-    if (hasDots && firstNumber > 12 && conventions.equals(Conventions.NONE)) {
+    if (hasDots && firstNumber > 12 && conventions.isStream()) {
       return true;
     }
     int secondNumber = Integer.parseInt(second);

@@ -3,6 +3,7 @@ package io.epochlog.connector.kafka.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.epochlog.connector.text.InputException;
+import io.epochlog.connector.text.NumberParser;
 import io.epochlog.connector.text.TimeOptions;
 import io.epochlog.connector.text.ValueParser;
 import io.epochlog.core.row.RowBuilder;
@@ -46,7 +47,7 @@ final class ColumnWriter {
     kinds = schema.columns().stream().map(column -> column.type().kind()).toArray(Kind[]::new);
     times = format.getMapping().times();
     hasEnvelope = format.hasEnvelope();
-    values = new ValueParser(schema, times);
+    values = new ValueParser(schema, times, format.getConventions(), NumberParser.JSON);
     unavailableValues = format.getDebezium().unavailableValues();
   }
 

@@ -38,7 +38,7 @@ final class ConnectJsonDecoder implements PayloadDecoder {
     this.format = format;
     this.target = target;
     values = new ConnectValues(schema, format);
-    schemaless = new JsonDecoder(schema, format.getMapping().times(), target);
+    schemaless = new JsonDecoder(schema, format, target);
     for (int column = 0; column < schema.getColumnCount(); column++) {
       schemaless.getParser().setDecoder(column, values.findSchemalessDecoder(column));
     }
@@ -123,7 +123,7 @@ final class ConnectJsonDecoder implements PayloadDecoder {
             Map.of("schema", FieldTarget.IGNORED, "payload", target),
             Map.of(),
             /* ignoresOthers= */ false);
-    JsonDecoder decoder = new JsonDecoder(schema, format.getMapping().times(), envelope);
+    JsonDecoder decoder = new JsonDecoder(schema, format, envelope);
     try {
       JsonNode type = JsonMapper.shared().readTree(schemaText);
       assignDecoders(decoder.getParser(), target, type);

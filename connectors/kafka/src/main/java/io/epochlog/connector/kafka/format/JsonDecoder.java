@@ -3,11 +3,9 @@ package io.epochlog.connector.kafka.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
-import io.epochlog.connector.text.Conventions;
 import io.epochlog.connector.text.FieldTarget;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.connector.text.JsonObjectParser;
-import io.epochlog.connector.text.TimeOptions;
 import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.Schema;
 import java.util.Arrays;
@@ -20,10 +18,14 @@ final class JsonDecoder implements PayloadDecoder {
 
   private final JsonObjectParser parser;
 
-  JsonDecoder(Schema schema, TimeOptions times, FieldTarget target) {
+  JsonDecoder(Schema schema, RecordFormat format, FieldTarget target) {
     parser =
         new JsonObjectParser(
-            schema, target, times, Conventions.NONE, "a record holds one whole JSON object");
+            schema,
+            target,
+            format.getMapping().times(),
+            format.getConventions(),
+            "a record holds one whole JSON object");
   }
 
   /** Returns the index at which the text of {@code data[start, end)} begins. */

@@ -4,6 +4,7 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.connector.text.Convention;
+import io.epochlog.connector.text.Conventions;
 import io.epochlog.connector.text.FieldMapping;
 import io.epochlog.connector.text.FieldPath;
 import io.epochlog.connector.text.FieldTarget;
@@ -30,12 +31,15 @@ public final class RecordFormat {
    */
   static final String KEY_PAYLOADS = "key_payloads";
 
+  private static final String HEX_BYTES = "hex_bytes";
+
   private final FieldMapping mapping;
   private final boolean readsKeyPayloads;
   private final ValueFormat valueFormat;
   private final KeyFormat keyFormat;
   private final Envelope envelope;
   private final DebeziumOptions debezium;
+  private final Conventions conventions;
   private final List<String> protobufMessages;
   private final @Nullable SchemaRegistry valueRegistry;
   private final @Nullable SchemaRegistry keyRegistry;
@@ -67,6 +71,16 @@ public final class RecordFormat {
     keyFormat = options.getEnum("key_format", KeyFormat.AUTO);
     envelope = options.getEnum("envelope", Envelope.NONE);
     debezium = DebeziumOptions.parse(options);
+    // An envelope has debezium.hex_bytes, which follows the types of its schema.
+    conventions =
+        envelope == Envelope.NONE
+            ? new Conventions.DeclaredConventions(
+                Conventions.NONE,
+                options
+                    .findString(HEX_BYTES)
+                    .map(_ -> options.getBoolean(HEX_BYTES, false))
+                    .orElse(null))
+            : Conventions.NONE;
     readsKeyPayloads = options.getBoolean(KEY_PAYLOADS, false);
     protobufMessages = options.getList(ProtobufMessages.OPTION);
     Optional<RegistryOptions> registry = RegistryOptions.parse(options);
@@ -120,6 +134,7 @@ public final class RecordFormat {
   public static boolean needsOption(InputException rejection) {
     String error = String.valueOf(rejection.getMessage());
     return DebeziumOptions.isRequestedBy(error)
+        || error.contains("set " + HEX_BYTES)
         || error.contains(ProtobufMessages.OPTION)
         || error.contains(Convention.DAY_FIRST.getOptionAdvice());
   }
@@ -174,6 +189,10 @@ public final class RecordFormat {
     return keyFormat;
   }
 
+  Conventions getConventions() {
+    return conventions;
+  }
+
   DebeziumOptions getDebezium() {
     return debezium;
   }
@@ -194,7 +213,7 @@ public final class RecordFormat {
 
   PayloadDecoder createJsonDecoder(Schema schema, FieldTarget target) {
     return envelope == Envelope.NONE
-        ? new JsonDecoder(schema, mapping.times(), target)
+        ? new JsonDecoder(schema, this, target)
         : new ConnectJsonDecoder(schema, this, target);
   }
 }

@@ -43,7 +43,7 @@ final class ReplacementDecoder {
     replacements =
         new JsonDecoder(
             schema,
-            mapping.times(),
+            format,
             new FieldMapping(
                     paths, mapping.ignoredPaths(), mapping.ignoresUnknownFields(), mapping.times())
                 .createTarget(schema, FieldPath.VALUE_ROOT));

@@ -3,6 +3,7 @@ package io.epochlog.connector.kafka.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.connector.text.InputException;
 import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.SchemaRegistryServer;
 import java.io.IOException;
@@ -164,6 +165,22 @@ class ConnectRecordTest {
 
     ExpectedFailure.assertFailsWith(
         "debezium.real_nulls", () -> assertThat(result).startsWith("UPDATE_AFTER"));
+  }
+
+  @Test
+  void plainJsonNeedsAnOptionForBytesThatAreHexadecimalAndBase64() {
+    DecoderFixture fixture = new DecoderFixture("id bytes");
+    String value = "{'id':'0xDEADBEEF'}";
+    String expected = fixture.decodeText(null, "{'id':'3q2+7w=='}");
+    String rejection = fixture.decodeText(null, value);
+
+    assertThat(rejection).contains("set hex_bytes");
+    assertThat(RecordFormat.needsOption(new InputException(rejection))).isTrue();
+    assertThat(fixture.setOption("hex_bytes", "true").decodeText(null, value)).isEqualTo(expected);
+    assertThat(fixture.decodeText("deadbeef", null))
+        .isEqualTo(expected.replace("INSERT", "DELETE"));
+    assertThat(fixture.setOption("hex_bytes", "false").decodeText(null, value))
+        .startsWith("INSERT");
   }
 
   @Test
