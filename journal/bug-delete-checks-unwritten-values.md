@@ -12,3 +12,5 @@
 **Cost.** One more attempt for each refused write that has such a delete. It was not timed.
 
 **Test.** `SqlValidRowContract.deletesAKeyWhateverTheOtherValuesOfTheDelete`.
+
+Each test named here fails without its fix.

@@ -11,3 +11,5 @@
 **Cost.** Two more connections for each shard, if the ids are equal.
 
 **Test.** `ReplayGuardIT.refusesTheInputOfATableThatWasMovedToAnotherSchema`.
+
+Each test named here fails without its fix.

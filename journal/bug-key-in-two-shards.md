@@ -12,3 +12,5 @@ The second is a statement, like `partitioned_by_key`. A check would have the com
 depend on all other shards. Neither was built. The first needs the column `_vnode`, and does not notice rows that were not copied.
 
 **Cost.** One scan of each shard for a new layout. `--rows-moved` is refused where the command cannot read the shards, unless `--allow-replay` is passed.
+
+Each test named here fails without its fix.

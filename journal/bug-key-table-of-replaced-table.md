@@ -22,3 +22,5 @@ ended under an earlier release, or without SQLite's markers, has no id and is st
 `asksForItsOwnKeyTableOnlyAfterALaterJob`, `asksForTheKeyTableOfASinkThatHasMovedOnToAnotherTable`,
 `usesThePredecessorsKeyTableAfterARestoreOfSingleTables`; `ReplayGuardTest.demandsAChoiceOfDeletedKeysEvenIfAReplayIsAllowed`;
 `SinkRemovalTest.listsEndedSinksNewestFirstWithVersionedOnesOfAnotherName`.
+
+Each test named here fails without its fix.

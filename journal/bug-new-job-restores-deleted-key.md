@@ -36,3 +36,12 @@ A table that its job's own deletes have emptied has [its own entry](bug-deleted-
 **Tests.** `SqlSuccessionContract.keepsTheVersionsOfKeysThatAReplacedSinkHasDeleted`, `usesOnlyTheDeletedVersionsOfEarlierJobs`,
 `stopsUntilAnUncertainKeyTableIsChosen`;
 `SinkSuccessionIT.keepsTheDeletedVersionsOfADroppedJobAndRefusesASecondRunningOne`.
+
+| With this fix taken out | This test fails |
+|---|---|
+| A takeover only with `keep` | `ignoresTheVersionsOfAnotherJobUnlessItIsToKeepThem` |
+| The stop at an uncertain key table | `stopsUntilAnUncertainKeyTableIsChosen` |
+| Skipping a job of another database | `usesOnlyTheDeletedVersionsOfEarlierJobs` |
+| Another column order | `keepsTheVersionsInAChosenKeyTableOfAnotherColumnOrder` |
+| A returning job | `asksForTheKeyTableIfAnotherJobHasWrittenBesideItsRemovedSink` |
+| The guard's demand, with and without `--allow-replay` | The one of `SinkSuccessionIT` |

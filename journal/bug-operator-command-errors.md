@@ -9,3 +9,5 @@
 | An upgraded coordinator among earlier ones advised an empty disk or `force-join` | A peer that refuses counted as one that is absent | It shows that refusal instead | `GroupJoinerTest` |
 
 **Cost.** None.
+
+`GroupJoinerTest` fails without its fix.

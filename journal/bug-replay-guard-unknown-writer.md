@@ -21,7 +21,14 @@ would refuse every later job there, whatever its input, and the flag would lose 
 shows nothing at all, and submitting during its outage is ordinary use. The expected failure is in
 `ReplayGuardIT.refusesEarlierInputOfATableThatARecordedSinkHasWrittenToo`.
 
+**Failed attempt.** A build refused every table with rows beside the progress of an unknown sink, and every target that it could not read.
+That removed the expected failure's symptom. But of four ordinary submissions with new input it refused three: two because another cluster's
+sink wrote another table of the schema, and one during an outage. Each would need `--allow-replay`, which also skips the comparison of known input.
+
 **Cost.** A submission connects to its target, and waits for a connection timeout if that does not answer.
 A job that continues such a table with new input needs `--allow-replay` once.
 
 **Test.** `ReplayGuardIT.refusesATableWhoseHistoryCannotBeEstablished`.
+
+Without their fixes, these fail: `refusesTheInputOfATableThatWasMovedToAnotherSchema`, `acceptsTheSameInputForAnotherDatabaseFromOneTemplate`
+and `PostgresSessionTest.reportsRowsThatTheRoleMayNotReadAsPossiblyLogged`.

@@ -12,3 +12,5 @@ Another tester found two gaps: the `serial` of a table that a trigger fills coun
 **Cost.** One catalog query for each rejected duplicate or out-of-range number.
 
 **Tests.** `PostgresRejectionContract.stopsAtAFaultOfASequence`, `stopsAtASequenceThatATriggerUses`.
+
+Each test named here fails without its fix.

@@ -16,3 +16,5 @@ Three more came from a model's review of the code.
 | A primary that was cut off for under 15 s got no hold | The hold followed only the lane's own host | It also begins when another host stops answering, which costs 60 s of retention at each outage of a standby | `ReturnPeriodTest.startsAgainWhenAnotherHostStopsAnswering` |
 | Nothing showed the hold | | `failover_suspected` in status | `SinkFailureTest.deliversButConfirmsNothingWhileAFailoverIsSuspected` |
 | A `BEFORE INSERT` trigger made a value invalid, and the sink stopped instead of storing a dead letter | The trial update skips that trigger, and passed | The trial runs only if the violated constraint may involve a column that the sink does not write. SQLite does not name it, so there the insert is repeated with the key's stored values in the other columns, and the row is invalid if the same error recurs. PostgreSQL still stops if the constraint does involve such a column: its triggers can change that column in the proposed row, so a failed repeat would not prove the update invalid. That repeat was not built. | `deadLettersAnUpdateThatAnInsertTriggerMakesInvalid`, `deadLettersAnUpdateThatFailsInsideAnInsertTrigger` |
+
+`deliversButConfirmsNothingWhileAFailoverIsSuspected` fails without the new field, and `deadLettersAnUpdateThatFailsInsideAnInsertTrigger` without the repeat.

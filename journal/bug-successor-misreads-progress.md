@@ -9,3 +9,5 @@
 | A standby from before both a restore and a replacement stopped the sink with "table was replaced" | The failover recorded the standby's progress id, and kept the primary's table id | It keeps both if the table's id differs | `SinkRemovalTest.rewindsASuccessorOnAStandbyThatPrecedesARestoreToo` |
 
 **Cost.** A few catalog queries in a successor's claim.
+
+`continuesFromAPredecessorWithAnotherSearchPath` fails if the sink does not look in its target's schema.

@@ -13,3 +13,5 @@ Another tester showed the same for two jobs before the first one's first commit,
 **Cost.** One connection to each shard of such sinks, also with `--dry-run`.
 
 **Test.** `ReplayGuardIT.refusesTwoSinksWhoseTablesMeetThroughTheSearchPath`.
+
+The test fails without the comparison of resolved tables, and at its last step without the check of a sink that has no progress yet.

@@ -12,3 +12,5 @@ request then arrived, and a restore had 566 of 20,000 rows.
 **Cost.** One more Raft entry for each update.
 
 **Test.** `SinkSuccessionIT.fencesEarlierCommandsWithAnUpdateThatChangesNothing`.
+
+The test fails without the fix.
