@@ -223,6 +223,29 @@ class BlobMaintenanceTest {
     assertThat(coordinator.getBlobReply(spareNodeId).getDeleteBlobIdsList()).isEmpty();
   }
 
+  @Test
+  void keepsACopyWhileTheOutcomeOfItsReplacementIsUnknown() {
+    Stream.concat(holders.stream(), Stream.of(spareNodeId)).forEach(this::echoInventoryToken);
+    // The balancer moves the replica of the fuller node.
+    coordinator.getHeartbeat(holders.getFirst()).setUsedBytes(1L << 40);
+    coordinator.runFor(Duration.ofSeconds(20));
+    assertThat(coordinator.getBlobReply(spareNodeId).getRepairsList()).hasSize(1);
+    coordinator
+        .getHeartbeat(spareNodeId)
+        .addReplicasBuilder()
+        .setBlobId(blob.getBlobId())
+        .setLength(100);
+    coordinator.getLog().loseOutcomes();
+    coordinator.runFor(Duration.ofSeconds(2));
+
+    assertThat(coordinator.getBlobReply(spareNodeId).getDeleteBlobIdsList()).isEmpty();
+    coordinator.getLog().commitUndecidedEntries();
+    coordinator.runFor(Duration.ofSeconds(1));
+    assertThat(coordinator.getState().getBlobs().findBlob(blob.getBlobId()).getNodeIdsList())
+        .contains(spareNodeId);
+    assertThat(coordinator.getBlobReply(spareNodeId).getDeleteBlobIdsList()).isEmpty();
+  }
+
   private void echoInventoryToken(String nodeId) {
     coordinator
         .getHeartbeat(nodeId)

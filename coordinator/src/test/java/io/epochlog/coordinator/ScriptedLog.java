@@ -4,6 +4,7 @@ import io.epochlog.coordinator.consensus.ReplicatedLog;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.rpc.proto.NodeStatus;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 /** A local log whose member a test can depose without its knowledge. */
 final class ScriptedLog implements ReplicatedLog {
   private final InMemoryLog local;
+  private final List<byte[]> undecidedEntries = new ArrayList<>();
+  private boolean losingOutcomes;
   private boolean deposed;
   private boolean lossAccepted;
   private long appliedIndex = 1;
@@ -45,12 +48,27 @@ final class ScriptedLog implements ReplicatedLog {
     return nextConfirmationDelay;
   }
 
+  /** Fails each append, whose entry {@link #commitUndecidedEntries} commits nevertheless. */
+  void loseOutcomes() {
+    losingOutcomes = true;
+  }
+
+  void commitUndecidedEntries() {
+    losingOutcomes = false;
+    undecidedEntries.forEach(this::appendCommand);
+    undecidedEntries.clear();
+  }
+
   void deposeLeader() {
     deposed = true;
   }
 
   @Override
   public CompletableFuture<byte[]> appendCommand(byte[] command) {
+    if (losingOutcomes) {
+      undecidedEntries.add(command);
+      return CompletableFuture.failedFuture(Term.createNotLeaderError());
+    }
     return deposed
         ? new CompletableFuture<>()
         : local.appendCommand(command).whenComplete((_, _) -> appliedIndex++);

@@ -11,6 +11,8 @@ import io.epochlog.coordinator.proto.ReplaceReplica;
 import io.epochlog.coordinator.state.BlobTable;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.RepairPriority;
 import io.epochlog.rpc.proto.RepairTask;
 import io.epochlog.rpc.proto.Replica;
@@ -390,23 +392,37 @@ final class BlobRepairer {
       failureActiveNanos.remove(repair.targetId());
       if (!repair.targetId().equals(repair.replacedId())) {
         replacements.put(repair.blobId(), repair);
-        ReplaceReplica.Builder replace =
-            ReplaceReplica.newBuilder()
-                .setBlobId(repair.blobId())
-                .setOldNodeId(repair.replacedId())
-                .setNewNodeId(repair.targetId());
-        commands
-            .deferCommand(Command.newBuilder().setReplaceReplica(replace))
-            .whenComplete(
-                (_, _) -> {
-                  replacements.remove(repair.blobId());
-                  nodes.classifyReplicas(List.of(repair.blobId()));
-                  degraded.classifyBlob(repair.blobId());
-                });
+        submitReplacement(repair);
       }
       return true;
     }
     return tryAbandonRepair(repair, blob);
+  }
+
+  /**
+   * Repeats the command until its outcome is known. The copy would otherwise count as surplus, and
+   * could be deleted after an earlier attempt has committed.
+   */
+  private void submitReplacement(Repair repair) {
+    ReplaceReplica.Builder replace =
+        ReplaceReplica.newBuilder()
+            .setBlobId(repair.blobId())
+            .setOldNodeId(repair.replacedId())
+            .setNewNodeId(repair.targetId());
+    commands
+        .deferCommand(Command.newBuilder().setReplaceReplica(replace))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null
+                  && RpcException.convertFailure(failure).getCode() == ErrorCode.NOT_LEADER
+                  && !term.isStopped()) {
+                submitReplacement(repair);
+                return;
+              }
+              replacements.remove(repair.blobId());
+              nodes.classifyReplicas(List.of(repair.blobId()));
+              degraded.classifyBlob(repair.blobId());
+            });
   }
 
   /** A failed copy moves to another target at once. Without one, its node retries for a while. */
