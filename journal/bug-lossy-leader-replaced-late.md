@@ -16,6 +16,8 @@ On real processes, at a load average of 110, a leader that dropped large packets
 
 The padded report now has its own connections (`PaddedReportSender`), and counts only as a round trip. Such a link is therefore slow, and the leadership moves only to a member with faster links. On real processes, at a load average above 100, the tester's script had no election and checkpoints of at most 258 ms. A leader that alone dropped large packets was replaced after 1.9 s (inbound). The outbound case ran only in the simulator, because the machine's load moved that leader first.
 
+Such a group still cannot replicate a larger entry: another model tester saw a job with 4 kB of offsets wait until the links healed.
+
 This costs one thread and one more report in each interval. Like any slow link, it moves no leader in the first 5 s of its term, or 20 s if it is busy.
 
 **Tests.** `DegradationDeadlineTest.replacesALeaderThatLosesThreePercentOfItsPacketsWithinNineSeconds`, `replacesALeaderThatDropsOnlyLargePackets`, `keepsTheLeaderIfEveryLinkDropsLargePackets`; `DegradedLeadership`.

@@ -36,6 +36,8 @@ A model read each change that had relaxed a test, and restored the old form or r
 
 **`RowsCommitOnceInOrder`, a coordinated sink's rewind: narrowed.** It allowed each vnode the table's whole row count, and now only its excess over the rewound points.
 
+**The two new invariants, first forms: too strict.** Seeds 406290 and -405974 drained a node between two of its heartbeats, which `BlobsUseThreeHealthyDomains` now sees by the commands. In seed 402594 a late commit undid a restore after the stop, so `SinksStopOnlyForALoss` accepts a contradiction earlier in the generation.
+
 **The tools.** `check-planted-faults` replays the catching seed without the patch. `simulation/run` exited with 0 if its seeds threw outside the simulation, as after a broken build; it now exits with 1.
 
 **Faults that the simulator lacked.** It now delays drops and sink removals, prepares an engine's checkpoints, and has quiet vnodes under a retention of three minutes. It already replayed other keys, which `REPLAY_CHANGED_KEY` now requires. The random seeds missed `answer-poll-of-removed-sink` in a run of two minutes, so a scripted seed removes sinks while assignments are late. Each seed below passes without its patch.

@@ -3,6 +3,7 @@ package io.epochlog.simulation.invariant;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import io.epochlog.coordinator.proto.BlobNodeRecord;
+import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.NodeHealthRecord;
 import io.epochlog.coordinator.state.BlobTable;
 import io.epochlog.fake.FakeNode;
@@ -42,6 +43,16 @@ public final class BlobsUseThreeHealthyDomains extends Invariant {
   /** Creates the invariant. */
   public BlobsUseThreeHealthyDomains(World world) {
     super(world);
+  }
+
+  /** A drain or an exclusion can start and end between two heartbeats. */
+  @Override
+  public void observeAppliedCommand(Command command) {
+    if (command.hasDrainNode()) {
+      periodsByServerAndNode.column(command.getDrainNode().getNodeId()).clear();
+    } else if (command.hasSetNodeHealth()) {
+      periodsByServerAndNode.column(command.getSetNodeHealth().getNodeId()).clear();
+    }
   }
 
   @Override

@@ -92,7 +92,11 @@ public final class SinksStopOnlyForALoss extends Invariant {
       return;
     }
     StoreReplicas replicas = world.getJob(logId).getSink(sinkId).getReplicas();
-    require(replicas.contradictsLog(state), "the store matches the log: %s", reason);
+    // A late commit can undo a restore after the stop that the restore has caused.
+    require(
+        replicas.contradictsLog(state) || generation <= replicas.getContradictedGeneration(),
+        "the store matches the log: %s",
+        reason);
     SufficientRewind rewind = rewindsBySinkId.get(sinkId);
     require(
         rewind == null

@@ -29,6 +29,7 @@ public final class StoreReplicas {
   private long lastCallNanos;
   private int lastTableId;
   private int lossCount;
+  private long contradictedGeneration;
   private boolean wasRestored;
   private boolean mayHaveGap;
 
@@ -50,6 +51,11 @@ public final class StoreReplicas {
   /** Returns the number of failovers and restores. */
   public int getLossCount() {
     return lossCount;
+  }
+
+  /** Returns the last generation in which a primary that contradicted the log has changed, or 0. */
+  public long getContradictedGeneration() {
+    return contradictedGeneration;
   }
 
   /** Returns whether the primary lacks the progress of a vnode. */
@@ -189,6 +195,10 @@ public final class StoreReplicas {
   /** Keeps the data of {@code server} from before a change. */
   void prepareChange(SimulatedStore server) {
     if (server.equals(primary)) {
+      SinkState state = findState();
+      if (state != null && hasLostCommits() && contradictsLog(state)) {
+        contradictedGeneration = state.getReaders().getGeneration().value();
+      }
       backups.add(new Backup(primary.copyStore(), world.getCluster().getNanoTime()));
     }
   }
