@@ -16,7 +16,7 @@ import java.util.function.ToLongFunction;
  * @param minimumLimitBytes the space for the minimum limits of all jobs, on top of the capacity
  * @param freeBytes the shared space that is free, if new blobs get the best replica sets
  * @param writableBytes what fits above the reserves, whichever replica sets the writers use
- * @param lastResortBytes the same, with the upper half of the reserves
+ * @param lastResortBytes the same, with three quarters of the reserves
  * @param pendingDeletionBytes what the nodes are about to delete
  */
 record DiskSpace(

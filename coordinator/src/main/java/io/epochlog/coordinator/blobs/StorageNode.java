@@ -22,9 +22,12 @@ record StorageNode(String nodeId, String failureDomain, long freeBytes, long tot
     return Math.max(0, freeBytes - getReserveBytes());
   }
 
-  /** Returns the free space above half of the reserve. */
+  /**
+   * Returns the free space above a quarter of the reserve. The minimum limits take at most half of
+   * it, but resent appends may have taken the upper part.
+   */
   long getFreeLastResortBytes() {
-    return Math.max(0, freeBytes - getReserveBytes() / 2);
+    return Math.max(0, freeBytes - getReserveBytes() / 4);
   }
 
   long getSharedBytes() {

@@ -156,6 +156,20 @@ class DiskBudgetTest {
     assertThat(budget.getAllocation(1).availableBytes()).isEqualTo(250);
   }
 
+  /** The abandoned copies of a stalled job's resent appends stay as long as their blobs. */
+  @Test
+  void grantsSpaceAfterResentAppendsHaveTakenHalfOfTheReserves() {
+    assertThat(computeLastResortGrant(470)).isPositive();
+  }
+
+  @Test
+  void grantsSpaceAfterResentAppendsHaveTakenMostOfTheReserves() {
+    long grantedBytes = computeLastResortGrant(200);
+
+    ExpectedFailure.assertFailsWith(
+        "minimum limit", () -> assertThat(grantedBytes).as("minimum limit").isPositive());
+  }
+
   /** One of four shards is down, and its rows keep the blobs with the other shards' rows. */
   @Test
   void reachesTheCapWhileOneShardIsDown() {
@@ -199,6 +213,19 @@ class DiskBudgetTest {
     List<Long> releases = divideDisks(finished, createUsage(4000, limitBytes, 0)).listReleases();
 
     assertThat(releases.getFirst()).isPositive();
+  }
+
+  /** Returns what a new job may write on three nodes with a reserve of 1,000 bytes each. */
+  private static long computeLastResortGrant(long freeBytes) {
+    List<StorageNode> nodes =
+        IntStream.range(0, 3)
+            .mapToObj(index -> new StorageNode("blob-" + index, "rack-" + index, freeBytes, 10_000))
+            .toList();
+    return new DiskBudget(
+            DiskSpace.measureNodes(nodes, nodes, nodes, 3, Long.MAX_VALUE, 0),
+            List.of(createUsage(Long.MAX_VALUE, 10_000 - freeBytes, 0), createUsage(1000, 0, 0)))
+        .getAllocation(1)
+        .availableBytes();
   }
 
   private static Usage createUsage(long capBytes, long backlogBytes, long retainedBytes) {

@@ -1,0 +1,15 @@
+# Resent appends took the space of the minimum limits
+
+**Found by** the simulator, seed 1092000200 at `4a5ef680` (`JobsMakeProgressOnFullDisks`).
+
+**Symptom.** Beside a job whose sink was down, a new job saved no row, although its minimum limit was unused. No row was wrong.
+
+**Cause.** The first job's last credit was 39 KB. A replica failed with 19 KB in flight, and the writer sent those again, to the same two surviving nodes. The abandoned copies stay as long as their blob. That left 11.8 and 12.3 KB free, and the minimum limits could use only the space above half of the reserve of 25 KB.
+
+**Fix, in part.** They may now use the space above a quarter of it. They still total half a reserve, so nothing changes unless writes have exceeded their credit.
+
+**Not fixed.** Resent appends that take three quarters of the reserve have the same effect. Removing the cause needs blob nodes that truncate a closed blob, which was not built.
+
+**Cost.** In that state, a quarter of the reserve remains for further excess, not half.
+
+**Tests.** `DiskBudgetTest.grantsSpaceAfterResentAppendsHaveTakenHalfOfTheReserves` fails without the fix. The expected failure is `grantsSpaceAfterResentAppendsHaveTakenMostOfTheReserves`.
