@@ -6,8 +6,8 @@
 
 **Cause.** The capacity is never more than all known nodes hold in three domains, dead ones included. The first fix waited only while three domains were up, and overwrote its earlier capacity whenever two were.
 
-**Fix.** `SpreadWait` follows no event. A release waits while the capacity is below both its maximum of the last 10 minutes and what the working nodes hold in two domains. A lost node lowers both, so repair does not wait for it.
+**Fix.** For 10 minutes after a node was added or removed, `SpreadWait` makes a release wait while the capacity is a fifth below both its recent maximum and what the working nodes hold in two domains. A lost node lowers both, so repair does not wait for it. The first form [waited too often](bug-spread-wait-stalls-job.md).
 
-**Cost.** Draining a node of the smallest zone can also throttle a job for 10 minutes before its retention is shortened.
+**Cost.** Removing a dead node from a small zone before its replacement has started can throttle a job for 10 minutes, with a warning.
 
 **Test.** `ShortDisksTest.keepsALongRetentionWhileTheOnlyNodeOfASmallThirdDomainIsDown`, which failed before the fix.

@@ -93,6 +93,22 @@ class ShortDisksTest {
     coordinator.runFor(Duration.ofMinutes(1));
 
     assertThat(coordinator.getJob().getRetainedBytes()).isEqualTo((long) BLOB_COUNT * BLOB_BYTES);
+    assertThat(coordinator.getJob().getWarningsList())
+        .anyMatch(text -> text.contains("smallest failure domain"));
+  }
+
+  @Test
+  void releasesAtOnceIfAnotherProgramTakesSpaceInOneDomain() {
+    coordinator.getHeartbeat("blob-3").setFailureDomain("blob-0");
+    deliverBlobs(BLOB_COUNT);
+    LARGE_NODE_IDS.forEach(nodeId -> setSpace(nodeId, BLOB_COUNT, 700));
+    setSpace("blob-3", 0, 700);
+    coordinator.runFor(Duration.ofMinutes(11));
+
+    setSpace("blob-2", BLOB_COUNT, 22);
+    coordinator.runFor(Duration.ofSeconds(20));
+
+    assertThat(coordinator.getJob().getRetainedBytes()).isLessThan((long) BLOB_COUNT * BLOB_BYTES);
   }
 
   private void addSmallThirdDomain() {

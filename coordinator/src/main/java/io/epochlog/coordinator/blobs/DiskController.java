@@ -119,7 +119,7 @@ public final class DiskController {
             || logs.stream().anyMatch(metadata::needsRelease);
     long usedBytes = usages.stream().mapToLong(Usage::usedBytes).sum();
     absentNodes.updateNodes();
-    spreadWait.updateCapacity();
+    spreadWait.updateCapacity(usedBytes);
     boolean mayRelease =
         measuredDeletions
             && nodes.isSpaceKnown()
@@ -190,6 +190,10 @@ public final class DiskController {
       return;
     }
     entry.throttlingCause().ifPresent(status::addWarnings);
+    if (spreadWait.isWaiting() && entry.usage().getReleasableBytes() > 0) {
+      status.addWarnings(
+          "the capacity has fallen to that of the smallest failure domain, so the job may be throttled for up to 10 minutes before its retention is shortened; add that domain's other blob nodes, or remove all of them");
+    }
     long returnableBytes =
         entries.values().stream()
             .filter(other -> !other.equals(entry))

@@ -1,17 +1,21 @@
 package io.epochlog.coordinator.blobs;
 
+import com.google.common.collect.Maps;
+import io.epochlog.coordinator.proto.BlobNodeRecord;
 import io.epochlog.coordinator.state.BlobTable;
 import io.epochlog.coordinator.term.Term;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
+import java.util.OptionalLong;
 
 /**
- * Makes retention wait while the capacity has recently fallen only because a third failure domain
- * is small, as while that domain's nodes are added or removed one by one.
+ * Makes retention wait while the nodes of a third failure domain are added or removed one by one,
+ * and the capacity has fallen only because that domain is small.
  */
 final class SpreadWait {
-  /** The size of a disk varies slightly between heartbeats. */
-  private static final double MIN_INTACT_FRACTION = 0.99;
+  /** A smaller fall releases little, and is not worth throttling a job. */
+  private static final double MIN_INTACT_FRACTION = 0.8;
 
   private record Sample(long activeNanos, long capacityBytes) {}
 
@@ -21,6 +25,8 @@ final class SpreadWait {
   /** Each sample is above all later ones, so the first is the recent maximum. */
   private final Deque<Sample> peaks = new ArrayDeque<>();
 
+  private Map<String, String> domainsByNodeId = Map.of();
+  private OptionalLong lastChangeActiveNanos = OptionalLong.empty();
   private boolean isWaiting;
 
   SpreadWait(Term term, BlobNodeRegistry nodes) {
@@ -29,21 +35,31 @@ final class SpreadWait {
   }
 
   /** Called on each tick. */
-  void updateCapacity() {
+  void updateCapacity(long usedBytes) {
     if (!nodes.isSpaceKnown()) {
       return;
     }
     long capacityBytes = nodes.getSpace().capacityBytes();
-    // A new leader has no earlier capacity, but sees the blobs from before a third domain came.
-    if (peaks.isEmpty() && isBelow(capacityBytes, computeTwoDomainBytes()) && hasReducedSpread()) {
-      addSample(computeTwoDomainBytes());
+    Map<String, String> domains =
+        Maps.transformValues(term.getState().getBlobNodes(), BlobNodeRecord::getFailureDomain);
+    if (!domains.equals(domainsByNodeId)) {
+      domainsByNodeId = Map.copyOf(domains);
+      if (!peaks.isEmpty()) {
+        lastChangeActiveNanos = OptionalLong.of(term.getActiveNanos());
+      } else if (capacityBytes < usedBytes && hasReducedSpread()) {
+        // A new leader has no earlier capacity, but sees rows that fit only in two domains.
+        lastChangeActiveNanos = OptionalLong.of(term.getActiveNanos());
+        addSample(computeTwoDomainBytes());
+      }
     }
     addSample(capacityBytes);
     while (term.hasElapsed(peaks.getFirst().activeNanos(), AbsentNodes.RETURN_TIMEOUT)) {
       peaks.removeFirst();
     }
     isWaiting =
-        isBelow(capacityBytes, peaks.getFirst().capacityBytes())
+        lastChangeActiveNanos.isPresent()
+            && !term.hasElapsed(lastChangeActiveNanos.getAsLong(), AbsentNodes.RETURN_TIMEOUT)
+            && isBelow(capacityBytes, peaks.getFirst().capacityBytes())
             && isBelow(capacityBytes, computeTwoDomainBytes());
   }
 
