@@ -6,7 +6,7 @@
 
 **Cause.** Flink takes a renamed POJO field for one removed and one added, and does not compare Kryo classes. The records were mapped to columns only after the restore.
 
-**Fix.** The state has a digest of the records' rows and one of their classes' fields. If Flink migrates the type, or the fields differ, the rows must be the same, or the start fails with the way on. A failure to read the records gives the same error.
+**Fix.** The state has a digest of the records' rows and one of their type and their classes' fields. If Flink migrates the type, or the fields differ, the rows must be the same, or the start fails with the way on. A failure to read the records gives the same error.
 
 **Rejected.** Comparing the rows at every restore would refuse each failover of a mapper that adds the present time.
 

@@ -13,7 +13,7 @@ import java.util.TreeSet;
 /**
  * Digests of records that are equal in every JVM, by which a restore recognizes a changed class.
  */
-record RecordDigests<T>(Schema schema, RowMapper<T> mapper) {
+record RecordDigests<T>(Schema schema, RowMapper<T> mapper, String typeDescription) {
   private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   /** Covers the operation and the first {@code columnCount} columns of each record's row. */
@@ -32,7 +32,9 @@ record RecordDigests<T>(Schema schema, RowMapper<T> mapper) {
     return digest;
   }
 
-  /** Covers the fields of the records' classes, which Flink does not compare for Kryo. */
+  /**
+   * Covers what Flink does not compare: the field names of a Row, and the fields of a Kryo class.
+   */
   int computeClassDigest(List<T> records) {
     Set<String> fields = new TreeSet<>();
     for (Class<?> recordClass : records.stream().map(Object::getClass).distinct().toList()) {
@@ -44,6 +46,6 @@ record RecordDigests<T>(Schema schema, RowMapper<T> mapper) {
         }
       }
     }
-    return fields.hashCode();
+    return 31 * fields.hashCode() + typeDescription.hashCode();
   }
 }

@@ -74,6 +74,7 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
   private final LogAddress address;
   private final KeySelector<T, ?> keySelector;
   private final RowMapper<T> mapper;
+  private final String typeDescription;
   private final Duration timeout;
 
   /** Whether the timestamps of the input are the tags of an {@link UpdateTagger}. */
@@ -104,12 +105,14 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
       LogAddress address,
       KeySelector<T, ?> keySelector,
       RowMapper<T> mapper,
+      String typeDescription,
       Duration timeout,
       boolean hasTags) {
     this.hasTags = hasTags;
     this.address = address;
     this.keySelector = keySelector;
     this.mapper = mapper;
+    this.typeDescription = typeDescription;
     this.timeout = timeout;
   }
 
@@ -134,7 +137,7 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
         new HeldRecordState<>(
             context.getOperatorStateStore(),
             serializer,
-            new RecordDigests<>(client.getSchema(), mapper));
+            new RecordDigests<>(client.getSchema(), mapper, typeDescription));
     KeyPartitioning partitioning =
         new KeyPartitioning(client.getVnodes(), getRuntimeContext().getTaskInfo());
     for (T record : state.restoreRecords(getUserCodeClassloader())) {

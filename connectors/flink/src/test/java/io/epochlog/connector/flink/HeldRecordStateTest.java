@@ -3,11 +3,13 @@ package io.epochlog.connector.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableMap;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.flink.api.common.ExecutionConfig;
@@ -25,6 +27,7 @@ import org.apache.flink.runtime.state.OperatorStateHandle;
 import org.apache.flink.runtime.state.memory.MemCheckpointStreamFactory;
 import org.apache.flink.types.Row;
 import org.apache.flink.types.RowKind;
+import org.apache.flink.types.RowUtils;
 import org.apache.flink.util.TemporaryClassLoaderContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,7 +43,7 @@ class HeldRecordStateTest {
           List.of(new Column("id", ColumnType.INT64), new Column("amount", ColumnType.INT64)),
           List.of("id"));
   private static final RecordDigests<Row> ROW_DIGESTS =
-      new RecordDigests<>(SCHEMA, (record, row) -> row.setLong(0, record.<Long>getFieldAs(0)));
+      new RecordDigests<>(SCHEMA, (record, row) -> row.setLong(0, record.<Long>getFieldAs(0)), "");
 
   @TempDir Path directory;
   private OperatorStateBackend backend;
@@ -71,6 +74,21 @@ class HeldRecordStateTest {
     state.storeRecords(RECORDS);
 
     assertThat(restoreJob(2).get(0).getField("f1")).isEqualTo(2L);
+  }
+
+  @Test
+  void refusesRowsWhoseFieldsHaveChangedPlaces() throws Exception {
+    Row record =
+        RowUtils.createRowWithNamedPositions(
+            RowKind.UPDATE_BEFORE,
+            new Object[] {1L, 2L},
+            new LinkedHashMap<>(ImmutableMap.of("id", 0, "amount", 1)));
+    createNamedState("id", "amount").storeRecords(List.of(record));
+    restoreBackend();
+
+    assertThatThrownBy(
+            () -> createNamedState("amount", "id").restoreRecords(getClass().getClassLoader()))
+        .hasStackTraceContaining("with the former type");
   }
 
   @Test
@@ -118,6 +136,17 @@ class HeldRecordStateTest {
         .add(RECORDS);
   }
 
+  private HeldRecordState<Row> createNamedState(String... fieldNames) {
+    TypeInformation<Row> type = Types.ROW_NAMED(fieldNames, Types.LONG, Types.LONG);
+    return new HeldRecordState<>(
+        backend,
+        type.createSerializer(new SerializerConfigImpl()),
+        new RecordDigests<>(
+            SCHEMA,
+            (record, row) -> row.setLong(0, record.<Long>getFieldAs("id")),
+            type.toString()));
+  }
+
   /** Stores a payment with an id and an amount, and restores it with {@code fieldNames}. */
   private List<Object> restorePayment(
       Function<Class<Object>, TypeInformation<Object>> typeCreator, String... fieldNames)
@@ -154,7 +183,7 @@ class HeldRecordStateTest {
     return new HeldRecordState<>(
         backend,
         typeCreator.apply((Class<Object>) type).createSerializer(new SerializerConfigImpl()),
-        new RecordDigests<>(SCHEMA, mapper));
+        new RecordDigests<>(SCHEMA, mapper, ""));
   }
 
   /** Takes a checkpoint, and restores it with rows of {@code fieldCount} fields. */
