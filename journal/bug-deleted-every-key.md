@@ -21,9 +21,9 @@ Another tester found three gaps in that fix, and each brought all 20 keys back.
 By that tester's reading, an empty table also skipped the comparison of shard layouts, although each deleted version is in one shard. A
 versioned sink now needs `deleted_keys: forget` for that (`ReplayGuardTest.comparesTheLayoutOfAnEmptyTableUnlessItsDeletedKeysAreForgotten`).
 
-**Left.** A claim names at most 16 sinks of its table's name and 16 of others, from each of its own job, other jobs and dropped jobs. Every lane's
-assignment carries their options, so the list needs a limit. If the last job of an emptied table is beyond it, a sink without `deleted_keys` starts anew
-(`SinkRemovalTest.listsAnEndedSinkHoweverManyOfOtherJobsFollowIt`).
+A claim names at most 16 sinks of its table's name and 16 of others, from each of its own job, other jobs and dropped jobs. If the last job of an
+empty table may be beyond that, the guard demands `deleted_keys`, and `keep` stops until a key table is chosen
+(`ReplayGuardTest.demandsAChoiceForAnEmptyTableOnlyIfTheClaimMayOmitItsLastSink`). With that many ended sinks, `keep` also stops at an empty table that no job has written.
 
 **Cost.** At the first claim on an empty table, a scan of the former key table up to its first key that is not deleted.
 

@@ -21,7 +21,7 @@ A table that is set unlogged, emptied by a crash and set logged between two call
 - The table has a new file, and its catalog row is newer than the sink's progress.
 - Its first row is newer than that file. `VACUUM FULL` and `CLUSTER` keep each row's `xmin`.
 - Each vnode has consecutive `_seq` values, and some end before the progress.
-- Those rows do not add up to another sink's progress.
+- Those rows do not end where the progress of another sink in the same progress table does.
 
 | After four commits, on PostgreSQL 15 | Result |
 |---|---|
@@ -33,6 +33,10 @@ A table that is set unlogged, emptied by a crash and set logged between two call
 
 The first line is also the pruning of the proof above, so that costs the operator one `UPDATE`.
 
+An independent model tester broke the first version. A `GRANT` or a lock on the table ended the stop, so the verdict is now a row of the progress table.
+Its advice restored the progress of other sinks too, which doubled their rows. It stopped a table of two jobs after a plain `TRUNCATE`, and every
+sink whose progress table was a view or had only column privileges. A `GRANT` or `VACUUM FULL` between the load and the first claim still hides the restore.
+
 It cannot notice a `DELETE` and a load, which leave the file, nor a sink that commits between the two steps, which sees a table that was emptied on purpose.
 Keyed modes overwrite `_seq`, so their rows show no shortfall. SQLite has neither file ids nor transaction ids. The scan must end within a claim's 3 s, so it
 gives up after 1.5 s with a warning; a stop there would hit every reload of a large table.
@@ -43,7 +47,7 @@ gives up after 1.5 s with a warning; a stop there would hit every reload of a la
 
 ## Cost
 
-One catalog query in each claim of mode `append`, and that scan after a `TRUNCATE` with a load. Neither was timed.
+Up to four small queries in each claim of mode `append`, and that scan after a `TRUNCATE` with a load. Neither was timed.
 
 ## Test
 

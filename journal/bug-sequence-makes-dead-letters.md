@@ -8,6 +8,8 @@
 
 **Fix.** The sink stops if a sequence is exhausted, has passed the range of its column, or feeds an unwritten column of the violated unique index.
 Another tester found two gaps: the `serial` of a table that a trigger fills counted as written if the job had a column of its name, and a trigger's own `nextval` did not count.
+That fix blamed a sequence for true duplicates, as a third tester showed. Now the session must have called the sequence, and an index with an expression does not count
+(`deadLettersADuplicateThatNoSequenceHasMade`).
 
 **Cost.** One catalog query for each rejected duplicate or out-of-range number.
 

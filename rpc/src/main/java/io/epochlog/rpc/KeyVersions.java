@@ -10,6 +10,9 @@ import java.util.stream.Collectors;
 
 /** Decides whether the sink of one job can continue from the key versions of another job's. */
 public final class KeyVersions {
+  /** A claim names the latest ended sinks of each kind up to this count, and omits earlier ones. */
+  public static final int MAX_FORMER_SINK_COUNT = 16;
+
   private static final String VERSION_OPTION = "version_column";
   private static final String COLUMN_NAME_PREFIX = "column_names.";
 

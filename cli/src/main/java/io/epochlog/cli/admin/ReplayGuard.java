@@ -105,7 +105,7 @@ final class ReplayGuard {
           checkEarlierWriters(request, sink, search, isEmpty);
         }
         if (KeyVersions.hasVersions(sink)) {
-          checkDeletedVersions(search.findTargets(false), sink, isEmpty);
+          checkDeletedVersions(search, search.findTargets(false), sink, isEmpty);
         }
       }
     }
@@ -145,14 +145,17 @@ final class ReplayGuard {
    * @param targets those of other jobs
    */
   private static void checkDeletedVersions(
-      List<SharedTarget> targets, SinkSpec sink, Supplier<Boolean> isEmpty) {
+      TargetSearch search, List<SharedTarget> targets, SinkSpec sink, Supplier<Boolean> isEmpty) {
     if (hasChoice(sink, "forget")) {
       return;
     }
+    // The sink itself asks at an empty table whose last job has deleted every key, if it knows it.
+    Supplier<Boolean> needsChoice =
+        () -> !isEmpty.get() || targets.stream().allMatch(search::mayClaimOmit);
     for (SharedTarget shared : targets) {
       boolean isRunning = !shared.target().hasLastEpoch();
       if (KeyVersions.hasVersions(shared.target().getSpec())
-          && (isRunning || (!hasChoice(sink, "keep") && !isEmpty.get()))) {
+          && (isRunning || (!hasChoice(sink, "keep") && needsChoice.get()))) {
         throw new CommandException(
             "sink %s would not know the versions of the keys that job %s has deleted from %s, and could bring them back at an older version. %s"
                 .formatted(
@@ -399,6 +402,7 @@ final class ReplayGuard {
     }
     if (KeyVersions.hasVersions(sink) && !(keepsName && needsOwnProgress)) {
       checkDeletedVersions(
+          search,
           search.findTargets(false).stream()
               .filter(shared -> !belongsTo(shared, job) && targets.contains(shared))
               .toList(),

@@ -9,6 +9,7 @@ import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TargetHistory;
 import io.epochlog.core.id.SinkId;
+import io.epochlog.rpc.KeyVersions;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SinkSpec;
@@ -38,6 +39,9 @@ final class TargetSearch {
   /** Tables with another name, which may have been renamed. Their ids are empty. */
   private final List<SharedTarget> otherName = new ArrayList<>();
 
+  /** The ended sinks of all jobs. Their ids are empty. */
+  private final List<SharedTarget> ended = new ArrayList<>();
+
   private final Set<SinkId> knownSinkIds = new HashSet<>();
 
   private @Nullable TargetHistory history;
@@ -51,6 +55,9 @@ final class TargetSearch {
     for (JobRecord other : jobs) {
       for (TargetRecord target : other.getTargetsList()) {
         knownSinkIds.add(SinkId.parse(target.getSinkId()));
+        if (target.hasLastEpoch()) {
+          ended.add(new SharedTarget(other, target, ""));
+        }
         boolean hasEndedWithoutRows = target.hasLastEpoch() && target.getLastEpoch() == 0;
         if (!hasEndedWithoutRows
             && target
@@ -164,6 +171,18 @@ final class TargetSearch {
     } catch (SinkException _) {
       return false;
     }
+  }
+
+  /** Returns whether so many sinks have ended since {@code former} that a claim may omit it. */
+  boolean mayClaimOmit(SharedTarget former) {
+    return ended.stream()
+            .filter(other -> other.target().getEndVersion() >= former.target().getEndVersion())
+            .filter(
+                other ->
+                    KeyVersions.hasVersions(other.target().getSpec())
+                        || hasSameName(other.job().getSpec(), other.target().getSpec()))
+            .count()
+        > KeyVersions.MAX_FORMER_SINK_COUNT;
   }
 
   boolean hasProgress(String sinkId) {

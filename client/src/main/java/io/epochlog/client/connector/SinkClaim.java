@@ -3,6 +3,7 @@ package io.epochlog.client.connector;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.KeyVersions;
 import java.util.List;
 
 /**
@@ -22,6 +23,11 @@ public record SinkClaim(
     List<FormerSink> formerSinks,
     int addedColumnCount,
     boolean wasRewound) {
+  /** Returns whether {@link #formerSinks} is so long that earlier ones may have been left out. */
+  public boolean mayOmitFormerSinks() {
+    return formerSinks.size() >= KeyVersions.MAX_FORMER_SINK_COUNT;
+  }
+
   /** Creates the claim of a sink that follows no other. */
   public SinkClaim(SinkId sinkId, Generation generation, int shardIndex, VnodeRange vnodes) {
     this(sinkId, generation, shardIndex, vnodes, List.of());

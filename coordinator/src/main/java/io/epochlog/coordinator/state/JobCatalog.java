@@ -33,7 +33,7 @@ final class JobCatalog {
   private static final int MAX_FORMER_TARGETS_PER_JOB = 1000;
 
   /** Each successor has fenced those before it. */
-  private static final int MAX_FENCED_SINK_COUNT = 16;
+  private static final int MAX_FENCED_SINK_COUNT = KeyVersions.MAX_FORMER_SINK_COUNT;
 
   private static final Comparator<RemovedSink> NEWEST_FIRST =
       Comparator.comparingLong(former -> -former.target().getEndVersion());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.SnapshotHeader;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.KeyVersions;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.ClaimReport;
 import io.epochlog.rpc.proto.ClaimVerdict;
@@ -15,7 +16,6 @@ import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SinkStart;
 import io.epochlog.rpc.proto.StoreIdentityMessage;
-import io.epochlog.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
@@ -245,7 +245,7 @@ class SinkRemovalTest extends StateMachineFixture {
   }
 
   @Test
-  void listsAnEndedSinkHoweverManyOfOtherJobsFollowIt() {
+  void listsTheJobsOwnEndedSinkHoweverManyOfOtherJobsFollowIt() {
     SinkSpec.Builder versioned = SinkSpec.newBuilder();
     versioned.getConnectorBuilder().addOptionsBuilder().setKey("version_column");
     Command.Builder submission = createCommand();
@@ -279,9 +279,7 @@ class SinkRemovalTest extends StateMachineFixture {
                 .map(FormerSinkMessage::getSinkId)
                 .toList();
 
-    assertThat(ids).contains("own", "other-2");
-    ExpectedFailure.assertFailsWith(
-        "the 17th sink", () -> assertThat(ids).as("the 17th sink").contains("other-1"));
+    assertThat(ids).contains("own", "other-2").hasSize(1 + KeyVersions.MAX_FORMER_SINK_COUNT);
   }
 
   private void advanceClock(int stepCount, boolean isUp) {

@@ -1,6 +1,7 @@
 package io.epochlog.connector.postgres;
 
 import io.epochlog.connector.sql.ColumnMapping;
+import io.epochlog.connector.sql.SqlSession;
 import io.epochlog.connector.sql.SqlSession.Violation;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableName;
@@ -32,6 +33,8 @@ final class RowErrors {
   /** The server's routine of PL/pgSQL's RAISE, whose state the trigger's author chooses. */
   private static final String RAISE_ROUTINE = "exec_stmt_raise";
 
+  private static final String NO_CURRENT_VALUE_STATE = "55000";
+
   private static final String POLICY_ROUTINE = "ExecWithCheckOptions";
 
   private static final String PARTITION_ROUTINE = "ExecFindPartition";
@@ -60,7 +63,7 @@ final class RowErrors {
   /** Selects the sequences of all columns but the named ones that meet an appended condition. */
   private static final String SEQUENCES_SQL =
       """
-      SELECT FROM pg_attribute, LATERAL (
+      SELECT seqrelid FROM pg_attribute, LATERAL (
         SELECT refobjid FROM pg_attrdef JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = pg_attrdef.oid
         WHERE adrelid = attrelid AND adnum = attnum AND refclassid = 'pg_class'::regclass
         UNION ALL
@@ -90,14 +93,15 @@ final class RowErrors {
       """;
 
   /**
-   * Selects an index with other than the named columns, if a trigger of its table calls nextval.
+   * Selects an index with other than the named columns, if a BEFORE INSERT trigger of its table
+   * calls nextval.
    */
   private static final String TRIGGER_SEQUENCE_SQL =
       """
       SELECT FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid JOIN pg_namespace ON pg_namespace.oid = relnamespace
-      WHERE nspname = ? AND relname = ?
+      WHERE nspname = ? AND relname = ? AND indexprs IS NULL
         AND NOT indkey::int2[] <@ ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = indrelid AND attname = ANY (?))
-        AND EXISTS (SELECT FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid WHERE tgrelid = indrelid AND prosrc ~* 'nextval')
+        AND EXISTS (SELECT FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid WHERE tgrelid = indrelid AND tgtype & 6 = 6 AND prosrc ~* 'nextval')
       """;
 
   private RowErrors() {}
@@ -159,11 +163,35 @@ final class RowErrors {
         String index = String.valueOf(message.getConstraint());
         // The sink writes no column of a table that a trigger inserts into.
         String[] names = isFromStatement(error) ? writtenNames : new String[0];
-        yield hasRow(connection, SEQUENCES_SQL + IS_IN_INDEX_SQL, names, schema, index)
+        yield hasCalledSequence(
+                connection,
+                Statements.queryRows(
+                    connection,
+                    SEQUENCES_SQL + IS_IN_INDEX_SQL,
+                    row -> row.getLong(1),
+                    names,
+                    schema,
+                    index))
             || hasRow(connection, TRIGGER_SEQUENCE_SQL, schema, index, names);
       }
       default -> false;
     };
+  }
+
+  /** A trigger may give a serial column its own value. No rollback undoes a call of nextval. */
+  private static boolean hasCalledSequence(Connection connection, List<Long> sequenceIds)
+      throws SQLException {
+    for (long id : sequenceIds) {
+      try {
+        return hasRow(connection, "SELECT currval(?::oid::regclass)", id);
+      } catch (SQLException e) {
+        Statements.executeSql(connection, "ROLLBACK TO " + SqlSession.ROWS_SAVEPOINT);
+        if (!NO_CURRENT_VALUE_STATE.equals(e.getSQLState())) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private static boolean hasRow(Connection connection, String sql, Object... parameters)

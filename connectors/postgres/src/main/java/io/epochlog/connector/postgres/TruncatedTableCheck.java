@@ -6,12 +6,14 @@ import io.epochlog.connector.sql.ColumnMapping;
 import io.epochlog.connector.sql.ProgressStore;
 import io.epochlog.connector.sql.SinkTables;
 import io.epochlog.connector.sql.Statements;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +23,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Each vnode of such a table has consecutive sequences, and some end before the progress.
  * Pruning leaves no row, the newest rows, gaps, or rows that are older than the table's file.
+ *
+ * <p>Later maintenance erases that evidence. So the verdict is stored as a row of the progress
+ * table that belongs to no sink, and holds while it is newer than the sink's own rows there.
  */
 record TruncatedTableCheck(Connection connection, SinkTables tables) {
   private static final Logger LOG = LoggerFactory.getLogger(TruncatedTableCheck.class);
@@ -28,33 +33,18 @@ record TruncatedTableCheck(Connection connection, SinkTables tables) {
   /** Half of the timeout of a claim. */
   private static final Duration MAX_SCAN_TIMEOUT = Duration.ofMillis(1500);
 
-  /** ALTER TABLE can replace the file too, and then changes a column in the same transaction. */
-  private String buildNewFileSql() {
-    return """
-      SELECT xmin::text FROM pg_class class
-      WHERE oid = to_regclass(?) AND relkind = 'r' AND relfilenode <> oid AND NOT relhassubclass
-        AND has_table_privilege(oid, 'SELECT') AND NOT row_security_active(oid)
-        AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = class.oid AND xmin = class.xmin)
-        AND age(xmin) < (SELECT min(age(xmin)) FROM %s WHERE sink_id = ?)
-      """
-        .formatted(tables.progress());
-  }
-
   /**
-   * VACUUM FULL and CLUSTER keep each row's xmin. Rows that add up to the progress of another sink
-   * are that one's.
+   * Selects the transaction that may have given the target a new file, if xmin can be read in both
+   * tables. ALTER TABLE can replace the file too, and then changes a column in that transaction.
    */
-  private String buildLastSequencesSql() {
-    return """
-      WITH vnode AS (
-        SELECT _vnode, max(_seq) AS last, count(*) = max(_seq) - min(_seq) + 1 AS is_consecutive
-        FROM (SELECT _vnode::integer, _seq::bigint FROM %1$s) position
-        WHERE _vnode IS NOT NULL AND (SELECT age(xmin) <= age(?::text::xid) FROM %1$s LIMIT 1) GROUP BY _vnode)
-      SELECT _vnode, last FROM vnode WHERE (SELECT bool_and(is_consecutive) AND sum(last + 1) NOT IN (
-        SELECT sum(sequence_sum) FROM %2$s WHERE sink_id <> ? GROUP BY sink_id) FROM vnode)
+  private static final String NEW_FILE_SQL =
       """
-        .formatted(tables.target(), tables.progress());
-  }
+      SELECT CASE WHEN relfilenode <> oid AND NOT EXISTS (
+        SELECT FROM pg_attribute WHERE attrelid = class.oid AND xmin = class.xmin) THEN xmin::text ELSE '' END
+      FROM pg_class class WHERE oid = to_regclass(?) AND 2 = (
+        SELECT count(*) FROM pg_class WHERE oid IN (class.oid, to_regclass(?)) AND relkind = 'r'
+          AND NOT relhassubclass AND has_table_privilege(oid, 'SELECT') AND NOT row_security_active(oid))
+      """;
 
   /** Throws {@code REJECTED} until the progress is restored too, or is updated in any way. */
   void verifyRows(List<ColumnMapping> columns, Duration timeout)
@@ -66,51 +56,86 @@ record TruncatedTableCheck(Connection connection, SinkTables tables) {
     List<String> transactionIds =
         Statements.queryRows(
             connection,
-            buildNewFileSql(),
+            NEW_FILE_SQL,
             row -> row.getString(1),
             tables.target().toString(),
-            tables.sinkId().toString());
+            tables.progress().toString());
     if (transactionIds.isEmpty()) {
       return;
     }
-    String sinkFilter = "sink_id = '%s'".formatted(tables.sinkId());
-    List<VnodeProgress> progress =
-        ProgressStore.readAllProgress(
-            connection, "(SELECT * FROM %s WHERE %s) own".formatted(tables.progress(), sinkFilter));
-    Map<Integer, Long> lastSequences = readLastSequences(transactionIds.getFirst(), timeout);
-    if (progress.stream()
-        .anyMatch(
-            own ->
-                lastSequences.getOrDefault(own.vnode(), Long.MAX_VALUE) < own.nextSequence() - 1)) {
+    if (!transactionIds.getFirst().isEmpty() && !hasVerdict()) {
+      String fileAge = "age('%d'::xid)".formatted(Long.parseLong(transactionIds.getFirst()));
+      if (isNewerThanProgress(fileAge) && lacksNewestRows(fileAge, timeout)) {
+        storeVerdict(fileAge);
+      }
+    }
+    if (hasVerdict()) {
       throw new SinkException(
           SinkException.Kind.REJECTED,
           ("table %1$s was truncated and loaded again without its newest committed rows. If that was"
-                  + " a restore, restore %2$s from the same backup and run sink rewind. To continue"
-                  + " without those rows, run: UPDATE %2$s SET generation = generation WHERE %3$s")
-              .formatted(tables.target(), tables.progress(), sinkFilter),
+                  + " a restore, replace the rows of %2$s with %3$s, and no other sink's, with those of"
+                  + " the same backup, and run sink rewind. To continue with the table as it is, run:"
+                  + " UPDATE %2$s SET generation = generation WHERE %3$s")
+              .formatted(tables.target(), tables.progress(), buildSinkFilter()),
           null);
     }
   }
 
-  /**
-   * Returns nothing unless the rows look like a backup's. A large table must not block the claim.
-   */
-  private Map<Integer, Long> readLastSequences(String transactionId, Duration timeout)
-      throws SQLException {
+  private boolean hasVerdict() throws SQLException {
+    return isNewerThanProgress(
+        "(SELECT min(age(xmin)) FROM %s WHERE sink_id = '%s')"
+            .formatted(tables.progress(), deriveVerdictId()));
+  }
+
+  /** Stores nothing if the operator has updated the progress during the scan. */
+  private void storeVerdict(String fileAge) throws SQLException {
+    Statements.executeUpdate(
+        connection,
+        """
+        INSERT INTO %1$s (sink_id, start_vnode, end_vnode, generation, commit_count, last_epoch,
+          sequence_sum, initial_column_count, format_version, positions)
+        SELECT '%2$s', 0, 0, 0, 0, 0, 0, 0, min(format_version), '' FROM %1$s WHERE %3$s
+        HAVING %4$s < min(age(xmin))
+        ON CONFLICT (sink_id, start_vnode) DO UPDATE SET generation = 0
+        """
+            .formatted(tables.progress(), deriveVerdictId(), buildSinkFilter(), fileAge));
+  }
+
+  private UUID deriveVerdictId() {
+    return UUID.nameUUIDFromBytes(
+        ("truncated/" + tables.sinkId()).getBytes(StandardCharsets.US_ASCII));
+  }
+
+  private boolean isNewerThanProgress(String age) throws SQLException {
+    return Statements.queryRows(
+            connection,
+            "SELECT %s < min(age(xmin)) FROM %s WHERE %s"
+                .formatted(age, tables.progress(), buildSinkFilter()),
+            row -> row.getBoolean(1))
+        .getFirst();
+  }
+
+  private String buildSinkFilter() {
+    return "sink_id = '%s'".formatted(tables.sinkId());
+  }
+
+  /** A large table must not block the claim, and so passes. A wait for a lock is an error. */
+  private boolean lacksNewestRows(String fileAge, Duration timeout) throws SQLException {
     connection.setAutoCommit(false);
     try {
       Statements.executeSql(
           connection,
-          "SET LOCAL statement_timeout = "
-              + Math.clamp(timeout.toMillis() / 2, 1, MAX_SCAN_TIMEOUT.toMillis()));
-      return Statements.queryRows(
-              connection,
-              buildLastSequencesSql(),
-              row -> Map.entry(row.getInt(1), row.getLong(2)),
-              transactionId,
-              tables.sinkId().toString())
-          .stream()
-          .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+          "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; LOCK %s IN ACCESS SHARE MODE; SET LOCAL statement_timeout = %d"
+              .formatted(
+                  tables.target(),
+                  Math.clamp(timeout.toMillis() / 2, 1, MAX_SCAN_TIMEOUT.toMillis())));
+      Map<Integer, Long> nextSequences = readNextSequences(fileAge);
+      // Rows that end where the progress of another sink does are that one's.
+      readProgress("NOT %s AND age(xmin) < %s".formatted(buildSinkFilter(), fileAge))
+          .forEach(other -> nextSequences.remove(other.vnode(), other.nextSequence()));
+      return readProgress(buildSinkFilter()).stream()
+          .anyMatch(
+              own -> nextSequences.getOrDefault(own.vnode(), Long.MAX_VALUE) < own.nextSequence());
     } catch (SQLException e) {
       if (!PostgresSession.CANCELED_STATE.equals(e.getSQLState()) && !RowErrors.isRowError(e)) {
         throw e;
@@ -119,12 +144,36 @@ record TruncatedTableCheck(Connection connection, SinkTables tables) {
           "table {} was truncated and loaded again, and was not compared with its progress (SQLSTATE {})",
           tables.target(),
           e.getSQLState());
-      return Map.of();
+      return false;
     } finally {
       if (!connection.isClosed()) {
         connection.rollback();
         connection.setAutoCommit(true);
       }
     }
+  }
+
+  /** Returns nothing unless the rows look like a backup's. VACUUM FULL keeps each row's xmin. */
+  private Map<Integer, Long> readNextSequences(String fileAge) throws SQLException {
+    Map<Integer, Long> nextSequences = new HashMap<>();
+    Statements.visitRows(
+        connection,
+        """
+        WITH vnode AS (
+          SELECT _vnode, max(_seq) + 1 AS next, count(*) = max(_seq) - min(_seq) + 1 AS is_consecutive
+          FROM (SELECT _vnode::integer, _seq::bigint FROM %1$s) position
+          WHERE _vnode IS NOT NULL AND (SELECT age(xmin) <= %2$s FROM %1$s LIMIT 1) GROUP BY _vnode)
+        SELECT _vnode, next FROM vnode WHERE (SELECT bool_and(is_consecutive) FROM vnode)
+        """
+            .formatted(tables.target(), fileAge),
+        row -> nextSequences.put(row.getInt(1), row.getLong(2)));
+    return nextSequences;
+  }
+
+  private List<VnodeProgress> readProgress(String filter) throws SQLException {
+    return ProgressStore.readAllProgress(
+        connection,
+        "(SELECT * FROM %s WHERE end_vnode > start_vnode AND %s) selected"
+            .formatted(tables.progress(), filter));
   }
 }

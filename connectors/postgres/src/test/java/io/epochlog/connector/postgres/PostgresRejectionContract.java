@@ -295,6 +295,28 @@ abstract class PostgresRejectionContract extends PostgresLockContract {
     assertFailure(REJECTED, driver::commitRows).contains("comes from a sequence");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"INSERT INTO audit VALUES (NEW.id)", "NEW.number = nextval('audit_id_seq')"})
+  void deadLettersADuplicateThatNoSequenceHasMade(String statement) throws Exception {
+    executeSql(
+        """
+        CREATE TABLE events (id bigint, name text, number integer);
+        CREATE UNIQUE INDEX ON events (lower(name));
+        CREATE TABLE audit (id bigserial PRIMARY KEY)
+        """);
+    createTrigger("BEFORE INSERT", statement);
+
+    openDriver(SCHEMA, createDeadLetterOptions("append"))
+        .addRow(0, 1, "a")
+        .addRow(0, 1, "A")
+        .addRow(0, 2, "b")
+        .commitRows();
+
+    assertThat(readIds()).containsExactly(1L, 2L);
+    assertThat(queryText("SELECT _seq FROM rejects")).containsExactly("1");
+  }
+
   /** Each transaction has the change that the other waits for, and is rolled back as a whole. */
   @Test
   void commitsTheRowsThatTheSinkOfAChildTableWaitsFor() throws Exception {

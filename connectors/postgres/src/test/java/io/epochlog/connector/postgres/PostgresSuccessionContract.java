@@ -9,6 +9,7 @@ import io.epochlog.client.connector.FormerSink.Succession;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.testing.SinkDriver;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,8 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
     executeSql(RELOAD_SQL.formatted("id <= 2"));
 
     String error = assertFailure(REJECTED, () -> openDriver(2)).contains("was truncated").actual();
+    assertThat(error).contains("no other sink's");
+    executeSql("GRANT SELECT ON events TO PUBLIC");
     assertFailure(REJECTED, () -> openDriver(2));
 
     executeSql(
@@ -67,11 +70,21 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
   @Test
   void continuesAfterAnotherSinkHasFilledItsTruncatedTable() throws Exception {
     commitRowsOneByOne();
-    executeSql("TRUNCATE events");
     try (SinkDriver other = createDriver(SCHEMA, Map.of(), NEXT_ID, List.of())) {
       other.claimVnodes();
+      other.addRow(1, 1, "other").commitRows();
+      executeSql("TRUNCATE events");
       other.addRow(0, 1, "other").commitRows();
     }
+
+    assertThat(openDriver(2).getCommittedRowCount()).isEqualTo(4);
+  }
+
+  @Test
+  void continuesWithAViewAsItsProgressTable() throws Exception {
+    commitRowsOneByOne();
+    executeSql(
+        "ALTER TABLE epochlog_progress RENAME TO renamed; CREATE VIEW epochlog_progress AS TABLE renamed");
 
     assertThat(openDriver(2).getCommittedRowCount()).isEqualTo(4);
   }
@@ -120,6 +133,56 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
         .contains("_previous");
   }
 
+  @Test
+  void stopsIfTheClaimMayOmitTheSinkWhoseDeletesItIsToKeep() throws Exception {
+    deleteOnlyKey("events", Succession.OTHER_JOB);
+    FormerSink unrelated =
+        new FormerSink(
+            new SinkId(new UUID(3, 3)),
+            getConnectionOptions().withOption("table", "other"),
+            Succession.OTHER_JOB);
+
+    try (SinkDriver driver =
+        createVersionedDriver(
+            Map.of("deleted_keys", "keep"), NEXT_ID, Collections.nCopies(16, unrelated))) {
+      assertFailure(REJECTED, driver::claimVnodes).contains("_previous");
+    }
+  }
+
+  @Test
+  void asksForItsKeyTableAfterARenameAndARestore() throws Exception {
+    executeSql("CREATE SCHEMA staging");
+    FormerSink former = deleteOnlyKey("staging.events", Succession.REMOVED);
+    executeSql(
+        """
+        CREATE TABLE staging.restored (LIKE staging.events INCLUDING ALL); DROP TABLE staging.events;
+        ALTER SCHEMA staging RENAME TO extensions
+        """);
+
+    assertFailure(REJECTED, () -> commitLateRow(Map.of("table", "extensions.restored"), former))
+        .contains("Rename that key table");
+  }
+
+  @Test
+  void asksForAChoiceIfAJobWithoutRowsHasTakenItsKeyTable() throws Exception {
+    FormerSink own = deleteOnlyKey("events", Succession.REMOVED);
+    executeSql("INSERT INTO events (id, version) VALUES (2, 1)");
+    SinkId idleId = new SinkId(new UUID(3, 3));
+    Map<String, String> keeping = Map.of("deleted_keys", "keep");
+    FormerSink taken =
+        new FormerSink(FORMER_ID, own.options(), Succession.OTHER_JOB, own.tableIds());
+    try (SinkDriver driver = createVersionedDriver(keeping, idleId, List.of(taken))) {
+      driver.claimVnodes();
+    }
+    FormerSink idle = new FormerSink(idleId, own.options(), Succession.OTHER_JOB, own.tableIds());
+    assertFailure(REJECTED, () -> commitLateRow(Map.of(), idle, own))
+        .contains("deleted_keys: keep");
+
+    commitLateRow(keeping, idle, own);
+
+    assertThat(readIds()).containsExactly(2L);
+  }
+
   private void commitRowsOneByOne() throws Exception {
     try (SinkDriver driver = openDriver(1)) {
       for (int id = 1; id <= 4; id++) {
@@ -144,8 +207,8 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
     }
   }
 
-  private void commitLateRow(Map<String, String> options, FormerSink former) throws Exception {
-    try (SinkDriver driver = createVersionedDriver(options, NEXT_ID, List.of(former))) {
+  private void commitLateRow(Map<String, String> options, FormerSink... formers) throws Exception {
+    try (SinkDriver driver = createVersionedDriver(options, NEXT_ID, List.of(formers))) {
       driver.claimVnodes();
       driver.addRow(0, 1, 2, "late").commitRows();
     }

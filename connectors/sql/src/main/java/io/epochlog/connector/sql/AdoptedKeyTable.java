@@ -62,11 +62,17 @@ final class AdoptedKeyTable implements KeyTable {
   }
 
   /**
-   * Returns whether any key's newest change, by whichever job, is of {@code kind}.
+   * Returns whether some key's newest change is a versioned delete, and none is a row.
    *
-   * @param vnodes those of the changes that count, or nothing for all
+   * @param vnodes those of the rows that count, or nothing for all
    */
-  static boolean hasNewestChange(
+  static boolean hasOnlyDeletes(Connection connection, TableName table, Optional<VnodeRange> vnodes)
+      throws SQLException {
+    return !hasNewestChange(connection, table, KeyChange.Kind.UPSERT, vnodes)
+        && hasNewestChange(connection, table, KeyChange.Kind.DELETE, Optional.empty());
+  }
+
+  private static boolean hasNewestChange(
       Connection connection, TableName table, KeyChange.Kind kind, Optional<VnodeRange> vnodes)
       throws SQLException {
     int position = KeyHistory.KIND_OFFSET + 1;

@@ -30,7 +30,7 @@ final class FormerSinks {
    */
   private static final long SUPERSEDED_GENERATION = Long.MAX_VALUE;
 
-  private static final String INSUFFICIENT_PRIVILEGE = "42501";
+  static final String INSUFFICIENT_PRIVILEGE = "42501";
 
   private final SqlSession session;
   private final Connection connection;
@@ -187,7 +187,7 @@ final class FormerSinks {
     if (isMissing
         && options.keyOrder().hasVersion()
         && options.keyOrder().deletedKeys().isEmpty()) {
-      checkEmptyTable(writers, keyTable);
+      checkMissingChoice(writers, keyTable);
     }
     for (FormerSink former : writers) {
       Optional<TableName> source = isOtherJob(former) ? Optional.empty() : findKeyTable(former);
@@ -218,7 +218,7 @@ final class FormerSinks {
     List<FormerSink> ofEarlierTables = new ArrayList<>();
     boolean hasKnownWriter = false;
     for (FormerSink former : claim.formerSinks()) {
-      if (hasSameTable(former)) {
+      if (hasSameTable(former) || mayHaveMoved(former)) {
         writers.add(former);
         hasKnownWriter = hasKnownWriter || (hasSameId(former) && hasStoredProgress(former));
         if (wasTableReplaced(former)) {
@@ -232,24 +232,46 @@ final class FormerSinks {
     return writers;
   }
 
-  /** The replay guard takes an empty table for one that was emptied for a reload. */
-  private void checkEmptyTable(List<FormerSink> writers, TableName keyTable)
+  /** After a rename and a restore, neither the name nor the id shows this job's former table. */
+  private boolean mayHaveMoved(FormerSink former) throws SQLException {
+    TableName table = SqlSinkOptions.parseTable(former.options());
+    return former.succession() == Succession.REMOVED
+        && options.keyOrder().hasVersion()
+        && hasVersions(former)
+        && wasTableReplaced(former)
+        && catalog.isCertainlyMissing(table);
+  }
+
+  /** The replay guard skips an empty table, and a job that has ended without rows. */
+  private void checkMissingChoice(List<FormerSink> writers, TableName keyTable)
       throws SQLException, SinkException {
-    if (writers.stream().noneMatch(FormerSinks::isOtherJob) || mayHaveRows()) {
+    if (writers.stream().noneMatch(FormerSinks::isOtherJob)) {
       return;
     }
     for (FormerSink former : writers) {
       Optional<TableName> source = findKeyTable(former);
       if (source.isPresent()) {
-        if (isOtherJob(former) && mayHaveOnlyDeletes(former, source.get())) {
+        if (isOtherJob(former)
+            && (mayHaveRows()
+                ? hasLostOwnKeyTable(writers.subList(writers.indexOf(former), writers.size()))
+                : mayHaveOnlyDeletes(former, source.get()))) {
           stopWithoutKeyTable(
               keyTable,
-              "the table is empty, and its last job may have deleted every key (see its key table %s). Set the sink option deleted_keys: keep if the table is as that job left it, or forget if it is to be loaded again"
+              "the table's last job may have deleted every key, or has taken over this job's key table (see %s). Set the sink option deleted_keys: keep if the table is as that job left it, or forget if it was or is to be loaded again"
                   .formatted(source.get()));
         }
         return;
       }
     }
+  }
+
+  private boolean hasLostOwnKeyTable(List<FormerSink> writers) throws SQLException {
+    for (FormerSink former : writers) {
+      if (!isOtherJob(former) && hasVersions(former) && hasStoredProgress(former)) {
+        return findKeyTable(former).isEmpty();
+      }
+    }
+    return false;
   }
 
   /** Stops if the table may have got other rows since {@code removed}, of this job, wrote it. */
@@ -278,11 +300,13 @@ final class FormerSinks {
   private boolean mayHaveOnlyDeletes(FormerSink former, TableName source) throws SQLException {
     try {
       // After a change of shards, a key table has outdated entries of the other shards' keys.
+      TableName progress = resolveProgressTable(former);
+      Optional<VnodeRange> vnodes =
+          catalog.hasTable(progress)
+              ? ProgressStore.readClaimedVnodes(connection, progress, former.sinkId())
+              : Optional.empty();
       return catalog.hasTable(catalog.resolveName(options.table()))
-          && !AdoptedKeyTable.hasNewestChange(
-              connection, source, KeyChange.Kind.UPSERT, readClaimedVnodes(former))
-          && AdoptedKeyTable.hasNewestChange(
-              connection, source, KeyChange.Kind.DELETE, Optional.empty());
+          && AdoptedKeyTable.hasOnlyDeletes(connection, source, vnodes);
     } catch (SQLException e) {
       if (INSUFFICIENT_PRIVILEGE.equals(e.getSQLState())) {
         return true;
@@ -293,22 +317,6 @@ final class FormerSinks {
       }
       return false;
     }
-  }
-
-  private Optional<VnodeRange> readClaimedVnodes(FormerSink former) throws SQLException {
-    TableName table = resolveProgressTable(former);
-    String sql =
-        "SELECT min(start_vnode), max(end_vnode) FROM %s WHERE sink_id = ? GROUP BY sink_id"
-            .formatted(table);
-    return catalog.hasTable(table)
-        ? Statements.queryRows(
-                connection,
-                sql,
-                row -> new VnodeRange(row.getInt(1), row.getInt(2)),
-                former.sinkId().toString())
-            .stream()
-            .findFirst()
-        : Optional.empty();
   }
 
   /** Returns if another reader of this sink has got its key table in the meantime. */
@@ -356,6 +364,9 @@ final class FormerSinks {
           found.iterator().next(), keyTable, /* replacesTarget= */ false, /* isOtherJob= */ true);
     } else if (!found.isEmpty()
         || formers.stream().anyMatch(FormerSinks::hasVersions)
+        || (formers.isEmpty()
+            && claim.mayOmitFormerSinks()
+            && catalog.hasTable(catalog.resolveName(options.table())))
         || mayHaveRows()) {
       stopWithoutKeyTable(
           keyTable,
@@ -547,7 +558,8 @@ final class FormerSinks {
         locations.add(new TableName(schema, table.name()));
       }
     }
-    if (former.succession() != Succession.INHERITED && hasSameId(former)) {
+    if (former.succession() == Succession.REMOVED
+        || (former.succession() != Succession.INHERITED && hasSameId(former))) {
       locations.add(table);
       locations.add(new TableName(findSchema(options.table()), table.name()));
       if (options.progressTable() != null) {
