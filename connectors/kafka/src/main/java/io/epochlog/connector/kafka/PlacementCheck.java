@@ -27,6 +27,9 @@ final class PlacementCheck {
   private final boolean isEnabled;
   private final int minKeyCount;
 
+  /** If false, earlier records may have been read while no sink needed key order. */
+  private final boolean readsFromStart;
+
   /** These four describe the records since the last mismatch, until they suffice as evidence. */
   private final Set<Long> matchedKeyHashes = new HashSet<>();
 
@@ -56,6 +59,7 @@ final class PlacementCheck {
     int partitionCount = options.getPartitionCount();
     isEnabled = guard.limitsPartitions() && partitionCount > 1 && !options.stage().isOpen();
     minKeyCount = (int) Math.ceil(EVIDENCE_BITS * Math.log(2) / Math.log(partitionCount));
+    readsFromStart = startOffset <= options.getOrderedOffset(partition);
     awaitsFirstRecord =
         guard.requirements().contains(InputRequirement.FIXED_SPLIT_PER_KEY)
             && partition > 0
@@ -194,7 +198,7 @@ final class PlacementCheck {
     }
     matchedHashMask = mask;
     if (matchedRecordCount == 0) {
-      matchStartMillis = chunk.getEntry(index).timestampMillis();
+      matchStartMillis = readsFromStart ? 0 : chunk.getEntry(index).timestampMillis();
     }
     matchedRecordCount = Math.min(matchedRecordCount + 1, MIXED_RECORD_COUNT);
     if (matchedKeyHashes.size() < minKeyCount) {

@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.Source;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import io.epochlog.testing.SourceDriver;
@@ -95,6 +96,26 @@ class PartitionerChangeTest {
   }
 
   @Test
+  void watchCoversAKeyThatIsOlderThanTheFirstRecordOfTheMismatchingPartition() throws Exception {
+    SourceJob job = submitJob(KEY_ORDER);
+    int formerPartition = hashKey(KEY_COUNT, 2);
+    sendRows(KEY_COUNT, 1, 1, _ -> formerPartition);
+    sendRows(0, KEY_COUNT, 2, id -> hashKey(id, 2));
+    SourceDriver driver = job.resumeJob().pollRows(KEY_COUNT + 1);
+    sendRows(KEY_COUNT, 1, 3, _ -> 1 - formerPartition);
+
+    driver.pollUntil(
+        "the row or a stop",
+        KEY_COUNT + 2,
+        () ->
+            driver.getRows().getRowCount() > KEY_COUNT + 1
+                || !driver.getReader().getErrors().isEmpty());
+
+    assertThat(driver.getLongs(1)).doesNotContain(3L);
+    assertThat(driver.pollUntilError().message()).contains(MOVED_KEY);
+  }
+
+  @Test
   void watchOfAMismatchSurvivesARestart() throws Exception {
     SourceJob job = submitAndMisplaceKey();
     sendRows(KEY_COUNT, 1, 2, id -> hashKey(id, 2));
@@ -120,6 +141,18 @@ class PartitionerChangeTest {
 
   @Test
   void passesAMismatchAlthoughKeysHaveMovedBeforeASinkNeededKeyOrder() throws Exception {
+    assertThat(readMismatchAfterEarlierMoves(3)).isEmpty();
+  }
+
+  @Test
+  void passesAMismatchIfTheEarlierMovesHaveLaterTimestamps() throws Exception {
+    String errors = readMismatchAfterEarlierMoves(0);
+
+    ExpectedFailure.assertFailsWith(MOVED_KEY, () -> assertThat(errors).isEmpty());
+  }
+
+  /** Keys move at the versions 1 and 2, before the job needs key order. Returns its errors. */
+  private String readMismatchAfterEarlierMoves(long laterVersion) throws Exception {
     SourceJob job = submitJob(EVERY_RECORD);
     sendRows(0, KEY_COUNT, 1, id -> 1 - hashKey(id, 2));
     sendRows(0, KEY_COUNT, 2, id -> hashKey(id, 2));
@@ -134,11 +167,19 @@ class PartitionerChangeTest {
                 Set.of(KEY_ORDER));
     try (SourceDriver driver =
         new SourceDriver(source, SourceJob.SCHEMA, List.of("0", "1"), offsets)) {
-      sendRows(0, KEY_COUNT, 3, id -> hashKey(id, 2));
+      sendRows(0, KEY_COUNT, laterVersion, id -> hashKey(id, 2));
       driver.pollRows(KEY_COUNT);
       sendRows(KEY_COUNT, 1, 4, id -> 1 - hashKey(id, 2));
 
-      assertThat(driver.pollRows(KEY_COUNT + 1).getReader().getErrors()).isEmpty();
+      driver.pollUntil(
+          "the row or a stop",
+          KEY_COUNT + 1,
+          () ->
+              driver.getRows().getRowCount() > KEY_COUNT
+                  || !driver.getReader().getErrors().isEmpty());
+      return driver.getReader().getErrors().isEmpty()
+          ? ""
+          : driver.getReader().getErrors().toString();
     }
   }
 

@@ -1,0 +1,15 @@
+# The watch after a partitioner mismatch missed keys that were written early
+
+**Found by** an independent model tester of the fix for that watch's false stops, which caused it.
+
+**Symptom.** A key was written before another partition's first record, and then moved there. The job did not stop: a sharded sink had the key in two shards, and 26 to 36 of 50 keys ended stale.
+
+**Cause.** Keys may have moved before any sink needed key order, so the watch began no earlier than the timestamp from which the partition had matched. It did so also in a job that had always needed key order.
+
+**Fix.** A reader that starts at the first offset that the job must keep in order sets no such bound.
+
+**Still open.** A reader that learns its partition later, as after a restart within its first keys or an upgrade, keeps the bound. With event timestamps the bound can also lie before the old moves, and the job stops falsely: `PartitionerChangeTest.passesAMismatchIfTheEarlierMovesHaveLaterTimestamps`, an expected failure. Storing the offsets at which the job gained the requirement would end both; that was not attempted.
+
+**Cost.** None.
+
+**Test.** `PartitionerChangeTest.watchCoversAKeyThatIsOlderThanTheFirstRecordOfTheMismatchingPartition`, which failed before the fix.
