@@ -8,7 +8,7 @@
 
 **Fix.** The digest covers the description of the stream's type, which has the names, also of nested rows.
 
-**Limit.** A savepoint of an earlier release has no digest, so the changelog says to restore it with the former type.
+**Limit.** A savepoint of an earlier release has no digest, and its serializer's snapshot has no field names, so nothing shows the change. The changelog says to restore it with the former type. `refusesReorderedFieldsForTheTypedStateOfEarlierReleases` is the expected failure.
 
 **Cost.** None.
 

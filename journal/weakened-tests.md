@@ -10,7 +10,7 @@ A model read each change that had relaxed a test, and restored the old form or r
 
 **`BacklogStaysWithinCap`: narrowed.** A rewind must raise the backlog, and credit outlives it. The rewound bytes were allowed until the writers' next generation, and now only until they are delivered again.
 
-**`NoInternalErrors`: restored in part.** It accepted any `IllegalStateException` of the source, and now only the injected class. It still accepts a stop that asks for `sink rewind` from a sink that the seed has restored, since that stop is the promise. `SinksStopOnlyForALoss` requires of each such stop that the store contradicts the log, and that no rewind has covered the loss yet. `forget-first-rewind` fails seed -283 with it, and none of 1,500 seeds without.
+**`NoInternalErrors`: restored in part.** It accepted any `IllegalStateException` of the source, and now only the injected class. It still accepts a stop that asks for `sink rewind` from a sink that the seed has restored, since that stop is the promise. `SinksStopOnlyForALoss` requires of each such stop that the store contradicts the log, and that no rewind has covered the loss yet. `forget-first-rewind` fails seed -283 with it, and none of 1,500 seeds without. It is still not fully strict: the model counts each promotion as a loss, so a reviewer's planted stop of a once-rewound sink at a later plain failover passed 5,000 seeds.
 
 **`SavedRowsAreDurable`, two domains: the old test was wrong, and a check is added.** Three domains at each commit would stop all writes during the loss of one of three zones (`zones.md`). Seeds without node faults or small disks still require three. Nothing in the random seeds required the third domain to return. In those that keep a backlog after the faults, `BlobsSpanThreeDomains` now does, and catches `never-restore-spread`. In every seed, `BlobsUseThreeHealthyDomains` fails a placement in two domains if three were healthy from 2 s before it until 1 s after. `lower-spread-for-slow-node` fails seed -283 with it, and none of 1,500 seeds without.
 

@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableMap;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -127,6 +128,17 @@ class HeldRecordStateTest {
     storeTypedState();
 
     assertThatThrownBy(() -> restoreJob(3)).hasStackTraceContaining("with the former type");
+  }
+
+  @Test
+  void refusesReorderedFieldsForTheTypedStateOfEarlierReleases() throws Exception {
+    storeTypedState();
+    restoreBackend();
+
+    List<Row> records = createNamedState("f1", "f0").restoreRecords(getClass().getClassLoader());
+
+    ExpectedFailure.assertFailsWith(
+        "but was: 2L", () -> assertThat(records.get(0).getField("f0")).isEqualTo(1L));
   }
 
   private void storeTypedState() throws Exception {
