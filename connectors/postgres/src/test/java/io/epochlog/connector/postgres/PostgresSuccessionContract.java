@@ -103,14 +103,36 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
   /** The copied entry is an upsert in vnode 4095. */
   @Test
   void ignoresTheKeysOfOtherShardsInTheKeyTableOfAnEmptyTable() throws Exception {
+    FormerSink former = deleteOnlyKeyBesideAnotherVnode();
+    String url = former.options().getString("url");
+
+    commitLateRow(
+        Map.of(),
+        new FormerSink(
+            former.sinkId(),
+            former.options().withOption("url", url, "jdbc:postgresql://localhost/other_shard"),
+            former.succession(),
+            former.tableIds()));
+
+    assertThat(readIds()).isEmpty();
+  }
+
+  /**
+   * With one shard, that key is of an earlier job with more vnodes, and someone removed its row.
+   */
+  @Test
+  void startsAnewInAnEmptiedTableThatHadAKeyBeyondTheVnodesOfItsOnlyShard() throws Exception {
+    commitLateRow(Map.of(), deleteOnlyKeyBesideAnotherVnode());
+
+    assertThat(readIds()).hasSize(1);
+  }
+
+  private FormerSink deleteOnlyKeyBesideAnotherVnode() throws Exception {
     FormerSink former = deleteOnlyKey("events", Succession.REMOVED);
     executeSql(
         "INSERT INTO %1$s SELECT 2, overlay(history PLACING '\\x000fff' FROM 6) FROM %1$s"
             .formatted(getFormerKeyTable()));
-
-    commitLateRow(Map.of(), former);
-
-    assertThat(readIds()).isEmpty();
+    return former;
   }
 
   @ParameterizedTest

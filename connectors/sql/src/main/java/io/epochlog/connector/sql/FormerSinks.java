@@ -302,7 +302,7 @@ final class FormerSinks {
       // After a change of shards, a key table has outdated entries of the other shards' keys.
       TableName progress = resolveProgressTable(former);
       Optional<VnodeRange> vnodes =
-          catalog.hasTable(progress)
+          former.options().getList("url").size() > 1 && catalog.hasTable(progress)
               ? ProgressStore.readClaimedVnodes(connection, progress, former.sinkId())
               : Optional.empty();
       return catalog.hasTable(catalog.resolveName(options.table()))
