@@ -52,3 +52,5 @@ Up to four small queries in each claim of mode `append`, and that scan after a `
 ## Test
 
 The expected failure `SqlValidRowContract.noticesRowsThatAreRestoredWithoutTheirProgress`, for both databases. `PostgresSuccessionContract.stopsAtATruncatedTableThatLacksItsNewestRows` and `continuesAfterPruningAndMaintenance`.
+
+**Also open.** An independent model tester dumped and restored the whole database of a sink that this check had stopped. The stop ended, with 2,000 of 3,000 rows. By reading, the verdict counts only while its `xmin` is newer than the progress, and the restore makes them equal. No fix was attempted, and it has no test of its own.

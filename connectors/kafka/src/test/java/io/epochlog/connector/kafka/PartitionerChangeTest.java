@@ -116,6 +116,28 @@ class PartitionerChangeTest {
   }
 
   @Test
+  void watchCoversAnOlderKeyIfThePartitionWasLearnedAfterARestart() throws Exception {
+    SourceJob job = submitJob(KEY_ORDER);
+    int formerPartition = hashKey(KEY_COUNT, 2);
+    sendRows(KEY_COUNT, 1, 1, _ -> formerPartition);
+    sendRows(0, 8, 2, id -> hashKey(id, 2));
+    job.resumeJob().pollRows(9);
+    sendRows(0, KEY_COUNT, 2, id -> hashKey(id, 2));
+    SourceDriver driver = job.resumeJob().pollRows(KEY_COUNT);
+    sendRows(KEY_COUNT, 1, 3, _ -> 1 - formerPartition);
+
+    driver.pollUntil(
+        "the row or a stop",
+        KEY_COUNT + 1,
+        () ->
+            driver.getRows().getRowCount() > KEY_COUNT
+                || !driver.getReader().getErrors().isEmpty());
+
+    ExpectedFailure.assertFailsWith(
+        "but found", () -> assertThat(driver.getLongs(1)).doesNotContain(3L));
+  }
+
+  @Test
   void watchOfAMismatchSurvivesARestart() throws Exception {
     SourceJob job = submitAndMisplaceKey();
     sendRows(KEY_COUNT, 1, 2, id -> hashKey(id, 2));
