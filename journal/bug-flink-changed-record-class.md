@@ -14,4 +14,4 @@
 
 **Cost.** Each held record is mapped once more at each checkpoint. Not timed.
 
-**Tests.** `HeldRecordStateTest.refusesAChangedPojoOnlyIfItGivesOtherColumns` and `refusesAKryoClassWhoseFieldsHaveChangedPlaces`; both fail without the comparison.
+**Tests.** `HeldRecordStateTest.keepsTheValuesOfAChangedPojo` and `refusesAKryoClassWhoseKeyFieldHasChangedPlaces`. Their first versions failed without the comparison. [Stored column values](bug-flink-swapped-tuple-fields.md) have since replaced the digests.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `HeldRecordStateTest.refusesRowsWhoseFieldsHaveChangedPlaces`, which failed before the fix.
+**Test.** `HeldRecordStateTest.refusesRowsWhoseKeyFieldHasChangedPlaces`, which failed before the fix. [Stored column values](bug-flink-swapped-tuple-fields.md) have since replaced the digest.

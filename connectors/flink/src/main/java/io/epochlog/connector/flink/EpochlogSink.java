@@ -169,7 +169,6 @@ public final class EpochlogSink<T>
                 address,
                 keySelector,
                 mapper,
-                input.getType().toString(),
                 updateTimeout,
                 /* hasTags= */ !flags.contains(SinkFlag.PARTITIONED_INPUT)));
     allowChaining(paired);

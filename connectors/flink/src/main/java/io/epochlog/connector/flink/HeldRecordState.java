@@ -22,6 +22,17 @@ import org.jspecify.annotations.Nullable;
  * serializer's snapshot, so a state without records does not depend on the record type.
  */
 final class HeldRecordState<T> {
+  /** A record and the result of {@link HeldRows#encodeValues} at its first checkpoint. */
+  static final class StoredRecord<T> {
+    final T record;
+    final byte[] values;
+
+    StoredRecord(T record, byte[] values) {
+      this.record = record;
+      this.values = values;
+    }
+  }
+
   private static final String NAME = "held-record-bytes";
 
   /** The state of earlier releases. Flink keeps it and its serializer, also once it is empty. */
@@ -29,7 +40,7 @@ final class HeldRecordState<T> {
 
   private final OperatorStateStore store;
   private final TypeSerializer<List<T>> serializer;
-  private final RecordDigests<T> digests;
+  private final HeldRows<T> rows;
 
   /**
    * Union state lets each subtask select its keys after a rescale. It is registered only when
@@ -37,16 +48,15 @@ final class HeldRecordState<T> {
    */
   private @Nullable ListState<byte[]> state;
 
-  HeldRecordState(
-      OperatorStateStore store, TypeSerializer<T> recordSerializer, RecordDigests<T> digests) {
-    this.digests = digests;
+  HeldRecordState(OperatorStateStore store, TypeSerializer<T> recordSerializer, HeldRows<T> rows) {
+    this.rows = rows;
     this.store = store;
     serializer = new ListSerializer<>(recordSerializer);
   }
 
   /** Returns the records of all subtasks of the restored checkpoint. */
-  List<T> restoreRecords(ClassLoader classLoader) throws Exception {
-    List<T> records = new ArrayList<>();
+  List<StoredRecord<T>> restoreRecords(ClassLoader classLoader) throws Exception {
+    List<StoredRecord<T>> records = new ArrayList<>();
     Set<String> names = store.getRegisteredStateNames();
     if (names.contains(NAME)) {
       for (byte[] bytes : getState().get()) {
@@ -56,7 +66,11 @@ final class HeldRecordState<T> {
       try {
         ListState<List<T>> typed =
             store.getUnionListState(new ListStateDescriptor<>(TYPED_NAME, serializer));
-        typed.get().forEach(records::addAll);
+        for (List<T> element : typed.get()) {
+          for (T record : copyRecords(element)) {
+            records.add(new StoredRecord<>(record, rows.encodeValues(record)));
+          }
+        }
         typed.clear();
       } catch (StateMigrationException e) {
         throw createTypeError("may hold", e);
@@ -64,19 +78,17 @@ final class HeldRecordState<T> {
       // From now on the new state exists, so no restore opens the typed one again.
       getState().clear();
     }
-    // A restored serializer gives a Row no field names, and the present one's copy does.
-    return serializer.copy(records);
+    return records;
   }
 
-  void storeRecords(List<T> records) throws Exception {
+  void storeRecords(List<StoredRecord<T>> records) throws Exception {
     if (!records.isEmpty()) {
       DataOutputSerializer output = new DataOutputSerializer(1024);
-      int columnCount = digests.schema().getColumnCount();
-      output.writeInt(columnCount);
-      output.writeLong(digests.computeRowDigest(records, columnCount));
-      output.writeInt(digests.computeClassDigest(records));
       TypeSerializerSnapshot.writeVersionedSnapshot(output, serializer.snapshotConfiguration());
-      serializer.serialize(records, output);
+      serializer.serialize(records.stream().map(stored -> stored.record).toList(), output);
+      for (StoredRecord<T> stored : records) {
+        BytePrimitiveArraySerializer.INSTANCE.serialize(stored.values, output);
+      }
       // The checkpoint's metadata grows with the number of elements, so there is one.
       getState().update(List.of(output.getCopyOfBuffer()));
     } else if (state != null) {
@@ -84,22 +96,23 @@ final class HeldRecordState<T> {
     }
   }
 
-  private List<T> decodeRecords(byte[] bytes, ClassLoader classLoader) throws IOException {
+  private List<StoredRecord<T>> decodeRecords(byte[] bytes, ClassLoader classLoader) {
     DataInputDeserializer input = new DataInputDeserializer(bytes);
-    int columnCount = input.readInt();
-    long rowDigest = input.readLong();
-    int classDigest = input.readInt();
     try {
-      TypeSerializerSnapshot<List<T>> stored =
+      TypeSerializerSnapshot<List<T>> snapshot =
           TypeSerializerSnapshot.readVersionedSnapshot(input, classLoader);
-      var compatibility = serializer.snapshotConfiguration().resolveSchemaCompatibility(stored);
-      if (!compatibility.isIncompatible()) {
-        List<T> records = serializer.copy(stored.restoreSerializer().deserialize(input));
-        boolean isChanged =
-            compatibility.isCompatibleAfterMigration()
-                || digests.computeClassDigest(records) != classDigest;
-        // Rows are compared only after a change, because a mapper may add the present time.
-        if (!isChanged || digests.computeRowDigest(records, columnCount) == rowDigest) {
+      if (!serializer
+          .snapshotConfiguration()
+          .resolveSchemaCompatibility(snapshot)
+          .isIncompatible()) {
+        List<StoredRecord<T>> records = new ArrayList<>();
+        for (T record : copyRecords(snapshot.restoreSerializer().deserialize(input))) {
+          records.add(
+              new StoredRecord<>(record, BytePrimitiveArraySerializer.INSTANCE.deserialize(input)));
+        }
+        // The record still selects the subtask and the vnode.
+        if (records.stream()
+            .allMatch(stored -> rows.isUpdateOfSameKey(stored.record, stored.values))) {
           return records;
         }
       }
@@ -107,6 +120,11 @@ final class HeldRecordState<T> {
       throw createTypeError("holds", e);
     }
     throw createTypeError("holds", null);
+  }
+
+  /** A restored serializer gives a Row no field names, and the present one's copy does. */
+  private List<T> copyRecords(List<T> records) {
+    return serializer.copy(records);
   }
 
   private ListState<byte[]> getState() throws Exception {
@@ -121,7 +139,7 @@ final class HeldRecordState<T> {
   private static SuppressRestartsException createTypeError(String verb, @Nullable Exception cause) {
     return new SuppressRestartsException(
         new IllegalStateException(
-            "the epochlog sink's restored state %s UPDATE_BEFORE records of another record type; restore it with the former type, and take a savepoint while no update is open"
+            "the epochlog sink's restored state %s UPDATE_BEFORE records of another record type or key mapping; restore it with the former type and mapper, and take a savepoint while no update is open"
                 .formatted(verb),
             cause));
   }

@@ -90,6 +90,19 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
 
   @Override
   public void write(T record, Context context) throws IOException, InterruptedException {
+    writeRecord(record, columns);
+  }
+
+  /** Writes {@code record} with the column values that a checkpoint has stored for it. */
+  void writeRestoredRecord(T record, byte[] values) throws IOException, InterruptedException {
+    writeRecord(
+        record,
+        columns.andThen(
+            (unused, row) -> HeldRows.applyValues(values, log.getClient().getSchema(), row)));
+  }
+
+  private void writeRecord(T record, BiConsumer<T, RowBuilder> setter)
+      throws IOException, InterruptedException {
     Object key;
     try {
       key = keySelector.getKey(record);
@@ -103,11 +116,11 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
         && rows.getRowCount() < MAX_EARLY_ROW_COUNT
         && rows.getBufferBytes() < MAX_EARLY_BYTES) {
       RowBuilder row = rows.beginRow();
-      mapper.setColumns(record, row);
+      setter.accept(record, row);
       row.endRow(mapper.getOperation(record), vnode);
     } else {
       try {
-        waitForWriter().writeRow(mapper.getOperation(record), vnode, record, columns);
+        waitForWriter().writeRow(mapper.getOperation(record), vnode, record, setter);
       } catch (RpcException failure) {
         // Without checkpoints, a restart would stage the same rows up to the same limit.
         throw stagingLimitPolicy == StagingLimitPolicy.FAIL ? run.convertRefusal(failure) : failure;

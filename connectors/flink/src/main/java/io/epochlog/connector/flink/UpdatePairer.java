@@ -5,10 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.primitives.Longs;
 import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.SinkRequirements;
-import io.epochlog.core.row.KeyHasher;
+import io.epochlog.connector.flink.HeldRecordState.StoredRecord;
 import io.epochlog.core.row.Operation;
-import io.epochlog.core.row.RowBatch;
-import io.epochlog.core.row.RowBuilder;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -27,6 +25,7 @@ import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.types.Either;
+import org.jspecify.annotations.Nullable;
 
 /**
  * While the job has an upsert sink, holds each {@code UPDATE_BEFORE} until the next record of its
@@ -61,6 +60,9 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
     final long interval;
     final long tag;
 
+    /** The column values of a restored record. */
+    byte @Nullable [] values;
+
     /** Set by a completed checkpoint, which shows that no backpressure delays the successor. */
     OptionalLong timeoutStartNanos = OptionalLong.empty();
 
@@ -74,7 +76,6 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
   private final LogAddress address;
   private final KeySelector<T, ?> keySelector;
   private final RowMapper<T> mapper;
-  private final String typeDescription;
   private final Duration timeout;
 
   /** Whether the timestamps of the input are the tags of an {@link UpdateTagger}. */
@@ -83,8 +84,7 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
   private transient LogLease log;
   private transient SinkRequirements requirements;
   private transient TypeSerializer<T> serializer;
-  private transient RowBatch keyRow;
-  private transient KeyHasher keyHasher;
+  private transient HeldRows<T> rows;
   private transient UpdateReport report;
   private transient long lastBarrierId;
 
@@ -105,14 +105,12 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
       LogAddress address,
       KeySelector<T, ?> keySelector,
       RowMapper<T> mapper,
-      String typeDescription,
       Duration timeout,
       boolean hasTags) {
     this.hasTags = hasTags;
     this.address = address;
     this.keySelector = keySelector;
     this.mapper = mapper;
-    this.typeDescription = typeDescription;
     this.timeout = timeout;
   }
 
@@ -122,8 +120,7 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
     log = new LogLease(getRuntimeContext().getJobInfo().getJobId(), address);
     LogClient client = log.getClient();
     serializer = getOperatorConfig().getTypeSerializerIn(0, getUserCodeClassloader());
-    keyRow = new RowBatch(client.getSchema());
-    keyHasher = new KeyHasher(client.getSchema());
+    rows = new HeldRows<>(client.getSchema(), mapper);
     heldRecordsByKeyHash = new LinkedHashMap<>();
     unheldKeyHashes = new HashSet<>();
     requirements = client.getSinkRequirements();
@@ -133,18 +130,16 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
     context
         .getOperatorStateStore()
         .getListState(new ListStateDescriptor<>("empty", IntSerializer.INSTANCE));
-    state =
-        new HeldRecordState<>(
-            context.getOperatorStateStore(),
-            serializer,
-            new RecordDigests<>(client.getSchema(), mapper, typeDescription));
+    state = new HeldRecordState<>(context.getOperatorStateStore(), serializer, rows);
     KeyPartitioning partitioning =
         new KeyPartitioning(client.getVnodes(), getRuntimeContext().getTaskInfo());
-    for (T record : state.restoreRecords(getUserCodeClassloader())) {
+    for (StoredRecord<T> stored : state.restoreRecords(getUserCodeClassloader())) {
+      T record = stored.record;
       if (partitioning.ownsKey(keySelector.getKey(record))) {
-        heldRecordsByKeyHash.put(
-            computeKeyHash(record),
-            new HeldRecord<>(record, UpdateReport.RESTORED_INTERVAL, UpdateTagger.NO_PREDECESSOR));
+        HeldRecord<T> held =
+            new HeldRecord<>(record, UpdateReport.RESTORED_INTERVAL, UpdateTagger.NO_PREDECESSOR);
+        held.values = stored.values;
+        heldRecordsByKeyHash.put(rows.computeKeyHash(record), held);
       }
     }
   }
@@ -155,7 +150,7 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
     Operation operation = mapper.getOperation(record);
     boolean isUpdateBefore = operation == Operation.UPDATE_BEFORE;
     long tag = hasTags ? element.getTimestamp() : UpdateTagger.NO_PREDECESSOR;
-    long keyHash = isUpdateBefore || hasOpenUpdate() ? computeKeyHash(record) : 0;
+    long keyHash = isUpdateBefore || hasOpenUpdate() ? rows.computeKeyHash(record) : 0;
     boolean followsUnheldRecord = !unheldKeyHashes.isEmpty() && unheldKeyHashes.remove(keyHash);
     HeldRecord<T> predecessor = heldRecordsByKeyHash.remove(keyHash);
     if (predecessor != null) {
@@ -199,7 +194,14 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
   @Override
   public void snapshotState(StateSnapshotContext context) throws Exception {
     super.snapshotState(context);
-    state.storeRecords(heldRecordsByKeyHash.values().stream().map(held -> held.record).toList());
+    state.storeRecords(
+        heldRecordsByKeyHash.values().stream()
+            .map(
+                held ->
+                    new StoredRecord<>(
+                        held.record,
+                        held.values != null ? held.values : rows.encodeValues(held.record)))
+            .toList());
   }
 
   @Override
@@ -237,15 +239,6 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
         && Duration.ofNanos(System.nanoTime() - held.timeoutStartNanos.getAsLong())
                 .compareTo(timeout)
             >= 0;
-  }
-
-  /** The selector's value is no substitute, because it may be shared by several schema keys. */
-  private long computeKeyHash(T record) {
-    keyRow.clear();
-    RowBuilder row = keyRow.beginRow();
-    mapper.setColumns(record, row);
-    row.endRow(Operation.INSERT, 0);
-    return keyHasher.computeHash(keyRow, 0);
   }
 
   /** Fails if the oldest record may still get its successor, since a sink would delete its key. */
@@ -308,13 +301,16 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
 
   private void emitHeldRecord(HeldRecord<T> held) {
     report.getCounts(held.interval).emittedCount++;
+    if (held.values != null) {
+      output.collect(new StreamRecord<>(PairedInputWriter.createValuesMessage(held.values)));
+    }
     output.collect(new StreamRecord<>(Either.Left(held.record)));
   }
 
   /** Emits nothing at a barrier that follows the end of the input. */
   private void emitReport() {
     if (!report.isEmpty()) {
-      output.collect(new StreamRecord<>(Either.Right(report.toBytes())));
+      output.collect(new StreamRecord<>(PairedInputWriter.createReportMessage(report)));
       report = new UpdateReport();
     }
   }

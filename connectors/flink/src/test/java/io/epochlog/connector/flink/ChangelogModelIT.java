@@ -110,6 +110,35 @@ class ChangelogModelIT extends ChangelogFixture {
     assertTablesMatchModel();
   }
 
+  /** The second restore shows that a checkpoint of restored records keeps their values too. */
+  @Test
+  void heldRecordsKeepTheirValuesIfARestoreChangesTheMeaningOfTheirFields() throws Exception {
+    List<Change> updates = new ArrayList<>();
+    LongStream.range(0, 100)
+        .forEach(id -> updates.add(new Change(Operation.UPDATE_BEFORE, id, 0L, 0L, null)));
+    LongStream.range(0, 100)
+        .forEach(id -> updates.add(new Change(Operation.UPDATE_AFTER, id, 1L, 5L, null)));
+    submitJob(0, updates, Mode.UPSERT, Mode.INCREMENT);
+    EpochlogSink<long[]> sink =
+        createSink(ChangelogFixture::getId).withUpdateTimeout(Duration.ofHours(1));
+    JobClient first = startJob(sink, 100);
+    waitForCheckpoints(100);
+    stopForRescale(first, 3);
+
+    List<Change> misreadUpdates = new ArrayList<>(updates);
+    for (int id = 0; id < 100; id++) {
+      misreadUpdates.set(id, new Change(Operation.UPDATE_BEFORE, id, 0L, 77L, null));
+    }
+    changes = misreadUpdates;
+    JobClient second = startJob(sink, 150);
+    waitForCheckpoints(150);
+    stopForRescale(second, 2);
+    startJob(sink, Long.MAX_VALUE).getJobExecutionResult().get();
+
+    changes = updates;
+    assertTablesMatchModel();
+  }
+
   /** A join retracts all matches of a changed row before it emits their replacements. */
   @Test
   void updatesWhoseFirstHalvesAllComeFirstAreNoDeletes() throws Exception {

@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
+import io.epochlog.connector.flink.HeldRecordState.StoredRecord;
+import io.epochlog.core.row.Operation;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
@@ -43,8 +48,8 @@ class HeldRecordStateTest {
       new Schema(
           List.of(new Column("id", ColumnType.INT64), new Column("amount", ColumnType.INT64)),
           List.of("id"));
-  private static final RecordDigests<Row> ROW_DIGESTS =
-      new RecordDigests<>(SCHEMA, (record, row) -> row.setLong(0, record.<Long>getFieldAs(0)), "");
+  private static final RowMapper<Row> ID_MAPPER =
+      (record, row) -> row.setLong(0, record.<Long>getFieldAs(0));
 
   @TempDir Path directory;
   private OperatorStateBackend backend;
@@ -53,7 +58,7 @@ class HeldRecordStateTest {
   @BeforeEach
   void startJob() throws Exception {
     backend = createBackend(List.of());
-    state = new HeldRecordState<>(backend, createSerializer(2), ROW_DIGESTS);
+    state = new HeldRecordState<>(backend, createSerializer(2), createRows(ID_MAPPER));
   }
 
   @AfterEach
@@ -63,7 +68,7 @@ class HeldRecordStateTest {
 
   @Test
   void restoresAnotherTypeOnceNoUpdateIsOpen() throws Exception {
-    state.storeRecords(RECORDS);
+    storeRows(RECORDS);
     assertThat(restoreJob(2)).isEqualTo(RECORDS);
     state.storeRecords(List.of());
 
@@ -72,44 +77,58 @@ class HeldRecordStateTest {
 
   @Test
   void restoresTheFieldNamesOfRows() throws Exception {
-    state.storeRecords(RECORDS);
+    storeRows(RECORDS);
 
     assertThat(restoreJob(2).get(0).getField("f1")).isEqualTo(2L);
   }
 
   @Test
-  void refusesRowsWhoseFieldsHaveChangedPlaces() throws Exception {
+  void refusesRowsWhoseKeyFieldHasChangedPlaces() throws Exception {
     Row record =
         RowUtils.createRowWithNamedPositions(
             RowKind.UPDATE_BEFORE,
             new Object[] {1L, 2L},
             new LinkedHashMap<>(ImmutableMap.of("id", 0, "amount", 1)));
-    createNamedState("id", "amount").storeRecords(List.of(record));
+    createNamedState("id", "id", "amount").storeRecords(encodeRecords(List.of(record), ID_MAPPER));
     restoreBackend();
 
     assertThatThrownBy(
-            () -> createNamedState("amount", "id").restoreRecords(getClass().getClassLoader()))
+            () ->
+                createNamedState("id", "amount", "id").restoreRecords(getClass().getClassLoader()))
         .hasStackTraceContaining("with the former type");
   }
 
   @Test
-  void refusesAChangedPojoOnlyIfItGivesOtherColumns() throws Exception {
-    assertThat(restorePayment(Types::POJO, "id", "amount", "fee")).hasSize(1);
-    assertThatThrownBy(() -> restorePayment(Types::POJO, "id", "total"))
+  void refusesAMapperThatReadsTheKeyFromAnotherPosition() throws Exception {
+    storeRows(RECORDS);
+    restoreBackend();
+    state =
+        new HeldRecordState<>(
+            backend,
+            createSerializer(2),
+            createRows((record, row) -> row.setLong(0, record.<Long>getFieldAs(1))));
+
+    assertThatThrownBy(() -> state.restoreRecords(getClass().getClassLoader()))
         .hasStackTraceContaining("with the former type");
+  }
+
+  @Test
+  void keepsTheValuesOfAChangedPojo() throws Exception {
+    assertThat(restorePayment(Types::POJO, "id", "amount", "fee")).containsExactly(1L, 2L);
+    assertThat(restorePayment(Types::POJO, "id", "total")).containsExactly(1L, 2L);
   }
 
   /** Kryo writes the fields in the order of their names. */
   @Test
-  void refusesAKryoClassWhoseFieldsHaveChangedPlaces() throws Exception {
-    assertThat(restorePayment(Types::GENERIC, "id", "amount")).hasSize(1);
+  void refusesAKryoClassWhoseKeyFieldHasChangedPlaces() throws Exception {
+    assertThat(restorePayment(Types::GENERIC, "id", "amount")).containsExactly(1L, 2L);
     assertThatThrownBy(() -> restorePayment(Types::GENERIC, "id", "income"))
         .hasStackTraceContaining("with the former type");
   }
 
   @Test
   void refusesAnotherTypeWithinAnUpdate() throws Exception {
-    state.storeRecords(RECORDS);
+    storeRows(RECORDS);
 
     assertThatThrownBy(() -> restoreJob(3)).hasStackTraceContaining("with the former type");
   }
@@ -135,10 +154,11 @@ class HeldRecordStateTest {
     storeTypedState();
     restoreBackend();
 
-    List<Row> records = createNamedState("f1", "f0").restoreRecords(getClass().getClassLoader());
+    List<StoredRecord<Row>> records =
+        createNamedState("f0", "f1", "f0").restoreRecords(getClass().getClassLoader());
 
     ExpectedFailure.assertFailsWith(
-        "but was: 2L", () -> assertThat(records.get(0).getField("f0")).isEqualTo(1L));
+        "but was: 2L", () -> assertThat(records.get(0).record.getField("f0")).isEqualTo(1L));
   }
 
   private void storeTypedState() throws Exception {
@@ -148,19 +168,45 @@ class HeldRecordStateTest {
         .add(RECORDS);
   }
 
-  private HeldRecordState<Row> createNamedState(String... fieldNames) {
+  private HeldRecordState<Row> createNamedState(String keyName, String... fieldNames) {
     TypeInformation<Row> type = Types.ROW_NAMED(fieldNames, Types.LONG, Types.LONG);
     return new HeldRecordState<>(
         backend,
         type.createSerializer(new SerializerConfigImpl()),
-        new RecordDigests<>(
-            SCHEMA,
-            (record, row) -> row.setLong(0, record.<Long>getFieldAs("id")),
-            type.toString()));
+        createRows((record, row) -> row.setLong(0, record.<Long>getFieldAs(keyName))));
   }
 
-  /** Stores a payment with an id and an amount, and restores it with {@code fieldNames}. */
-  private List<Object> restorePayment(
+  private void storeRows(List<Row> records) throws Exception {
+    state.storeRecords(encodeRecords(records, ID_MAPPER));
+  }
+
+  private static <T> List<StoredRecord<T>> encodeRecords(List<T> records, RowMapper<T> columns) {
+    HeldRows<T> rows = createRows(columns);
+    return records.stream()
+        .map(record -> new StoredRecord<>(record, rows.encodeValues(record)))
+        .toList();
+  }
+
+  private static <T> HeldRows<T> createRows(RowMapper<T> columns) {
+    return new HeldRows<>(
+        SCHEMA,
+        new RowMapper<>() {
+          private static final long serialVersionUID = 1L;
+
+          @Override
+          public void setColumns(T record, RowBuilder row) {
+            columns.setColumns(record, row);
+          }
+
+          @Override
+          public Operation getOperation(T record) {
+            return Operation.UPDATE_BEFORE;
+          }
+        });
+  }
+
+  /** Stores a payment, restores it with {@code fieldNames}, and returns its id and amount. */
+  private List<Long> restorePayment(
       Function<Class<Object>, TypeInformation<Object>> typeCreator, String... fieldNames)
       throws Exception {
     Class<?> stored = PaymentClass.compileClass(directory, "id", "amount");
@@ -168,13 +214,20 @@ class HeldRecordStateTest {
     stored.getField("id").setLong(payment, 1);
     stored.getField("amount").setLong(payment, 2);
     try (var unused = TemporaryClassLoaderContext.of(stored.getClassLoader())) {
-      createPaymentState(typeCreator, stored, "amount").storeRecords(List.of(payment));
+      createPaymentState(typeCreator, stored, "amount")
+          .storeRecords(encodeRecords(List.of(payment), createPaymentMapper(stored, "amount")));
     }
     restoreBackend();
     Class<?> restored = PaymentClass.compileClass(directory, fieldNames);
     try (var unused = TemporaryClassLoaderContext.of(restored.getClassLoader())) {
-      return createPaymentState(typeCreator, restored, fieldNames[1])
-          .restoreRecords(restored.getClassLoader());
+      List<StoredRecord<Object>> records =
+          createPaymentState(typeCreator, restored, fieldNames[1])
+              .restoreRecords(restored.getClassLoader());
+      RowBatch rows = new RowBatch(SCHEMA);
+      RowBuilder row = rows.beginRow();
+      HeldRows.applyValues(Iterables.getOnlyElement(records).values, SCHEMA, row);
+      row.endRow(Operation.UPDATE_BEFORE, 0);
+      return List.of(rows.getColumn(0).getLong(0), rows.getColumn(1).getLong(0));
     }
   }
 
@@ -183,26 +236,30 @@ class HeldRecordStateTest {
       Function<Class<Object>, TypeInformation<Object>> typeCreator,
       Class<?> type,
       String amountName) {
-    RowMapper<Object> mapper =
-        (record, row) -> {
-          try {
-            row.setLong(0, type.getField("id").getLong(record))
-                .setLong(1, type.getField(amountName).getLong(record));
-          } catch (ReflectiveOperationException e) {
-            throw new LinkageError("the payment lacks a field", e);
-          }
-        };
     return new HeldRecordState<>(
         backend,
         typeCreator.apply((Class<Object>) type).createSerializer(new SerializerConfigImpl()),
-        new RecordDigests<>(SCHEMA, mapper, ""));
+        createRows(createPaymentMapper(type, amountName)));
+  }
+
+  private static RowMapper<Object> createPaymentMapper(Class<?> type, String amountName) {
+    return (record, row) -> {
+      try {
+        row.setLong(0, type.getField("id").getLong(record))
+            .setLong(1, type.getField(amountName).getLong(record));
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError("the payment lacks a field", e);
+      }
+    };
   }
 
   /** Takes a checkpoint, and restores it with rows of {@code fieldCount} fields. */
   private List<Row> restoreJob(int fieldCount) throws Exception {
     restoreBackend();
-    state = new HeldRecordState<>(backend, createSerializer(fieldCount), ROW_DIGESTS);
-    return state.restoreRecords(getClass().getClassLoader());
+    state = new HeldRecordState<>(backend, createSerializer(fieldCount), createRows(ID_MAPPER));
+    return state.restoreRecords(getClass().getClassLoader()).stream()
+        .map(stored -> stored.record)
+        .toList();
   }
 
   private void restoreBackend() throws Exception {
