@@ -132,14 +132,7 @@ final class ScriptedCoordinator {
     coordinator =
         new Coordinator(new NodeId("coordinator-0"), loop, cluster.createRandom(), log, options);
     for (int i = 0; i < 4; i++) {
-      String nodeId = "blob-" + i;
-      liveBlobNodes.put(
-          nodeId,
-          BlobHeartbeatRequest.newBuilder()
-              .setNode(Replica.newBuilder().setNodeId(nodeId))
-              .setFailureDomain(nodeId)
-              .setFreeBytes(1L << 40)
-              .setFullInventory(true));
+      addBlobNode("blob-" + i);
     }
     coordinator.startLeading();
     sendHeartbeats();
@@ -228,6 +221,18 @@ final class ScriptedCoordinator {
 
   Coordinator getCoordinator() {
     return coordinator;
+  }
+
+  /** Starts the heartbeats of an empty blob node in a failure domain of its own. */
+  BlobHeartbeatRequest.Builder addBlobNode(String nodeId) {
+    liveBlobNodes.put(
+        nodeId,
+        BlobHeartbeatRequest.newBuilder()
+            .setNode(Replica.newBuilder().setNodeId(nodeId))
+            .setFailureDomain(nodeId)
+            .setFreeBytes(1L << 40)
+            .setFullInventory(true));
+    return getHeartbeat(nodeId);
   }
 
   void stopNode(String nodeId) {

@@ -3,6 +3,8 @@ package io.epochlog.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
+import io.epochlog.rpc.proto.DrainNodeRequest;
+import io.epochlog.rpc.proto.Request;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -109,6 +111,68 @@ class ShortDisksTest {
     coordinator.runFor(Duration.ofSeconds(20));
 
     assertThat(coordinator.getJob().getRetainedBytes()).isLessThan((long) BLOB_COUNT * BLOB_BYTES);
+  }
+
+  /** A node reports no free space after ENOSPC, so its size is that of its replicas. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsALongRetentionWhileADiskIsBrieflyFull(boolean changesLeader) {
+    deliverBlobs(BLOB_COUNT);
+    LARGE_NODE_IDS.forEach(nodeId -> setSpace(nodeId, BLOB_COUNT, 700));
+    setSpace("blob-3", 0, 10);
+    coordinator.runFor(Duration.ofMinutes(2));
+
+    setSpace("blob-0", BLOB_COUNT, 0);
+    coordinator.getHeartbeat("blob-0").setDiskFull(true).setDiskError("disk full");
+    if (changesLeader) {
+      coordinator.restartLeadership();
+    }
+    coordinator.runFor(Duration.ofSeconds(50));
+    assertThat(coordinator.getJob().getRetainedBytes()).isEqualTo((long) BLOB_COUNT * BLOB_BYTES);
+
+    coordinator.runFor(Duration.ofSeconds(15));
+    assertThat(coordinator.getJob().getRetainedBytes()).isLessThan((long) BLOB_COUNT * BLOB_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsALongRetentionWhileTheNodesOfALiveDomainAreDrained(boolean changesLeader) {
+    drainLargeNodeOfThirdDomain();
+    if (changesLeader) {
+      coordinator.restartLeadership();
+    }
+    coordinator.runFor(Duration.ofSeconds(50));
+    drainNode("blob-3");
+    coordinator.runFor(Duration.ofMinutes(2));
+
+    assertThat(coordinator.getJob().getRetainedBytes()).isEqualTo((long) BLOB_COUNT * BLOB_BYTES);
+  }
+
+  @Test
+  void releasesAMinuteAfterTheDrainOfASingleNode() {
+    drainLargeNodeOfThirdDomain();
+    coordinator.runFor(Duration.ofSeconds(65));
+
+    assertThat(coordinator.getJob().getRetainedBytes()).isLessThan(50L * BLOB_BYTES);
+  }
+
+  /** A fifth node lets the other two domains hold all rows. */
+  private void drainLargeNodeOfThirdDomain() {
+    coordinator.getHeartbeat("blob-3").setFailureDomain("blob-2");
+    coordinator.addBlobNode("blob-4").setFailureDomain("blob-0");
+    coordinator.runFor(Duration.ofSeconds(1));
+    deliverBlobs(BLOB_COUNT);
+    LARGE_NODE_IDS.forEach(nodeId -> setSpace(nodeId, BLOB_COUNT, 700));
+    setSpace("blob-3", 0, 30);
+    setSpace("blob-4", 0, 800);
+    coordinator.runFor(Duration.ofMinutes(11));
+    drainNode("blob-2");
+  }
+
+  private void drainNode(String nodeId) {
+    coordinator.call(
+        Request.newBuilder()
+            .setDrainNode(DrainNodeRequest.newBuilder().setNodeId(nodeId).setDraining(true)));
   }
 
   private void addSmallThirdDomain() {

@@ -9,17 +9,21 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Tracks the blob nodes that are down, excluded or have a disk error. A release of retained rows
- * cannot be undone and throttling can, so a shortage of space that their return would end waits for
- * it.
+ * Tracks the blob nodes that are down, excluded, or have a disk error or a full disk. A release of
+ * retained rows cannot be undone and throttling can, so a shortage of space that their return would
+ * end waits for it.
  */
 final class AbsentNodes {
   /** Covers the reboot of a machine. */
   static final Duration RETURN_TIMEOUT = Duration.ofMinutes(10);
 
+  /** Another program may soon return the space of a full disk, but a release also frees some. */
+  private static final Duration FULL_DISK_TIMEOUT = Duration.ofMinutes(1);
+
   private final Term term;
   private final BlobNodeRegistry nodes;
   private final Map<String, Long> absenceStartsActiveNanos = new HashMap<>();
+  private final Map<String, Long> fullDiskStartsActiveNanos = new HashMap<>();
   private final Set<String> seenNodeIds = new HashSet<>();
 
   AbsentNodes(Term term, BlobNodeRegistry nodes) {
@@ -43,31 +47,43 @@ final class AbsentNodes {
         absenceStartsActiveNanos.putIfAbsent(nodeId, term.getActiveNanos());
       }
     }
+    fullDiskStartsActiveNanos.keySet().retainAll(workingIds);
+    for (StorageNode node : nodes.getUpNodes()) {
+      // No job is granted a whole reserve, so this is usually ENOSPC or another program's data.
+      if (node.freeBytes() == 0 && workingIds.contains(node.nodeId())) {
+        fullDiskStartsActiveNanos.putIfAbsent(node.nodeId(), term.getActiveNanos());
+      } else if (node.getFreeBytesAboveReserve() > 0) {
+        fullDiskStartsActiveNanos.remove(node.nodeId());
+      }
+    }
   }
 
   /**
    * Returns whether retention must wait for a node. It waits as long as repair does, and until
    * {@link #RETURN_TIMEOUT} if the other nodes could hold less than half of {@code usedBytes}, or
-   * if the node has replicas and has not been usable in this term, as when the cluster starts.
+   * if the node has replicas and has not been usable in this term, as when the cluster starts. For
+   * a full disk, the longer wait is {@link #FULL_DISK_TIMEOUT}.
    */
   boolean isReturnExpected(long usedBytes) {
-    if (absenceStartsActiveNanos.isEmpty()) {
+    if (absenceStartsActiveNanos.isEmpty() && fullDiskStartsActiveNanos.isEmpty()) {
       return false;
     }
     long remainingBytes =
         DiskSpace.computeCapacityBytes(nodes.getTargets().nodes(), nodes.getMinDomainCount());
+    boolean isMostSpaceAbsent = remainingBytes < usedBytes / 2;
     for (Map.Entry<String, Long> absence : absenceStartsActiveNanos.entrySet()) {
       boolean mayBeStarting =
           !seenNodeIds.contains(absence.getKey())
               && term.getState().getBlobs().countReplicas(absence.getKey()) > 0;
       Duration timeout =
-          mayBeStarting || remainingBytes < usedBytes / 2
-              ? RETURN_TIMEOUT
-              : term.getOptions().repairDelay();
+          mayBeStarting || isMostSpaceAbsent ? RETURN_TIMEOUT : term.getOptions().repairDelay();
       if (!term.hasElapsed(absence.getValue(), timeout)) {
         return true;
       }
     }
-    return false;
+    Duration fullDiskTimeout =
+        isMostSpaceAbsent ? FULL_DISK_TIMEOUT : term.getOptions().repairDelay();
+    return fullDiskStartsActiveNanos.values().stream()
+        .anyMatch(startNanos -> !term.hasElapsed(startNanos, fullDiskTimeout));
   }
 }

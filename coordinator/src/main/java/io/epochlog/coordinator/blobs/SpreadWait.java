@@ -4,18 +4,23 @@ import com.google.common.collect.Maps;
 import io.epochlog.coordinator.proto.BlobNodeRecord;
 import io.epochlog.coordinator.state.BlobTable;
 import io.epochlog.coordinator.term.Term;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 
 /**
- * Makes retention wait while the nodes of a third failure domain are added or removed one by one,
- * and the capacity has fallen only because that domain is small.
+ * Makes retention wait while the nodes of a third failure domain are added, drained or removed one
+ * by one, and the capacity has fallen only because that domain is small.
  */
 final class SpreadWait {
   /** A smaller fall releases little, and is not worth throttling a job. */
   private static final double MIN_INTACT_FRACTION = 0.8;
+
+  /** Lets an operator drain a domain's other nodes. A drain may not end before the release. */
+  private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(1);
 
   private record Sample(long activeNanos, long capacityBytes) {}
 
@@ -27,6 +32,8 @@ final class SpreadWait {
 
   private Map<String, String> domainsByNodeId = Map.of();
   private OptionalLong lastChangeActiveNanos = OptionalLong.empty();
+  private List<String> drainingNodeIds = List.of();
+  private OptionalLong lastDrainActiveNanos = OptionalLong.empty();
   private boolean isWaiting;
 
   SpreadWait(Term term, BlobNodeRegistry nodes) {
@@ -40,14 +47,15 @@ final class SpreadWait {
       return;
     }
     long capacityBytes = nodes.getSpace().capacityBytes();
+    updateDrains();
     Map<String, String> domains =
         Maps.transformValues(term.getState().getBlobNodes(), BlobNodeRecord::getFailureDomain);
     if (!domains.equals(domainsByNodeId)) {
       domainsByNodeId = Map.copyOf(domains);
       if (!peaks.isEmpty()) {
         lastChangeActiveNanos = OptionalLong.of(term.getActiveNanos());
-      } else if (capacityBytes < usedBytes && hasReducedSpread()) {
-        // A new leader has no earlier capacity, but sees rows that fit only in two domains.
+      } else if (capacityBytes < usedBytes && (!drainingNodeIds.isEmpty() || hasReducedSpread())) {
+        // A new leader has no earlier capacity, but sees rows that a small domain cannot hold.
         lastChangeActiveNanos = OptionalLong.of(term.getActiveNanos());
         addSample(computeTwoDomainBytes());
       }
@@ -57,14 +65,29 @@ final class SpreadWait {
       peaks.removeFirst();
     }
     isWaiting =
-        lastChangeActiveNanos.isPresent()
-            && !term.hasElapsed(lastChangeActiveNanos.getAsLong(), AbsentNodes.RETURN_TIMEOUT)
+        (isRecent(lastChangeActiveNanos, AbsentNodes.RETURN_TIMEOUT)
+                || isRecent(lastDrainActiveNanos, DRAIN_TIMEOUT))
             && isBelow(capacityBytes, peaks.getFirst().capacityBytes())
             && isBelow(capacityBytes, computeTwoDomainBytes());
   }
 
   boolean isWaiting() {
     return isWaiting;
+  }
+
+  private void updateDrains() {
+    List<String> nodeIds =
+        term.getState().getDrainingNodeIds().stream()
+            .filter(term.getState().getBlobNodes()::containsKey)
+            .toList();
+    if (!drainingNodeIds.containsAll(nodeIds)) {
+      lastDrainActiveNanos = OptionalLong.of(term.getActiveNanos());
+    }
+    drainingNodeIds = nodeIds;
+  }
+
+  private boolean isRecent(OptionalLong activeNanos, Duration timeout) {
+    return activeNanos.isPresent() && !term.hasElapsed(activeNanos.getAsLong(), timeout);
   }
 
   private void addSample(long capacityBytes) {
