@@ -128,19 +128,6 @@ class TimeBoundIssuesTest {
         seed -> Simulation.runWorld(seed, RaftSimulation::runCrashInBareMajority));
   }
 
-  /**
-   * Each seed is the only one of 2,000 that fails, so a change of the schedule needs a new search.
-   */
-  @ParameterizedTest
-  @CsvSource({
-    "3101001125, OnlyDegradedNodeIsExcluded",
-    "4101001748, CheckpointsSettle",
-    "9101001905, DegradedMemberDoesNotLead"
-  })
-  void avoidsADelayedOrLossyNodeWithinItsDeadline(long seed, String symptom) {
-    assertViolation(symptom, LongStream.of(seed), Simulation::runSeed);
-  }
-
   private static void assertSlowCheckpoint(BiConsumer<SimulatedCluster, LastingFaults> fault) {
     SteadyLoad.Period period = measureFault(fault, Duration.ofSeconds(30));
     assertThat(period.maxCheckpointMillis()).isLessThan(20_000);

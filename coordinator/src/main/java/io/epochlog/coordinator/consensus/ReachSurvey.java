@@ -22,9 +22,13 @@ final class ReachSurvey {
   /** Lets the nodes find a new leader, and keeps the probes out of its recovery. */
   private static final Duration FIRST_PAUSE = Duration.ofMillis(1500);
 
+  /** Packet loss at a survey's end delays the followers' counts, which then rule them all out. */
+  private static final Duration CONFIRMATION_PAUSE = Duration.ofMillis(1500);
+
   private long number;
   private boolean open;
   private boolean foundDifference;
+  private Duration routinePause = FIRST_ROUTINE_PAUSE;
   private long lastChangeNanos;
 
   /** Doubles with each survey that nodes search through. */
@@ -48,8 +52,6 @@ final class ReachSurvey {
     if (!needed && !result.isEmpty()) {
       minPause = Duration.ZERO;
     }
-    Duration routinePause =
-        result.isEmpty() ? FIRST_ROUTINE_PAUSE : ROUTINE_PAUSE.dividedBy(foundDifference ? 3 : 1);
     Duration pause = needed ? minPause : routinePause;
     if (nowNanos - lastChangeNanos < (open ? DURATION : pause).toNanos()) {
       return false;
@@ -63,15 +65,23 @@ final class ReachSurvey {
               ? Comparators.min(minPause.multipliedBy(2).plusMillis(100), FIRST_ROUTINE_PAUSE)
               : Duration.ZERO;
     } else {
-
+      boolean hadDifference = foundDifference;
       result = members.stream().filter(MemberReport::hasReachedNodes).toList();
       foundDifference =
           result.stream()
               .anyMatch(
                   member ->
                       LeadershipPolicy.findMissingNodes(member.getMemberId(), result).isPresent());
+      routinePause = chooseRoutinePause(hadDifference);
     }
     return !open;
+  }
+
+  private Duration chooseRoutinePause(boolean hadDifference) {
+    if (foundDifference) {
+      return hadDifference ? ROUTINE_PAUSE.dividedBy(3) : CONFIRMATION_PAUSE;
+    }
+    return result.isEmpty() ? FIRST_ROUTINE_PAUSE : ROUTINE_PAUSE;
   }
 
   /** Returns 0 between surveys. */
