@@ -1,13 +1,9 @@
-# Three seeds miss the deadline for avoiding a degraded node
+# Three seeds missed the deadline for avoiding a degraded node
 
-**Found by** the simulator, in 2,000 seeds of each range.
+**Found by** the simulator, in 2,000 seeds of each range. No row was wrong.
 
-| Seed | Fault | Symptom |
-|---|---|---|
-| 3101001125 | A delayed blob node | It is never excluded. |
-| 4101001748 | A lossy worker among three | It is excluded only after 10 s, and a checkpoint of 351 ms falls into the period that must be settled. |
-| 9101001905 | A lossy leader | It still leads after 9 s. Its followers were rated degraded, because they reached three blob nodes and it reached five. |
-
-No row was wrong. The causes were not examined, and no fix was attempted.
-
-**Test.** `TimeBoundIssuesTest.avoidsADelayedOrLossyNodeWithinItsDeadline`, an expected failure.
+| Seed | Symptom | Cause | Test |
+|---|---|---|---|
+| 3101001125 | A delayed blob node was not excluded | The check was wrong. The writers first used the node 36 s after the fault, and the check came 4 s later, after three failed probes of the five that are needed. The same run excludes it 5.5 s after the suspicion. No probe passed, so the comparison with earlier peers played no part. | `ExcludedNodeTest.excludesADelayedBlobNodeAfterFiveProbes` |
+| 9101001905 | A lossy leader still led after 9 s | [An outdated survey](bug-survey-keeps-lossy-leader.md), fixed | `ReachSurveyTest` |
+| 4101001748 | A lossy worker was excluded after 10.2 s, with a checkpoint of 351 ms | Only three of its first ten reports waited for a retransmission, and `RecentDelays` needs four. | `WriterMonitorTest.excludesAWorkerWithRareStallsWithinTenSeconds`, an expected failure |

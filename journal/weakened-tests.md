@@ -10,7 +10,7 @@ A model read each change that had relaxed a test, and restored the old form or r
 
 **`BacklogStaysWithinCap`: narrowed.** A rewind must raise the backlog, and credit outlives it. The rewound bytes were allowed until the writers' next generation, and now only until they are delivered again.
 
-**`NoInternalErrors`: restored in part.** It accepted any `IllegalStateException` of the source, and now only the injected class. It still accepts a stop that asks for `sink rewind` from a sink that the seed has restored, since that stop is the promise. `SinksStopOnlyForALoss` requires of each such stop that the store contradicts the log, and that no rewind has covered the loss yet. `forget-first-rewind` fails seed -283 with it, and none of 1,500 seeds without. It is still not fully strict: the model counts each promotion as a loss, so a reviewer's planted stop of a once-rewound sink at a later plain failover passed 5,000 seeds.
+**`NoInternalErrors`: restored in part.** It accepted any `IllegalStateException` of the source, and now only the injected class. It still accepts a stop that asks for `sink rewind` from a sink that the seed has restored, since that stop is the promise. `SinksStopOnlyForALoss` requires of each such stop that the store contradicts the log, and that no rewind has covered the loss yet. `forget-first-rewind` fails seed -283 with it, and none of 1,500 seeds without. A promotion counts as a new loss only if the standby lacks released rows, as in seed 349, where it preceded the skip of an accepted gap. While every promotion counted, a reviewing model's planted `stop-at-failover-after-rewind` passed 5,000 seeds.
 
 **`SavedRowsAreDurable`, two domains: the old test was wrong, and a check is added.** Three domains at each commit would stop all writes during the loss of one of three zones (`zones.md`). Seeds without node faults or small disks still require three. Nothing in the random seeds required the third domain to return. In those that keep a backlog after the faults, `BlobsSpanThreeDomains` now does, and catches `never-restore-spread`. In every seed, `BlobsUseThreeHealthyDomains` fails a placement in two domains if three were healthy from 2 s before it until 1 s after. `lower-spread-for-slow-node` fails seed -283 with it, and none of 1,500 seeds without.
 
@@ -36,7 +36,11 @@ A model read each change that had relaxed a test, and restored the old form or r
 
 **`RowsCommitOnceInOrder`, a coordinated sink's rewind: narrowed.** It allowed each vnode the table's whole row count, and now only its excess over the rewound points.
 
-**The two new invariants, first forms: too strict.** Seeds 406290 and -405974 drained a node between two of its heartbeats, which `BlobsUseThreeHealthyDomains` now sees by the commands. In seed 402594 a late commit undid a restore after the stop, so `SinksStopOnlyForALoss` accepts a contradiction earlier in the generation.
+**The two new invariants, first forms: too strict.** Seeds 406290 and -405974 drained a node between two of its heartbeats, which `BlobsUseThreeHealthyDomains` now sees by the commands that drain or exclude a node. In seed 402594 a late commit undid a restore after the stop, so `SinksStopOnlyForALoss` accepts a contradiction that a claim from before the loss has ended. Redelivery after a rewind excuses no stop.
+
+**`OnlyDegradedNodeIsExcluded`: the old check was wrong.** It demanded an exclusion at a fixed time, however recent the first suspicion was (seed 3101001125). An examination now has until 10 s after that suspicion. Seeds with an earlier suspicion are checked as before.
+
+**`avoidsADelayedOrLossyNodeWithinItsDeadline`: replaced.** It was an expected failure of three seeds, which any change of the schedule ends. [Each cause](bug-rare-late-avoidance.md) has a unit test.
 
 **The tools.** `check-planted-faults` replays the catching seed without the patch. `simulation/run` exited with 0 if its seeds threw outside the simulation, as after a broken build; it now exits with 1.
 

@@ -65,6 +65,17 @@ class ExcludedNodeTest {
   }
 
   @Test
+  void excludesADelayedBlobNodeAfterFiveProbes() {
+    reportSuspicion();
+    for (int probe = 0; probe < 5; probe++) {
+      assertThat(getBlobNodeHealth()).isEqualTo("healthy");
+      reportProbe(1808, 3);
+    }
+
+    assertThat(getBlobNodeHealth()).isEqualTo("excluded");
+  }
+
+  @Test
   void readmitsABlobNodeByItsHeartbeatsOnlyWithoutWriters() {
     reportSuspicion();
     for (int probe = 0; probe < 5; probe++) {

@@ -3,7 +3,6 @@ package io.epochlog.simulation;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
-import com.google.common.collect.Sets;
 import com.google.common.collect.TreeMultiset;
 import io.epochlog.client.writer.BufferOptions;
 import io.epochlog.coordinator.proto.Command;
@@ -27,8 +26,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
@@ -66,6 +67,10 @@ final class BlobNodeFaults implements Observer {
   private static final Logger LOG = LoggerFactory.getLogger(BlobNodeFaults.class);
   private static final Duration SETTLING_TIME = Duration.ofSeconds(10);
   private static final Duration RETURN_TIMEOUT = Duration.ofMinutes(2);
+
+  /** From the first suspicion of a node until its exclusion, which takes five slow probes. */
+  private static final Duration EXAMINATION_TIMEOUT = Duration.ofSeconds(10);
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
   /** The healthy maximum of a few tiny checkpoints is too low a base by itself. */
@@ -94,7 +99,7 @@ final class BlobNodeFaults implements Observer {
   private final LastingFaults faults;
   private final Multiset<String> appendCounts = TreeMultiset.create();
   private final Set<String> excludedNodeIds = new TreeSet<>();
-  private final Set<String> suspectedNodeIds = new TreeSet<>();
+  private final Map<String, Long> firstSuspicionNanos = new HashMap<>();
   private final Set<WriterId> writerIds = new HashSet<>();
   private GetStatusResponse status = GetStatusResponse.getDefaultInstance();
   private List<String> unusableNodeIds = List.of();
@@ -153,7 +158,9 @@ final class BlobNodeFaults implements Observer {
     if (request.hasStageCut()) {
       recordCheckpoint(request.getStageCut().getUploadMicros() / 1_000);
     }
-    suspectedNodeIds.addAll(request.getReportBlobNodes().getSuspectedNodeIdsList());
+    for (String nodeId : request.getReportBlobNodes().getSuspectedNodeIdsList()) {
+      firstSuspicionNanos.putIfAbsent(nodeId, clock.getNanoTime());
+    }
     if (response.hasPollWriter()) {
       writerIds.add(request.getPollWriter().getWriter());
       unusableNodeIds = response.getPollWriter().getUnusableNodeIdsList();
@@ -252,7 +259,15 @@ final class BlobNodeFaults implements Observer {
       }
       case FLAPPING -> expectedNodeIds = Set.of(node.getName());
       // The writers may have left the node before they could notice its fault.
-      default -> expectedNodeIds = Sets.intersection(Set.of(node.getName()), suspectedNodeIds);
+      default -> {
+        Long suspicionNanos = firstSuspicionNanos.get(node.getName());
+        if (suspicionNanos != null) {
+          expectedNodeIds = Set.of(node.getName());
+          runLoad(
+              EXAMINATION_TIMEOUT.minusNanos(clock.getNanoTime() - suspicionNanos),
+              () -> !excludedNodeIds.isEmpty());
+        }
+      }
     }
     require(
         "OnlyDegradedNodeIsExcluded",

@@ -2,6 +2,7 @@ package io.epochlog.coordinator.health;
 
 import static io.epochlog.coordinator.health.HealthFixture.createSample;
 import static io.epochlog.coordinator.health.HealthFixture.createSaturatedSample;
+import static io.epochlog.testing.ExpectedFailure.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -112,6 +113,21 @@ class WriterMonitorTest {
     }
 
     assertThat(fixture.health.isExcluded(SUSPECT)).isTrue();
+  }
+
+  /** The reports of a worker with packet loss, of which only three waited for a retransmission. */
+  @Test
+  void excludesAWorkerWithRareStallsWithinTenSeconds() {
+    for (long millis : new long[] {4, 44, 4, 191, 204, 4, 204, 4, 4, 4}) {
+      fixture.runCheckpoints(1, id -> createSample(id, id.equals(SUSPECT) ? millis : 4));
+    }
+    boolean isExcludedInTime = fixture.health.isExcluded(SUSPECT);
+    fixture.runCheckpoints(1, id -> createSample(id, id.equals(SUSPECT) ? 349 : 4));
+
+    assertThat(fixture.health.isExcluded(SUSPECT)).isTrue();
+    assertFailsWith(
+        "excluded within 10 s",
+        () -> assertThat(isExcludedInTime).as("excluded within 10 s").isTrue());
   }
 
   @ParameterizedTest

@@ -48,9 +48,9 @@ public final class BlobsUseThreeHealthyDomains extends Invariant {
   /** A drain or an exclusion can start and end between two heartbeats. */
   @Override
   public void observeAppliedCommand(Command command) {
-    if (command.hasDrainNode()) {
+    if (command.getDrainNode().getDraining()) {
       periodsByServerAndNode.column(command.getDrainNode().getNodeId()).clear();
-    } else if (command.hasSetNodeHealth()) {
+    } else if (command.getSetNodeHealth().getExcluded()) {
       periodsByServerAndNode.column(command.getSetNodeHealth().getNodeId()).clear();
     }
   }

@@ -231,7 +231,7 @@ public final class SimulatedSink {
       result.add(stored.progress());
     }
     if (result.stream().noneMatch(VnodeProgress::isMissing)) {
-      replicas.prepareChange(server);
+      replicas.prepareChange(server, claim);
       result.forEach(progress -> storeProgress(server, progress, generation));
     }
     return result;
@@ -245,7 +245,7 @@ public final class SimulatedSink {
       return false;
     }
     SimulatedStore server = transaction.server;
-    replicas.prepareChange(server);
+    replicas.prepareChange(server, transaction.claim);
     server.progressByVnode.replaceAll(
         (vnode, stored) ->
             transaction.claim.vnodes().contains(vnode)

@@ -59,7 +59,7 @@ final class SimulatedTable {
               .formatted(sink.getName(), rows.size(), expected, next));
     }
     SimulatedStore server = sink.getReplicas().getPrimary();
-    sink.getReplicas().prepareChange(server);
+    sink.getReplicas().prepareChange(server, committer);
     server.tableProgress = next;
     if (descriptions.isEmpty()) {
       skipRows(server, next);

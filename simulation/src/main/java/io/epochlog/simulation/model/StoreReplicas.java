@@ -1,5 +1,6 @@
 package io.epochlog.simulation.model;
 
+import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.coordinator.state.Retention;
 import io.epochlog.coordinator.state.SinkState;
 import io.epochlog.core.id.VnodeRange;
@@ -29,6 +30,7 @@ public final class StoreReplicas {
   private long lastCallNanos;
   private int lastTableId;
   private int lossCount;
+  private long lossGeneration;
   private long contradictedGeneration;
   private boolean wasRestored;
   private boolean mayHaveGap;
@@ -48,12 +50,15 @@ public final class StoreReplicas {
     return wasRestored || mayHaveGap();
   }
 
-  /** Returns the number of failovers and restores. */
+  /** Returns the number of restores, and of failovers to a standby that lacks released rows. */
   public int getLossCount() {
     return lossCount;
   }
 
-  /** Returns the last generation in which a primary that contradicted the log has changed, or 0. */
+  /**
+   * Returns the last generation in which a claim from before the last loss has changed a primary
+   * that contradicted the log, or 0.
+   */
   public long getContradictedGeneration() {
     return contradictedGeneration;
   }
@@ -101,6 +106,11 @@ public final class StoreReplicas {
     primary = primary.copyStore();
     primary.timeline++;
     restoreData(standby.get());
+    SinkState state = findState();
+    // The standby can precede the skip of an accepted gap. The sink repairs any other failover.
+    if (mayHaveGap && state != null && lacksReleasedRows(state)) {
+      recordLoss();
+    }
   }
 
   /** Shuts the former primary down. */
@@ -114,6 +124,7 @@ public final class StoreReplicas {
         .ifPresent(
             backup -> {
               wasRestored = true;
+              recordLoss();
               mayHaveGap |= !withinRetention;
               restoreData(backup);
               formerPrimary = null;
@@ -144,7 +155,7 @@ public final class StoreReplicas {
         .ifPresent(
             backup -> {
               wasRestored = true;
-              lossCount++;
+              recordLoss();
               partialRestore = backup;
               // A new object ends the connections.
               primary = primary.copyStore();
@@ -158,6 +169,7 @@ public final class StoreReplicas {
     Backup backup = partialRestore;
     if (backup != null) {
       partialRestore = null;
+      recordLoss();
       mayHaveGap |= !isWithinRetention(backup);
       primary.tableId = primary.progressId;
       restoreData(backup);
@@ -192,19 +204,32 @@ public final class StoreReplicas {
     return answers;
   }
 
-  /** Keeps the data of {@code server} from before a change. */
-  void prepareChange(SimulatedStore server) {
+  /** Keeps the data of {@code server} from before a change under {@code claim}. */
+  void prepareChange(SimulatedStore server, SinkClaim claim) {
     if (server.equals(primary)) {
       SinkState state = findState();
-      if (state != null && hasLostCommits() && contradictsLog(state)) {
+      if (state != null && claim.generation().value() <= lossGeneration && contradictsLog(state)) {
         contradictedGeneration = state.getReaders().getGeneration().value();
       }
       backups.add(new Backup(primary.copyStore(), world.getCluster().getNanoTime()));
     }
   }
 
-  private void restoreData(Backup backup) {
+  private void recordLoss() {
+    SinkState state = findState();
     lossCount++;
+    lossGeneration = state == null ? 0 : state.getReaders().getGeneration().value();
+  }
+
+  private boolean lacksReleasedRows(SinkState state) {
+    int vnodeCount = sink.getJob().getVnodeCount();
+    List<Long> released =
+        state.getReleasedPoints(new VnodeRange(0, vnodeCount)).getNextSequencesList();
+    return IntStream.range(0, vnodeCount)
+        .anyMatch(vnode -> sink.findNextSequence(vnode).orElse(0) < released.get(vnode));
+  }
+
+  private void restoreData(Backup backup) {
     primary.replaceRows(backup.store);
     primary.replaceProgress(backup.store);
     backups.subList(backups.indexOf(backup), backups.size()).clear();
