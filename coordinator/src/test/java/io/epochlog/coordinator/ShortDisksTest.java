@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.DrainNodeRequest;
+import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.SubmitJobRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -156,14 +160,100 @@ class ShortDisksTest {
     assertThat(coordinator.getJob().getRetainedBytes()).isLessThan(50L * BLOB_BYTES);
   }
 
-  /** A fifth node lets the other two domains hold all rows. */
+  /** The remaining node holds all rows, but not the other job's share too. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsALongRetentionInAnotherJobsShareDuringADrain(boolean changesLeader) {
+    drainLargeNodeOfThirdDomain(/* remainingNodeMib= */ 130);
+    submitIdleJob();
+    if (changesLeader) {
+      coordinator.restartLeadership();
+    }
+    coordinator.runFor(Duration.ofSeconds(50));
+
+    assertThat(coordinator.getJob().getRetainedBytes()).isEqualTo((long) BLOB_COUNT * BLOB_BYTES);
+  }
+
+  /** A job at the limit of its loan releases continuously, so a wait would stop it. */
+  @Test
+  void releasesAtOnceUnderANewLeaderIfALoanBarelyExceedsItsLimit() {
+    drainLargeNodeOfThirdDomain(/* remainingNodeMib= */ 230);
+    submitIdleJob();
+    coordinator.restartLeadership();
+    coordinator.runFor(Duration.ofSeconds(3));
+
+    assertThat(coordinator.getJob().getRetainedBytes()).isLessThan((long) BLOB_COUNT * BLOB_BYTES);
+  }
+
+  @Test
+  void keepsALongRetentionIfANewThirdDomainReportsLateToANewLeader() {
+    addSmallThirdDomain();
+    coordinator.runWithoutHeartbeats(
+        List.of("blob-3"),
+        () -> {
+          coordinator.restartLeadership();
+          coordinator.runFor(Duration.ofSeconds(30));
+        });
+    coordinator.runFor(Duration.ofMinutes(9));
+    assertThat(coordinator.getJob().getRetainedBytes()).isEqualTo((long) BLOB_COUNT * BLOB_BYTES);
+
+    coordinator.runFor(Duration.ofSeconds(50));
+    assertThat(coordinator.getJob().getRetainedBytes()).isLessThan(50L * BLOB_BYTES);
+  }
+
+  /** A deletion has freed one blob's space, so the new leader never sees the disk without any. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsALongRetentionWhileAFullDiskRegainsLittleSpace(boolean changesLeader) {
+    deliverBlobs(BLOB_COUNT);
+    LARGE_NODE_IDS.forEach(nodeId -> setSpace(nodeId, BLOB_COUNT, 700));
+    // With blob-3 inside its reserve, blob-0 is a target whenever it has any free space.
+    setSpace("blob-3", 10, 1);
+    coordinator.runFor(Duration.ofMinutes(2));
+    setSpace("blob-0", BLOB_COUNT, 0);
+    coordinator.runFor(Duration.ofSeconds(1));
+
+    setSpace("blob-0", BLOB_COUNT, 1);
+    if (changesLeader) {
+      coordinator.restartLeadership();
+    }
+    coordinator.runFor(Duration.ofSeconds(50));
+    assertThat(coordinator.getJob().getRetainedBytes()).isEqualTo((long) BLOB_COUNT * BLOB_BYTES);
+
+    coordinator.runFor(Duration.ofSeconds(15));
+    assertThat(coordinator.getJob().getRetainedBytes()).isLessThan((long) BLOB_COUNT * BLOB_BYTES);
+  }
+
+  private void submitIdleJob() {
+    coordinator.call(
+        Request.newBuilder()
+            .setSubmitJob(
+                SubmitJobRequest.newBuilder()
+                    .setLogId(new UUID(0, 3).toString())
+                    .setJob(
+                        coordinator.getJob().getSpec().toBuilder().setName("other").clearSource())
+                    .addSinks(
+                        NewSink.newBuilder()
+                            .setSinkId(new UUID(0, 4).toString())
+                            .setSpec(
+                                SinkSpec.newBuilder()
+                                    .setName("sink")
+                                    .setShardCount(1)
+                                    .setMaxConnections(1)))));
+  }
+
   private void drainLargeNodeOfThirdDomain() {
+    drainLargeNodeOfThirdDomain(/* remainingNodeMib= */ 30);
+  }
+
+  /** A fifth node lets the other two domains hold all rows. */
+  private void drainLargeNodeOfThirdDomain(long remainingNodeMib) {
     coordinator.getHeartbeat("blob-3").setFailureDomain("blob-2");
     coordinator.addBlobNode("blob-4").setFailureDomain("blob-0");
     coordinator.runFor(Duration.ofSeconds(1));
     deliverBlobs(BLOB_COUNT);
     LARGE_NODE_IDS.forEach(nodeId -> setSpace(nodeId, BLOB_COUNT, 700));
-    setSpace("blob-3", 0, 30);
+    setSpace("blob-3", 0, remainingNodeMib);
     setSpace("blob-4", 0, 800);
     coordinator.runFor(Duration.ofMinutes(11));
     drainNode("blob-2");

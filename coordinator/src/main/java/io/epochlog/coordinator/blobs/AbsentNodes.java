@@ -49,8 +49,8 @@ final class AbsentNodes {
     }
     fullDiskStartsActiveNanos.keySet().retainAll(workingIds);
     for (StorageNode node : nodes.getUpNodes()) {
-      // No job is granted a whole reserve, so this is usually ENOSPC or another program's data.
-      if (node.freeBytes() == 0 && workingIds.contains(node.nodeId())) {
+      // No job is granted this space, so the cause is usually ENOSPC or another program's data.
+      if (node.getFreeLastResortBytes() == 0 && workingIds.contains(node.nodeId())) {
         fullDiskStartsActiveNanos.putIfAbsent(node.nodeId(), term.getActiveNanos());
       } else if (node.getFreeBytesAboveReserve() > 0) {
         fullDiskStartsActiveNanos.remove(node.nodeId());
@@ -68,9 +68,7 @@ final class AbsentNodes {
     if (absenceStartsActiveNanos.isEmpty() && fullDiskStartsActiveNanos.isEmpty()) {
       return false;
     }
-    long remainingBytes =
-        DiskSpace.computeCapacityBytes(nodes.getTargets().nodes(), nodes.getMinDomainCount());
-    boolean isMostSpaceAbsent = remainingBytes < usedBytes / 2;
+    boolean isMostSpaceAbsent = !canHoldBytes(nodes.getTargets(), usedBytes / 2);
     for (Map.Entry<String, Long> absence : absenceStartsActiveNanos.entrySet()) {
       boolean mayBeStarting =
           !seenNodeIds.contains(absence.getKey())
@@ -81,9 +79,19 @@ final class AbsentNodes {
         return true;
       }
     }
+    PlacementTargets otherTargets =
+        nodes
+            .getTargets()
+            .removeNodes(node -> fullDiskStartsActiveNanos.containsKey(node.nodeId()));
     Duration fullDiskTimeout =
-        isMostSpaceAbsent ? FULL_DISK_TIMEOUT : term.getOptions().repairDelay();
+        canHoldBytes(otherTargets, usedBytes / 2)
+            ? term.getOptions().repairDelay()
+            : FULL_DISK_TIMEOUT;
     return fullDiskStartsActiveNanos.values().stream()
         .anyMatch(startNanos -> !term.hasElapsed(startNanos, fullDiskTimeout));
+  }
+
+  private boolean canHoldBytes(PlacementTargets targets, long byteCount) {
+    return DiskSpace.computeCapacityBytes(targets.nodes(), nodes.getMinDomainCount()) >= byteCount;
   }
 }

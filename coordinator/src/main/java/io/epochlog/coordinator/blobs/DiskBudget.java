@@ -35,6 +35,9 @@ final class DiskBudget {
   private static final int LIMIT_PER_COMMIT_RESERVE = CAP_PER_OVERHEAD + 1;
   private static final long MAX_COMMIT_RESERVE_BYTES = 4L << 30;
 
+  /** A loan ends at half of the capacity, so this ratio keeps four fifths of the stored bytes. */
+  private static final double MIN_CAPACITY_PER_USED_BYTE_WITH_LOAN = 1.6;
+
   /**
    * What a job holds and needs.
    *
@@ -151,6 +154,26 @@ final class DiskBudget {
   /** Returns the space that is divided into shares. */
   long getCapacityBytes() {
     return capacityBytes;
+  }
+
+  /**
+   * Returns the capacity that the stored bytes require, given that retention must yield to other
+   * jobs' shares. Ingest alone does not raise it above the actual capacity.
+   */
+  long computeRequiredCapacityBytes() {
+    long usedBytes = sumJobs(job -> jobs.get(job).usedBytes());
+    long borrowedBytes =
+        sumJobs(
+            job ->
+                Math.max(
+                    0,
+                    Math.min(
+                        jobs.get(job).usedBytes() - shares[job],
+                        jobs.get(job).getReleasableBytes())));
+    return Math.clamp(
+        sumJobs(job -> shares[job]) + borrowedBytes,
+        usedBytes,
+        (long) (MIN_CAPACITY_PER_USED_BYTE_WITH_LOAN * usedBytes));
   }
 
   /** Returns the allocation of the job at index {@code job}. */

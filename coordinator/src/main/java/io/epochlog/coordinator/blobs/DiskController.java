@@ -119,7 +119,7 @@ public final class DiskController {
             || logs.stream().anyMatch(metadata::needsRelease);
     long usedBytes = usages.stream().mapToLong(Usage::usedBytes).sum();
     absentNodes.updateNodes();
-    spreadWait.updateCapacity(usedBytes);
+    spreadWait.updateCapacity(budget);
     boolean mayRelease =
         measuredDeletions
             && nodes.isSpaceKnown()

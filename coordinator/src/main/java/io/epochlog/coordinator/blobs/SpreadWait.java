@@ -7,9 +7,11 @@ import io.epochlog.coordinator.term.Term;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * Makes retention wait while the nodes of a third failure domain are added, drained or removed one
@@ -30,10 +32,14 @@ final class SpreadWait {
   /** Each sample is above all later ones, so the first is the recent maximum. */
   private final Deque<Sample> peaks = new ArrayDeque<>();
 
+  /** The nodes from before this term that have not yet been up in it. */
+  private final Set<String> unreportedNodeIds = new HashSet<>();
+
   private Map<String, String> domainsByNodeId = Map.of();
   private OptionalLong lastChangeActiveNanos = OptionalLong.empty();
   private List<String> drainingNodeIds = List.of();
   private OptionalLong lastDrainActiveNanos = OptionalLong.empty();
+  private long firstSampleActiveNanos;
   private boolean isWaiting;
 
   SpreadWait(Term term, BlobNodeRegistry nodes) {
@@ -42,7 +48,7 @@ final class SpreadWait {
   }
 
   /** Called on each tick. */
-  void updateCapacity(long usedBytes) {
+  void updateCapacity(DiskBudget budget) {
     if (!nodes.isSpaceKnown()) {
       return;
     }
@@ -52,13 +58,20 @@ final class SpreadWait {
         Maps.transformValues(term.getState().getBlobNodes(), BlobNodeRecord::getFailureDomain);
     if (!domains.equals(domainsByNodeId)) {
       domainsByNodeId = Map.copyOf(domains);
-      if (!peaks.isEmpty()) {
+      if (peaks.isEmpty()) {
+        unreportedNodeIds.addAll(domains.keySet());
+        firstSampleActiveNanos = term.getActiveNanos();
+      } else {
         lastChangeActiveNanos = OptionalLong.of(term.getActiveNanos());
-      } else if (capacityBytes < usedBytes && (!drainingNodeIds.isEmpty() || hasReducedSpread())) {
-        // A new leader has no earlier capacity, but sees rows that a small domain cannot hold.
-        lastChangeActiveNanos = OptionalLong.of(term.getActiveNanos());
-        addSample(computeTwoDomainBytes());
       }
+    }
+    boolean hasFirstReport = unreportedNodeIds.removeIf(nodes::isUp);
+    if (hasFirstReport
+        && capacityBytes < budget.computeRequiredCapacityBytes()
+        && (!drainingNodeIds.isEmpty() || hasReducedSpread())) {
+      // A new leader has no earlier capacity, but sees rows that a small domain cannot hold.
+      lastChangeActiveNanos = OptionalLong.of(lastChangeActiveNanos.orElse(firstSampleActiveNanos));
+      addSample(computeTwoDomainBytes());
     }
     addSample(capacityBytes);
     while (term.hasElapsed(peaks.getFirst().activeNanos(), AbsentNodes.RETURN_TIMEOUT)) {
