@@ -6,6 +6,6 @@
 
 **Cause.** The remaining nodes hold 54 MiB of one replica, less than the backlog alone. Repairs took all shared space, as [designed](disk-budget.md). The healthy job had only its minimum limit of 1.6 MiB, which its last 60 s of retained rows filled.
 
-**Not fixed.** No fix was built. The space for that share could come only from leaving saved rows with two replicas, or from releasing rows within their default retention. Both trade safety for ingest.
+**Not fixed.** No fix was built. The space for that share could come only from leaving saved rows with two replicas, or from releasing rows within their default retention. Both trade safety for ingest. The four nodes have 9.6 MiB above their reserves, and three replicas of the share need 19.7 MiB. Adding the stalled job's unused minimum limit would reach only half of the share.
 
 **Expected failure.** `LostZoneBudgetTest.admitsAJobInsideItsShareAfterRepairsHaveFilledTheOtherZones`.

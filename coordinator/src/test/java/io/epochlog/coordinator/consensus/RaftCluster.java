@@ -36,6 +36,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
@@ -77,7 +78,9 @@ final class RaftCluster implements AutoCloseable {
   private final Map<Integer, Member> members = new ConcurrentHashMap<>();
   private final Map<Integer, Executor> memberExecutors = new ConcurrentHashMap<>();
   private final List<String> committedValues = new ArrayList<>();
+  private final AtomicInteger oversizedRequestCount = new AtomicInteger();
   private volatile RequestFilter filter = (sender, receiver, kind) -> false;
+  private volatile int maxPayloadBytes = Integer.MAX_VALUE;
 
   RaftCluster(Path root, int memberCount, RaftOptions options) {
     this.root = root;
@@ -117,7 +120,11 @@ final class RaftCluster implements AutoCloseable {
         addresses.get(id),
         (request, payload) -> {
           int sender = Integer.parseInt(request.getRaft().getSenderId().substring(1));
-          if (filter.dropsRequest(sender, index, request.getRaft().getKind())) {
+          boolean isOversized = payload.readableBytes() > maxPayloadBytes;
+          if (isOversized) {
+            oversizedRequestCount.incrementAndGet();
+          }
+          if (isOversized || filter.dropsRequest(sender, index, request.getRaft().getKind())) {
             payload.release();
             throw new RpcException(ErrorCode.UNAVAILABLE, "dropped by the test");
           }
@@ -177,6 +184,15 @@ final class RaftCluster implements AutoCloseable {
 
   void dropRequests(RequestFilter newFilter) {
     filter = newFilter;
+  }
+
+  /** Drops each request whose payload exceeds {@code byteCount}, on every link. */
+  void setMaxPayloadBytes(int byteCount) {
+    maxPayloadBytes = byteCount;
+  }
+
+  int getOversizedRequestCount() {
+    return oversizedRequestCount.get();
   }
 
   void isolateMembers(Integer... indexes) {

@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.consensus;
 
+import static io.epochlog.testing.ExpectedFailure.assertFailsWith;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.util.AutoCloseableLock;
@@ -57,6 +59,27 @@ class RatisLogTest extends RaftClusterTestBase {
             });
     cluster.commitValues(1);
     cluster.waitForConvergence();
+  }
+
+  @Test
+  void commitsALargeEntryWhileEveryLinkDropsLargePackets() throws IOException {
+    int leader = startCluster(3, STABLE_LEADER_OPTIONS);
+    cluster.setMaxPayloadBytes(1400);
+
+    CompletableFuture<byte[]> commit = cluster.getMember(leader).appendValue("x".repeat(4000));
+    RaftCluster.createWait()
+        .until(() -> commit.isDone() || cluster.getOversizedRequestCount() >= 10);
+    Future.State stateDuringFault = commit.state();
+    cluster.setMaxPayloadBytes(Integer.MAX_VALUE);
+    cluster.commitValues(1);
+    cluster.waitForConvergence();
+
+    assertFailsWith(
+        "commit of 4,000 bytes",
+        () ->
+            assertThat(stateDuringFault)
+                .as("commit of 4,000 bytes")
+                .isEqualTo(Future.State.SUCCESS));
   }
 
   /** The held read lock makes the eviction queue for the write lock behind the close. */
