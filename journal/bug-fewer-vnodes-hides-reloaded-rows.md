@@ -8,7 +8,7 @@
 
 **Fix.** The search is limited only if the former sink had several shards.
 
-**Limit.** By reading, a sharded sink still misses an earlier job's keys beyond its vnodes.
+A sharded sink has [its own entry](bug-emptied-shard-keeps-earlier-deletes.md).
 
 **Cost.** None.
 

@@ -5,7 +5,7 @@
 **Cause.** Both are constraint violations, which counted as the row's fault. But a partition may be created late, and two sinks have no order.
 
 **Fix.** The sink stops, and continues by itself once the table takes the row. A foreign key counts if its other table has the
-column `_vnode`. Any other foreign key still makes dead letters, since checking rows against a fixed table is a common use of them.
+column `_vnode`, or [a sink has marked it](bug-foreign-key-without-positions.md). Any other foreign key still makes dead letters, since checking rows against a fixed table is a common use of them.
 SQLite does not say which foreign key has failed, so there any such key of the table counts.
 
 **Cost.** A row with an impossible partition key, or whose parent never arrives, stops the sink until a `DEFAULT` partition exists or the constraint is dropped.

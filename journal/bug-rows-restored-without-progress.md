@@ -25,7 +25,7 @@ A table that is set unlogged, emptied by a crash and set logged between two call
 
 | After four commits, on PostgreSQL 15 | Result |
 |---|---|
-| `TRUNCATE`, and a load of the first two rows | Stops, until the progress is restored or updated |
+| `TRUNCATE`, and a load of the first two rows | Stops, until the progress is restored or the verdict is reset |
 | `TRUNCATE` alone, or with a load of the newest rows, of all, or of rows with gaps | Continues |
 | `DELETE` of the newest rows, alone or before `VACUUM FULL`, `CLUSTER` or a change of a column's type | Continues |
 | `TRUNCATE`, and another sink's rows | Continues |
@@ -53,4 +53,4 @@ Up to four small queries in each claim of mode `append`, and that scan after a `
 
 The expected failure `SqlValidRowContract.noticesRowsThatAreRestoredWithoutTheirProgress`, for both databases. `PostgresSuccessionContract.stopsAtATruncatedTableThatLacksItsNewestRows` and `continuesAfterPruningAndMaintenance`.
 
-**Also open.** An independent model tester dumped and restored the whole database of a sink that this check had stopped. The stop ended, with 2,000 of 3,000 rows. By reading, the verdict counts only while its `xmin` is newer than the progress, and the restore makes them equal. No fix was attempted, and it has no test of its own.
+A dump and restore that ended the stop has [its own entry](bug-restore-ends-truncation-stop.md).

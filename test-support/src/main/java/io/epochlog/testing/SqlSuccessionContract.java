@@ -29,6 +29,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -426,6 +427,34 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
         2);
 
     assertThat(readIds()).containsExactly(2L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void asksForTheKeyTableOfAReplacedSinkOnlyIfItsTableMayBeACopy(
+      boolean isCopy, boolean isFormerTableDropped) throws Exception {
+    Map<String, String> options = withOption(VERSIONED, "table", "former");
+    runSink(1, options, Succession.REPLACED, List.of(), INSERT, 2, 1);
+    FormerSink former = runSink(1, options, Succession.REPLACED, List.of(), DELETE, 1, 3);
+    executeSql("CREATE TABLE events (id bigint PRIMARY KEY, version bigint, name text)");
+    executeSql("INSERT INTO events SELECT id, version, name FROM former WHERE " + isCopy);
+    if (isFormerTableDropped) {
+      executeSql("DROP TABLE former");
+    }
+    if (isCopy) {
+      assertFailure(
+              SinkException.Kind.REJECTED,
+              () -> runSink(2, VERSIONED, Succession.REPLACED, List.of(former), INSERT, 1, 2))
+          .contains("Rename that key table");
+      executeSql(
+          "ALTER TABLE %s RENAME TO %s"
+              .formatted(
+                  getKeyTableName(former.sinkId()), getKeyTableName(new SinkId(new UUID(7, 2)))));
+    }
+
+    runSink(2, VERSIONED, Succession.REPLACED, List.of(former), INSERT, 1, 2);
+
+    assertThat(readIds()).containsExactly(isCopy ? 2L : 1L);
   }
 
   @Test

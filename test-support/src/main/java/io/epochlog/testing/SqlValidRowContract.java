@@ -183,6 +183,39 @@ public abstract class SqlValidRowContract extends SqlSuccessionContract {
   }
 
   @Test
+  void waitsForTheSinkOfAParentTableWithoutLogPositions() throws Exception {
+    createRelatedTablesWithoutLogPositions();
+    try (SinkDriver parent =
+        createDriver(SCHEMA, Map.of("table", "parents"), new SinkId(new UUID(1, 1)), List.of())) {
+      parent.claimVnodes();
+      parent.getConnection().identifyStore();
+    }
+    SinkDriver child = openDriver(SCHEMA, createDeadLetterOptions("append")).addRow(0, 1, "a");
+    assertFailure(REJECTED, child::commitRows).contains("Wait for that sink");
+
+    executeSql("INSERT INTO parents (id) VALUES (1)");
+    openDriver(SCHEMA, createDeadLetterOptions("append")).addRow(0, 1, "a").commitRows();
+
+    assertThat(readIds()).containsExactly(1L);
+  }
+
+  @Test
+  void waitsForAParentSinkThatHasNeverConnected() throws Exception {
+    createRelatedTablesWithoutLogPositions();
+
+    openDriver(SCHEMA, createDeadLetterOptions("append")).addRow(0, 1, "a").commitRows();
+
+    List<String> letters = queryText("SELECT _seq FROM rejects");
+    ExpectedFailure.assertFailsWith(
+        "dead letters", () -> assertThat(letters).as("dead letters").isEmpty());
+  }
+
+  private void createRelatedTablesWithoutLogPositions() throws Exception {
+    executeSql("CREATE TABLE parents (id bigint PRIMARY KEY, name text)");
+    executeSql("CREATE TABLE events (id bigint REFERENCES parents (id), name text)");
+  }
+
+  @Test
   void stopsAtADeleteThatTheRowsOfAnotherSinkStillReference() throws Exception {
     executeSql("CREATE TABLE events (id bigint PRIMARY KEY, name text)");
     executeSql("CREATE TABLE children (parent bigint REFERENCES events (id), _vnode integer)");

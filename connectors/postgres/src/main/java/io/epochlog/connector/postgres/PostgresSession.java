@@ -86,7 +86,7 @@ final class PostgresSession implements SqlSession {
   private @Nullable Connection connection;
   private @Nullable TransactionPrologue prologue;
   private @Nullable TableGuard guard;
-  private @Nullable TableName targetName;
+  private @Nullable SinkTables sinkTables;
   private List<ColumnMapping> writtenColumns = List.of();
   private boolean mergesKeys;
   private boolean hasCrossKeyConstraint;
@@ -186,7 +186,7 @@ final class PostgresSession implements SqlSession {
     Connection opened = requireNonNull(connection);
     SqlSinkOptions sqlOptions = options.sql();
     TableName table = tables.target();
-    targetName = table;
+    sinkTables = tables;
     writtenColumns = columns;
     guard = new TableGuard(opened, tables, sqlOptions.mode());
     guard.verifyClaim();
@@ -218,6 +218,18 @@ final class PostgresSession implements SqlSession {
         new PostgresKeyTable(target, catalog, tables.getKeyTable())
             .createOrderingWriter(writer, sqlOptions, describeTable(tables.getKeyTable())),
         target);
+  }
+
+  @Override
+  public void verifyInheritedProgress(SinkTables tables) throws SQLException, SinkException {
+    new TruncatedTableCheck(requireNonNull(connection), tables).enforceVerdict();
+  }
+
+  @Override
+  public void registerTarget() throws SQLException {
+    if (!ColumnMapping.listTargetNames(writtenColumns).contains("_vnode")) {
+      new TargetRegistry(requireNonNull(connection), requireNonNull(sinkTables)).registerTarget();
+    }
   }
 
   @Override
@@ -346,9 +358,10 @@ final class PostgresSession implements SqlSession {
   @Override
   public Violation classifyViolation(SQLException error) throws SQLException {
     Connection opened = requireNonNull(connection);
-    return RowErrors.isSequenceError(opened, requireNonNull(targetName), writtenColumns, error)
+    return RowErrors.isSequenceError(
+            opened, requireNonNull(sinkTables).target(), writtenColumns, error)
         ? Violation.SEQUENCE
-        : RowErrors.classifyViolation(opened, targetName, options.sql().mode(), error);
+        : RowErrors.classifyViolation(opened, sinkTables, options.sql().mode(), error);
   }
 
   @Override

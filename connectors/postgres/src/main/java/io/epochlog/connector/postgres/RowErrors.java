@@ -1,6 +1,7 @@
 package io.epochlog.connector.postgres;
 
 import io.epochlog.connector.sql.ColumnMapping;
+import io.epochlog.connector.sql.SinkTables;
 import io.epochlog.connector.sql.SqlSession;
 import io.epochlog.connector.sql.SqlSession.Violation;
 import io.epochlog.connector.sql.Statements;
@@ -39,12 +40,17 @@ final class RowErrors {
 
   private static final String PARTITION_ROUTINE = "ExecFindPartition";
 
-  /** Selects whether a foreign key stays in one table, and whether a sink writes another. */
+  /**
+   * Selects whether a foreign key stays in one table, whether another has log positions, and its
+   * tables other than the target, or 0.
+   */
   private static final String FOREIGN_KEY_SQL =
       """
       SELECT coalesce(pg_partition_root(conrelid), conrelid) = coalesce(pg_partition_root(confrelid), confrelid),
         EXISTS (SELECT FROM pg_attribute WHERE attrelid IN (conrelid, confrelid) AND attname = '_vnode'
-          AND coalesce(pg_partition_root(attrelid), attrelid) <> coalesce(pg_partition_root(target), target))
+          AND coalesce(pg_partition_root(attrelid), attrelid) <> coalesce(pg_partition_root(target), target)),
+        nullif(coalesce(pg_partition_root(conrelid), conrelid), coalesce(pg_partition_root(target), target))::oid,
+        nullif(coalesce(pg_partition_root(confrelid), confrelid), coalesce(pg_partition_root(target), target))::oid
       FROM pg_constraint, to_regclass(?) target
       WHERE conname = ? AND conrelid = to_regclass(quote_ident(?) || '.' || quote_ident(?))
       """;
@@ -201,7 +207,7 @@ final class RowErrors {
 
   /** In mode append no row gives up a unique value, so a duplicate is one in any order. */
   static Violation classifyViolation(
-      Connection connection, TableName table, WriteMode mode, SQLException error)
+      Connection connection, SinkTables tables, WriteMode mode, SQLException error)
       throws SQLException {
     if (hasRoutine(error, POLICY_ROUTINE) && "42501".equals(error.getSQLState())) {
       return Violation.ROW_SECURITY;
@@ -215,7 +221,7 @@ final class RowErrors {
           mode == WriteMode.APPEND || !isFromStatement(error)
               ? Violation.OTHER
               : Violation.CROSS_KEY;
-      case "23503" -> classifyForeignKey(connection, table, findMessage(error).orElseThrow());
+      case "23503" -> classifyForeignKey(connection, tables, findMessage(error).orElseThrow());
       case "23514" ->
           hasRoutine(error, PARTITION_ROUTINE) ? Violation.MISSING_PARTITION : Violation.OTHER;
       default -> Violation.OTHER;
@@ -223,7 +229,7 @@ final class RowErrors {
   }
 
   private static Violation classifyForeignKey(
-      Connection connection, TableName table, ServerErrorMessage message) throws SQLException {
+      Connection connection, SinkTables tables, ServerErrorMessage message) throws SQLException {
     return Statements.queryRows(
             connection,
             FOREIGN_KEY_SQL,
@@ -231,9 +237,14 @@ final class RowErrors {
               if (row.getBoolean(1)) {
                 return Violation.CROSS_KEY;
               }
-              return row.getBoolean(2) ? Violation.OTHER_SINK : Violation.OTHER;
+              TargetRegistry registry = new TargetRegistry(connection, tables);
+              return row.getBoolean(2)
+                      || registry.isRegistered(row.getLong(3))
+                      || registry.isRegistered(row.getLong(4))
+                  ? Violation.OTHER_SINK
+                  : Violation.OTHER;
             },
-            table.toString(),
+            tables.target().toString(),
             String.valueOf(message.getConstraint()),
             String.valueOf(message.getSchema()),
             String.valueOf(message.getTable()))

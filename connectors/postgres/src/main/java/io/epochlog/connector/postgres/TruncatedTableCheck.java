@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
  * Pruning leaves no row, the newest rows, gaps, or rows that are older than the table's file.
  *
  * <p>Later maintenance erases that evidence. So the verdict is stored as a row of the progress
- * table that belongs to no sink, and holds while it is newer than the sink's own rows there.
+ * table that belongs to no sink, whose {@code commit_count} is the sink's sequence sum at that
+ * time. It holds until the progress falls below that, or the operator sets it to 0.
  */
 record TruncatedTableCheck(Connection connection, SinkTables tables) {
   private static final Logger LOG = LoggerFactory.getLogger(TruncatedTableCheck.class);
@@ -39,16 +40,41 @@ record TruncatedTableCheck(Connection connection, SinkTables tables) {
    */
   private static final String NEW_FILE_SQL =
       """
-      SELECT CASE WHEN relfilenode <> oid AND NOT EXISTS (
-        SELECT FROM pg_attribute WHERE attrelid = class.oid AND xmin = class.xmin) THEN xmin::text ELSE '' END
-      FROM pg_class class WHERE oid = to_regclass(?) AND 2 = (
+      SELECT xmin::text FROM pg_class class WHERE oid = to_regclass(?) AND relfilenode <> oid
+      AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = class.oid AND xmin = class.xmin) AND 2 = (
         SELECT count(*) FROM pg_class WHERE oid IN (class.oid, to_regclass(?)) AND relkind = 'r'
           AND NOT relhassubclass AND has_table_privilege(oid, 'SELECT') AND NOT row_security_active(oid))
       """;
 
-  /** Throws {@code REJECTED} until the progress is restored too, or is updated in any way. */
+  /** Throws {@code REJECTED} until the progress is restored too, or the verdict is reset. */
   void verifyRows(List<ColumnMapping> columns, Duration timeout)
       throws SQLException, SinkException {
+    if (!hasVerdict()) {
+      examineTable(columns, timeout);
+    }
+    enforceVerdict();
+  }
+
+  /** Is {@link #verifyRows} without a new examination of the table. */
+  void enforceVerdict() throws SQLException, SinkException {
+    if (!hasVerdict()) {
+      return;
+    }
+    resetVerdictIfProgressIsRestored();
+    if (hasVerdict()) {
+      throw new SinkException(
+          SinkException.Kind.REJECTED,
+          ("table %1$s was truncated and loaded again without its newest committed rows. If that was"
+                  + " a restore, replace the rows of %2$s with %3$s, and no other sink's, with those of"
+                  + " the same backup, and run sink rewind. To continue with the table as it is, run:"
+                  + " UPDATE %2$s SET commit_count = 0 WHERE %4$s")
+              .formatted(
+                  tables.target(), tables.progress(), buildSinkFilter(), buildVerdictFilter()),
+          null);
+    }
+  }
+
+  private void examineTable(List<ColumnMapping> columns, Duration timeout) throws SQLException {
     if (!tables.hasCommittedRows()
         || !ColumnMapping.listTargetNames(columns).containsAll(List.of("_vnode", "_seq"))) {
       return;
@@ -60,45 +86,52 @@ record TruncatedTableCheck(Connection connection, SinkTables tables) {
             row -> row.getString(1),
             tables.target().toString(),
             tables.progress().toString());
-    if (transactionIds.isEmpty()) {
-      return;
-    }
-    if (!transactionIds.getFirst().isEmpty() && !hasVerdict()) {
+    if (!transactionIds.isEmpty()) {
       String fileAge = "age('%d'::xid)".formatted(Long.parseLong(transactionIds.getFirst()));
       if (isNewerThanProgress(fileAge) && lacksNewestRows(fileAge, timeout)) {
         storeVerdict(fileAge);
       }
     }
-    if (hasVerdict()) {
-      throw new SinkException(
-          SinkException.Kind.REJECTED,
-          ("table %1$s was truncated and loaded again without its newest committed rows. If that was"
-                  + " a restore, replace the rows of %2$s with %3$s, and no other sink's, with those of"
-                  + " the same backup, and run sink rewind. To continue with the table as it is, run:"
-                  + " UPDATE %2$s SET generation = generation WHERE %3$s")
-              .formatted(tables.target(), tables.progress(), buildSinkFilter()),
-          null);
-    }
   }
 
   private boolean hasVerdict() throws SQLException {
-    return isNewerThanProgress(
-        "(SELECT min(age(xmin)) FROM %s WHERE sink_id = '%s')"
-            .formatted(tables.progress(), deriveVerdictId()));
+    String sql =
+        "SELECT FROM %s WHERE %s AND commit_count > 0"
+            .formatted(tables.progress(), buildVerdictFilter());
+    return !Statements.queryRows(connection, sql, _ -> true).isEmpty();
   }
 
-  /** Stores nothing if the operator has updated the progress during the scan. */
+  private void resetVerdictIfProgressIsRestored() throws SQLException {
+    Statements.executeUpdate(
+        connection,
+        """
+        UPDATE %1$s SET commit_count = 0
+        WHERE %2$s AND commit_count > (SELECT coalesce(sum(sequence_sum), 0) FROM %1$s WHERE %3$s)
+        """
+            .formatted(tables.progress(), buildVerdictFilter(), buildSinkFilter()));
+  }
+
+  /** Stores nothing if the operator has updated the progress or the verdict during the scan. */
   private void storeVerdict(String fileAge) throws SQLException {
     Statements.executeUpdate(
         connection,
         """
         INSERT INTO %1$s (sink_id, start_vnode, end_vnode, generation, commit_count, last_epoch,
           sequence_sum, initial_column_count, format_version, positions)
-        SELECT '%2$s', 0, 0, 0, 0, 0, 0, 0, min(format_version), '' FROM %1$s WHERE %3$s
-        HAVING %4$s < min(age(xmin))
-        ON CONFLICT (sink_id, start_vnode) DO UPDATE SET generation = 0
+        SELECT '%2$s', 0, 0, 0, sum(sequence_sum), 0, 0, 0, min(format_version), '' FROM %1$s
+        WHERE %3$s OR %4$s HAVING %5$s < min(age(xmin))
+        ON CONFLICT (sink_id, start_vnode) DO UPDATE SET commit_count = excluded.commit_count
         """
-            .formatted(tables.progress(), deriveVerdictId(), buildSinkFilter(), fileAge));
+            .formatted(
+                tables.progress(),
+                deriveVerdictId(),
+                buildSinkFilter(),
+                buildVerdictFilter(),
+                fileAge));
+  }
+
+  private String buildVerdictFilter() {
+    return "sink_id = '%s'".formatted(deriveVerdictId());
   }
 
   private UUID deriveVerdictId() {
@@ -109,8 +142,8 @@ record TruncatedTableCheck(Connection connection, SinkTables tables) {
   private boolean isNewerThanProgress(String age) throws SQLException {
     return Statements.queryRows(
             connection,
-            "SELECT %s < min(age(xmin)) FROM %s WHERE %s"
-                .formatted(age, tables.progress(), buildSinkFilter()),
+            "SELECT %s < min(age(xmin)) FROM %s WHERE %s OR %s"
+                .formatted(age, tables.progress(), buildSinkFilter(), buildVerdictFilter()),
             row -> row.getBoolean(1))
         .getFirst();
   }

@@ -44,6 +44,79 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
     assertThat(openDriver(2).getCommittedRowCount()).isEqualTo(isProgressRestored ? 2 : 4);
   }
 
+  @Test
+  void staysStoppedAtATruncatedTableAfterADumpAndRestore() throws Exception {
+    commitRowsOneByOne();
+    executeSql(RELOAD_SQL.formatted("id <= 2"));
+    String error = assertFailure(REJECTED, () -> openDriver(2)).actual();
+
+    recreateTables("events", "epochlog_progress");
+    assertFailure(REJECTED, () -> openDriver(2)).contains("was truncated");
+
+    executeSql(error.substring(error.indexOf("UPDATE")));
+    recreateTables("events", "epochlog_progress");
+    assertThat(openDriver(2).getCommittedRowCount()).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void staysStoppedAtATruncatedTableAfterAReplacement(boolean isProgressRestored) throws Exception {
+    commitRowsOneByOne();
+    executeSql(RELOAD_SQL.formatted("id <= 2"));
+    assertFailure(REJECTED, () -> openDriver(2));
+    List<FormerSink> replaced =
+        List.of(
+            new FormerSink(
+                SinkId.parse(queryText("SELECT sink_id FROM saved_progress").getFirst()),
+                getConnectionOptions().withOption("table", "events"),
+                Succession.INHERITED));
+    Map<String, String> options = Map.of("progress_table", "next_progress");
+    SinkDriver stopped = createDriver(SCHEMA, options, NEXT_ID, replaced);
+    String error = assertFailure(REJECTED, stopped::claimVnodes).contains("was truncated").actual();
+
+    executeSql(
+        isProgressRestored
+            ? "DELETE FROM epochlog_progress WHERE end_vnode > 0; INSERT INTO epochlog_progress TABLE saved_progress"
+            : error.substring(error.indexOf("UPDATE")));
+
+    try (SinkDriver successor = createDriver(SCHEMA, options, NEXT_ID, replaced)) {
+      successor.claimVnodes();
+      assertThat(successor.getCommittedRowCount()).isEqualTo(isProgressRestored ? 2 : 4);
+    }
+  }
+
+  @Test
+  void staysStoppedAtATruncatedTableAfterACommitOfAnOpenConnection() throws Exception {
+    commitRowsOneByOne();
+    SinkDriver connected = openDriver(2);
+    executeSql(RELOAD_SQL.formatted("id <= 2"));
+    assertFailure(REJECTED, () -> openDriver(1)).contains("was truncated");
+
+    connected.addRow(1, 5, "row").commitRows();
+
+    assertFailure(REJECTED, () -> openDriver(3)).contains("was truncated");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void continuesOnceRestoredOrDeletedProgressHasCaughtUp(boolean isRestored) throws Exception {
+    commitRowsOneByOne();
+    executeSql(RELOAD_SQL.formatted("id <= 2"));
+    assertFailure(REJECTED, () -> openDriver(2));
+    executeSql(
+        """
+        DELETE FROM epochlog_progress WHERE sink_id IN (SELECT sink_id FROM saved_progress);
+        INSERT INTO epochlog_progress SELECT * FROM saved_progress WHERE %b
+        """
+            .formatted(isRestored));
+    SinkDriver driver = openDriver(2);
+    for (long id = driver.getCommittedRowCount() + 1; id <= 4; id++) {
+      driver.addRow(0, id, "row").commitRows();
+    }
+
+    assertThat(openDriver(3).getCommittedRowCount()).isEqualTo(4);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -103,18 +176,32 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
   /** The copied entry is an upsert in vnode 4095. */
   @Test
   void ignoresTheKeysOfOtherShardsInTheKeyTableOfAnEmptyTable() throws Exception {
-    FormerSink former = deleteOnlyKeyBesideAnotherVnode();
-    String url = former.options().getString("url");
-
-    commitLateRow(
-        Map.of(),
-        new FormerSink(
-            former.sinkId(),
-            former.options().withOption("url", url, "jdbc:postgresql://localhost/other_shard"),
-            former.succession(),
-            former.tableIds()));
+    commitLateRow(Map.of(), addSecondShard(deleteOnlyKeyBesideAnotherVnode()));
 
     assertThat(readIds()).isEmpty();
+  }
+
+  /** The key in vnode 4095 may be another shard's, or this shard's under an earlier job. */
+  @Test
+  void asksForTheAdoptedKeyTableOfAnEmptyShardWithAKeyBeyondItsVnodes() throws Exception {
+    FormerSink former = addSecondShard(deleteOnlyKeyBesideAnotherVnode());
+    executeSql(
+        "ALTER TABLE %s ADD adopted_by_0000000000000001 integer".formatted(getFormerKeyTable()));
+    assertFailure(REJECTED, () -> commitLateRow(Map.of(), former)).contains("drop it");
+
+    executeSql("DROP TABLE " + getFormerKeyTable());
+    commitLateRow(Map.of(), former);
+
+    assertThat(readIds()).containsExactly(1L);
+  }
+
+  private static FormerSink addSecondShard(FormerSink former) {
+    String url = former.options().getString("url");
+    return new FormerSink(
+        former.sinkId(),
+        former.options().withOption("url", url, "jdbc:postgresql://localhost/other_shard"),
+        former.succession(),
+        former.tableIds());
   }
 
   /**
@@ -171,10 +258,11 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
     }
   }
 
-  @Test
-  void asksForItsKeyTableAfterARenameAndARestore() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"REMOVED", "REPLACED"})
+  void asksForItsKeyTableAfterARenameAndARestore(Succession succession) throws Exception {
     executeSql("CREATE SCHEMA staging");
-    FormerSink former = deleteOnlyKey("staging.events", Succession.REMOVED);
+    FormerSink former = deleteOnlyKey("staging.events", succession);
     executeSql(
         """
         CREATE TABLE staging.restored (LIKE staging.events INCLUDING ALL); DROP TABLE staging.events;
@@ -185,8 +273,9 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
         .contains("Rename that key table");
   }
 
-  @Test
-  void asksForAChoiceIfAJobWithoutRowsHasTakenItsKeyTable() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void asksForAChoiceIfAJobWithoutRowsHasTakenItsKeyTable(boolean keepsDeletes) throws Exception {
     FormerSink own = deleteOnlyKey("events", Succession.REMOVED);
     executeSql("INSERT INTO events (id, version) VALUES (2, 1)");
     SinkId idleId = new SinkId(new UUID(3, 3));
@@ -199,10 +288,30 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
     FormerSink idle = new FormerSink(idleId, own.options(), Succession.OTHER_JOB, own.tableIds());
     assertFailure(REJECTED, () -> commitLateRow(Map.of(), idle, own))
         .contains("deleted_keys: keep");
+    Map<String, String> forgetting = Map.of("deleted_keys", "forget");
+    String error =
+        assertFailure(REJECTED, () -> commitLateRow(forgetting, idle, own))
+            .contains("deleted_keys: keep")
+            .actual();
+    if (!keepsDeletes) {
+      executeSql(error.substring(error.indexOf("DROP TABLE")));
+    }
 
-    commitLateRow(keeping, idle, own);
+    commitLateRow(keepsDeletes ? keeping : forgetting, idle, own);
 
-    assertThat(readIds()).containsExactly(2L);
+    assertThat(readIds()).isEqualTo(keepsDeletes ? List.of(2L) : List.of(1L, 2L));
+  }
+
+  /** Like a dump and restore, it gives each table a new OID, and all of its rows one xmin. */
+  private void recreateTables(String... tables) throws Exception {
+    for (String table : tables) {
+      executeSql(
+          """
+          CREATE TABLE restored (LIKE %1$s INCLUDING ALL); INSERT INTO restored TABLE %1$s;
+          DROP TABLE %1$s; ALTER TABLE restored RENAME TO %1$s
+          """
+              .formatted(table));
+    }
   }
 
   private void commitRowsOneByOne() throws Exception {

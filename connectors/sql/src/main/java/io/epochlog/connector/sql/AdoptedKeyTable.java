@@ -46,6 +46,10 @@ final class AdoptedKeyTable implements KeyTable {
         .orElse(table);
   }
 
+  static boolean isAdopted(SqlSession session, TableName table) throws SQLException {
+    return findTagColumn(session.describeTable(table)).isPresent();
+  }
+
   /** Makes all histories in {@code table} those of another job than that of {@code sinkId}. */
   static void markTable(SqlSession session, TableName table, SinkId sinkId) throws SQLException {
     String name =

@@ -147,7 +147,7 @@ public final class CommittedSinks {
         .toList();
   }
 
-  private static boolean hasRow(Connection connection, String query) throws SQLException {
+  static boolean hasRow(Connection connection, String query) throws SQLException {
     return !Statements.queryRows(connection, query + " LIMIT 1", row -> row.getInt(1)).isEmpty();
   }
 

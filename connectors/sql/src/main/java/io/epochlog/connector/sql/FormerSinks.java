@@ -1,6 +1,5 @@
 package io.epochlog.connector.sql;
 
-import com.google.common.collect.Iterables;
 import io.epochlog.client.connector.FormerSink;
 import io.epochlog.client.connector.FormerSink.Succession;
 import io.epochlog.client.connector.SinkClaim;
@@ -10,12 +9,10 @@ import io.epochlog.core.id.VnodeRange;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes over a table from the sinks that wrote it before: fences them, and continues from their
@@ -37,7 +34,7 @@ final class FormerSinks {
   private final TableCatalog catalog;
   private final SqlSinkOptions options;
   private final SinkClaim claim;
-  private @Nullable List<String> tableIds;
+  private final FormerTableLocator locator;
 
   FormerSinks(SqlSession session, Connection connection, SqlSinkOptions options, SinkClaim claim) {
     this.session = session;
@@ -45,13 +42,14 @@ final class FormerSinks {
     this.catalog = new TableCatalog(session, connection, options);
     this.options = options;
     this.claim = claim;
+    this.locator = new FormerTableLocator(session, connection, options);
   }
 
   /** Makes every later transaction of the former sinks fail, and ends their open ones. */
   void fenceSinks() throws SQLException, SinkException {
     for (FormerSink former : claim.formerSinks()) {
       try {
-        if (hasSameTable(former)) {
+        if (locator.hasSameTable(former)) {
           session.evictSink(former.sinkId());
           raiseGeneration(former, FENCED_GENERATION);
         }
@@ -82,11 +80,22 @@ final class FormerSinks {
     }
   }
 
+  /** Keeps a replacement from ending a predecessor's stop at a table that lacks committed rows. */
+  void verifyInheritedProgress(TableName target) throws SQLException, SinkException {
+    for (FormerSink former : listInherited()) {
+      TableName table = locator.resolveProgressTable(former);
+      if (catalog.hasTable(table)) {
+        session.verifyInheritedProgress(
+            new SinkTables(former.sinkId(), target, table, null, /* hasCommittedRows= */ true));
+      }
+    }
+  }
+
   /** Returns the predecessors' progress rows that overlap the claim, oldest predecessor first. */
   List<ProgressRow> readInheritedRows() throws SQLException {
     List<ProgressRow> rows = new ArrayList<>();
     for (FormerSink former : listInherited().reversed()) {
-      TableName table = resolveProgressTable(former);
+      TableName table = locator.resolveProgressTable(former);
       if (catalog.hasTable(table)) {
         rows.addAll(
             Statements.queryRows(
@@ -128,7 +137,8 @@ final class FormerSinks {
   List<FormerSink> listSuperseded() throws SQLException {
     List<FormerSink> superseded = new ArrayList<>();
     for (FormerSink former : listInherited()) {
-      List<Long> generations = listGenerations(former, resolveProgressTable(former));
+      List<Long> generations =
+          locator.listGenerations(former, locator.resolveProgressTable(former));
       if (generations.equals(List.of(SUPERSEDED_GENERATION))) {
         superseded.add(former);
       } else if (!generations.isEmpty()) {
@@ -143,7 +153,7 @@ final class FormerSinks {
     for (FormerSink former : outdated) {
       Statements.executeUpdate(
           connection,
-          "DELETE FROM %s WHERE sink_id = ?".formatted(resolveProgressTable(former)),
+          "DELETE FROM %s WHERE sink_id = ?".formatted(locator.resolveProgressTable(former)),
           former.sinkId().toString());
     }
   }
@@ -162,7 +172,7 @@ final class FormerSinks {
   }
 
   private void raiseGeneration(FormerSink former, long generation) throws SQLException {
-    TableName table = resolveProgressTable(former);
+    TableName table = locator.resolveProgressTable(former);
     if (catalog.hasTable(table)) {
       Statements.executeUpdate(
           connection,
@@ -184,17 +194,20 @@ final class FormerSinks {
     boolean isMissing = !catalog.hasTable(keyTable);
     boolean needsKeptKeys = options.keyOrder().keepsDeletedKeys() && isMissing;
     List<FormerSink> writers = listTableWriters();
-    if (isMissing
-        && options.keyOrder().hasVersion()
-        && options.keyOrder().deletedKeys().isEmpty()) {
-      checkMissingChoice(writers, keyTable);
+    if (isMissing && options.keyOrder().hasVersion() && !needsKeptKeys) {
+      if (options.keyOrder().deletedKeys().isEmpty()) {
+        checkMissingChoice(writers, keyTable);
+      } else {
+        checkOwnDeletesAreNotForgotten(writers, keyTable);
+      }
     }
     for (FormerSink former : writers) {
-      Optional<TableName> source = isOtherJob(former) ? Optional.empty() : findKeyTable(former);
+      Optional<TableName> source =
+          isOtherJob(former) ? Optional.empty() : locator.findKeyTable(former);
       if (source.isEmpty()) {
         continue;
       }
-      boolean isRemoved = former.succession() == Succession.REMOVED;
+      boolean isRemoved = locator.isRemovedOrMoved(former);
       if (needsKeptKeys && isRemoved && hasOtherCandidate(writers, keyTable)) {
         adoptOtherJobsKeyTable(writers, keyTable);
         return;
@@ -218,9 +231,10 @@ final class FormerSinks {
     List<FormerSink> ofEarlierTables = new ArrayList<>();
     boolean hasKnownWriter = false;
     for (FormerSink former : claim.formerSinks()) {
-      if (hasSameTable(former) || mayHaveMoved(former)) {
+      if (locator.hasSameTable(former) || mayHaveMoved(former)) {
         writers.add(former);
-        hasKnownWriter = hasKnownWriter || (hasSameId(former) && hasStoredProgress(former));
+        hasKnownWriter =
+            hasKnownWriter || (locator.hasSameId(former) && locator.hasStoredProgress(former));
         if (wasTableReplaced(former)) {
           ofEarlierTables.add(former);
         }
@@ -232,14 +246,45 @@ final class FormerSinks {
     return writers;
   }
 
-  /** After a rename and a restore, neither the name nor the id shows this job's former table. */
+  /**
+   * Neither the name nor the id shows this job's former table in a copy, or after a rename and a
+   * restore.
+   */
   private boolean mayHaveMoved(FormerSink former) throws SQLException {
     TableName table = SqlSinkOptions.parseTable(former.options());
-    return former.succession() == Succession.REMOVED
+    return locator.isRemovedOrMoved(former)
         && options.keyOrder().hasVersion()
         && hasVersions(former)
         && wasTableReplaced(former)
-        && catalog.isCertainlyMissing(table);
+        && (catalog.isCertainlyMissing(table)
+            || (former.succession() == Succession.REPLACED && hasVisibleRow()));
+  }
+
+  private boolean hasVisibleRow() throws SQLException {
+    TableName table = catalog.resolveName(options.table());
+    return catalog.hasTable(table) && CommittedSinks.hasRow(connection, "SELECT 1 FROM " + table);
+  }
+
+  /** {@code forget} concerns other jobs' deletes, and may be older than this job's removed sink. */
+  private void checkOwnDeletesAreNotForgotten(List<FormerSink> writers, TableName keyTable)
+      throws SQLException, SinkException {
+    for (FormerSink former : writers) {
+      if (!hasLostOwnKeyTable(writers.subList(writers.indexOf(former), writers.size()))) {
+        return;
+      }
+      Optional<TableName> source = locator.findKeyTable(former);
+      if (source.isPresent()) {
+        if (isOtherJob(former)
+            && AdoptedKeyTable.isAdopted(session, source.get())
+            && (mayHaveRows() || mayHaveOnlyDeletes(former, source.get()))) {
+          stopWithoutKeyTable(
+              keyTable,
+              "deleted_keys is forget, but another job has taken over the key table with this job's own deletes. Set deleted_keys: keep if the table is as that job left it. If it was or is to be loaded again, run: DROP TABLE "
+                  + source.get());
+        }
+        return;
+      }
+    }
   }
 
   /** The replay guard skips an empty table, and a job that has ended without rows. */
@@ -249,7 +294,7 @@ final class FormerSinks {
       return;
     }
     for (FormerSink former : writers) {
-      Optional<TableName> source = findKeyTable(former);
+      Optional<TableName> source = locator.findKeyTable(former);
       if (source.isPresent()) {
         if (isOtherJob(former)
             && (mayHaveRows()
@@ -267,8 +312,8 @@ final class FormerSinks {
 
   private boolean hasLostOwnKeyTable(List<FormerSink> writers) throws SQLException {
     for (FormerSink former : writers) {
-      if (!isOtherJob(former) && hasVersions(former) && hasStoredProgress(former)) {
-        return findKeyTable(former).isEmpty();
+      if (!isOtherJob(former) && hasVersions(former) && locator.hasStoredProgress(former)) {
+        return locator.findKeyTable(former).isEmpty();
       }
     }
     return false;
@@ -282,15 +327,23 @@ final class FormerSinks {
     }
     boolean mayBeOutdated = wasTableReplaced(removed);
     for (FormerSink later : claim.formerSinks().subList(0, claim.formerSinks().indexOf(removed))) {
-      mayBeOutdated |= isOtherJob(later) && hasSameTable(later) && hasStoredProgress(later);
+      mayBeOutdated |=
+          isOtherJob(later) && locator.hasSameTable(later) && locator.hasStoredProgress(later);
     }
-    if (!mayHaveRows() && !mayHaveOnlyDeletes(removed, source)) {
-      return false;
+    if (!mayHaveRows()) {
+      if (!mayHaveOnlyDeletes(removed, source)) {
+        return false;
+      }
+      // The vnode of an earlier job's entry does not show which shard had its row.
+      mayBeOutdated |=
+          isSharded(removed)
+              && AdoptedKeyTable.isAdopted(session, source)
+              && !mayHaveOnlyDeletes(removed, source, /* skipsOtherShards= */ false);
     }
     if (mayBeOutdated) {
       stopWithoutKeyTable(
           keyTable,
-          "the table was replaced, or another job has written it, since this job's sink with the key table %s was removed. Rename that key table to %s if its deletes still apply, or drop it if the table was loaded again"
+          "the table was replaced or emptied, or another job has written it, since the end of this job's sink with the key table %s. Rename that key table to %s if its deletes still apply, or drop it if the table was loaded again"
               .formatted(source, keyTable));
     }
     return !mayBeOutdated;
@@ -298,11 +351,16 @@ final class FormerSinks {
 
   /** Tells an empty table whose sink has deleted every key from one that someone has emptied. */
   private boolean mayHaveOnlyDeletes(FormerSink former, TableName source) throws SQLException {
+    return mayHaveOnlyDeletes(former, source, isSharded(former));
+  }
+
+  private boolean mayHaveOnlyDeletes(FormerSink former, TableName source, boolean skipsOtherShards)
+      throws SQLException {
     try {
       // After a change of shards, a key table has outdated entries of the other shards' keys.
-      TableName progress = resolveProgressTable(former);
+      TableName progress = locator.resolveProgressTable(former);
       Optional<VnodeRange> vnodes =
-          former.options().getList("url").size() > 1 && catalog.hasTable(progress)
+          skipsOtherShards && catalog.hasTable(progress)
               ? ProgressStore.readClaimedVnodes(connection, progress, former.sinkId())
               : Optional.empty();
       return catalog.hasTable(catalog.resolveName(options.table()))
@@ -331,7 +389,7 @@ final class FormerSinks {
   private boolean hasOtherCandidate(List<FormerSink> writers, TableName keyTable)
       throws SQLException {
     for (FormerSink former : writers) {
-      if (isOtherJob(former) && findKeyTable(former).isPresent()) {
+      if (isOtherJob(former) && locator.findKeyTable(former).isPresent()) {
         return true;
       }
     }
@@ -354,10 +412,10 @@ final class FormerSinks {
     Set<TableName> found = new LinkedHashSet<>();
     for (FormerSink former : writers) {
       // A sink without progress here has written a table of this name in another database.
-      if (isOtherJob(former) && hasStoredProgress(former)) {
+      if (isOtherJob(former) && locator.hasStoredProgress(former)) {
         formers.add(former);
       }
-      findKeyTable(former).ifPresent(found::add);
+      locator.findKeyTable(former).ifPresent(found::add);
     }
     if (found.size() == 1 && !formers.isEmpty() && hasCertainKeyTable(formers.getFirst())) {
       moveKeyTable(
@@ -383,63 +441,28 @@ final class FormerSinks {
   private boolean hasCertainKeyTable(FormerSink former) throws SQLException {
     // A sink that was updated to another table has taken its key table along.
     for (FormerSink later : claim.formerSinks().subList(0, claim.formerSinks().indexOf(former))) {
-      if (later.sinkId().equals(former.sinkId()) && !hasSameTable(later)) {
+      if (later.sinkId().equals(former.sinkId()) && !locator.hasSameTable(later)) {
         return false;
       }
     }
     return former.succession() == Succession.OTHER_JOB
-        && (hasSameId(former) || (former.tableIds().isEmpty() && !mayHaveOtherSearchPath(former)))
-        && findKeyTable(former).isPresent();
-  }
-
-  private Optional<TableName> findKeyTable(FormerSink former) throws SQLException {
-    TableName name = SinkTables.getKeyTable(former.sinkId(), getProgressName(former));
-    for (TableName candidate : listLocations(former, name)) {
-      try {
-        if (catalog.hasTable(candidate)) {
-          return Optional.of(candidate);
-        }
-      } catch (SQLException e) {
-        // The search path of another role may have a schema that this one cannot use.
-        if (former.succession() == Succession.INHERITED
-            || candidate.equals(name)
-            || !INSUFFICIENT_PRIVILEGE.equals(e.getSQLState())) {
-          throw e;
-        }
-      }
-    }
-    return Optional.empty();
+        && (locator.hasSameId(former)
+            || (former.tableIds().isEmpty() && !mayHaveOtherSearchPath(former)))
+        && locator.findKeyTable(former).isPresent();
   }
 
   /**
-   * Returns whether this store has progress of {@code former}, or any that the user cannot read.
+   * A sink that this one has replaced under its table's name has had every row, wherever those are
+   * now.
    */
-  private boolean hasStoredProgress(FormerSink former) throws SQLException {
-    try {
-      return !listGenerations(former, resolveProgressTable(former)).isEmpty();
-    } catch (SQLException e) {
-      if (INSUFFICIENT_PRIVILEGE.equals(e.getSQLState())) {
-        return true;
-      }
-      throw e;
-    }
-  }
-
-  private boolean hasSameId(FormerSink former) throws SQLException {
-    if (former.tableIds().isEmpty()) {
-      return false;
-    }
-    if (tableIds == null) {
-      tableIds = session.listTableIds(catalog.resolveName(options.table()));
-    }
-    return !Collections.disjoint(former.tableIds(), tableIds);
-  }
-
-  /** A sink that this one has replaced has had every row, wherever those are now. */
   private boolean wasTableReplaced(FormerSink former) throws SQLException {
-    return (isOtherJob(former) || former.succession() == Succession.REMOVED)
+    return (isOtherJob(former) || locator.isRemovedOrMoved(former))
         && !former.tableIds().isEmpty()
-        && !hasSameId(former);
+        && !locator.hasSameId(former);
+  }
+
+  private static boolean isSharded(FormerSink former) {
+    return former.options().getList("url").size() > 1;
   }
 
   private static boolean hasVersions(FormerSink former) {
@@ -494,90 +517,5 @@ final class FormerSinks {
             e);
       }
     }
-  }
-
-  private boolean hasSameTable(FormerSink former) throws SQLException {
-    TableName own = options.table();
-    TableName other = SqlSinkOptions.parseTable(former.options());
-    if (isKnownWriter(former) || !own.mayEqual(other)) {
-      return isKnownWriter(former);
-    }
-    if ((own.schema() == null) == (other.schema() == null)) {
-      return true;
-    }
-    String schema = session.findSchema(catalog.resolveName(new TableName(null, own.name())));
-    return schema.equalsIgnoreCase(own.schema() == null ? other.schema() : own.schema());
-  }
-
-  private boolean isKnownWriter(FormerSink former) throws SQLException {
-    return former.succession() == Succession.INHERITED || hasSameId(former);
-  }
-
-  private TableName resolveProgressTable(FormerSink former) throws SQLException {
-    List<TableName> locations = listLocations(former, getProgressName(former));
-    for (TableName candidate : locations.subList(0, locations.size() - 1)) {
-      if (hasReadableProgress(former, candidate)) {
-        return candidate;
-      }
-    }
-    return locations.getLast();
-  }
-
-  /** Other schemas have progress tables of the same name, also those of other roles. */
-  private boolean hasReadableProgress(FormerSink former, TableName table) throws SQLException {
-    try {
-      return !listGenerations(former, table).isEmpty();
-    } catch (SQLException e) {
-      if (INSUFFICIENT_PRIVILEGE.equals(e.getSQLState())) {
-        return false;
-      }
-      throw e;
-    }
-  }
-
-  private List<Long> listGenerations(FormerSink former, TableName table) throws SQLException {
-    String sql = "SELECT DISTINCT generation FROM %s WHERE sink_id = ?".formatted(table);
-    return catalog.hasTable(table)
-        ? Statements.queryRows(connection, sql, row -> row.getLong(1), former.sinkId().toString())
-        : List.of();
-  }
-
-  /**
-   * A predecessor in the same table may have found {@code table} through another search path. This
-   * session's comes last. A renamed schema has taken {@code table} along, so the schemas of this
-   * sink's tables are tried before that.
-   */
-  private List<TableName> listLocations(FormerSink former, TableName table) throws SQLException {
-    List<String> schemas =
-        table.schema() == null && isKnownWriter(former)
-            ? session.listSearchSchemas(former.options())
-            : List.of();
-    List<TableName> locations = new ArrayList<>();
-    if (!schemas.isEmpty()) {
-      for (String schema : Iterables.concat(List.of(findSchema(options.table())), schemas)) {
-        locations.add(new TableName(schema, table.name()));
-      }
-    }
-    if (former.succession() == Succession.REMOVED
-        || (former.succession() != Succession.INHERITED && hasSameId(former))) {
-      locations.add(table);
-      locations.add(new TableName(findSchema(options.table()), table.name()));
-      if (options.progressTable() != null) {
-        locations.add(new TableName(findSchema(options.progressTable()), table.name()));
-      }
-    }
-    locations.add(table);
-    return locations;
-  }
-
-  private String findSchema(TableName table) throws SQLException {
-    TableName resolved = catalog.resolveName(table);
-    return resolved.schema() != null ? resolved.schema() : session.findSchema(resolved);
-  }
-
-  private TableName getProgressName(FormerSink former) throws SQLException {
-    return catalog.resolveProgressTable(
-        catalog.resolveName(SqlSinkOptions.parseTable(former.options())),
-        SqlSinkOptions.parseProgressTable(former.options()));
   }
 }

@@ -189,4 +189,10 @@ public interface SqlSession {
   default String findSchema(TableName table) throws SQLException {
     return "main";
   }
+
+  /** Throws {@code REJECTED} if the sink of {@code tables} has found committed rows missing. */
+  default void verifyInheritedProgress(SinkTables tables) throws SQLException, SinkException {}
+
+  /** Records that a sink writes the target, for {@link Violation#OTHER_SINK}. Follows a claim. */
+  default void registerTarget() throws SQLException {}
 }

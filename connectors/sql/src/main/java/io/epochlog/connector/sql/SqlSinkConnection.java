@@ -90,6 +90,7 @@ public final class SqlSinkConnection implements SinkConnection {
           && store.readHistory().filter(history -> !history.hasCommittedRows()).isPresent()) {
         formerSinks.supersedeProgress();
       }
+      session.registerTarget();
       session.verifyCommit();
       progress = store;
       return stored;
@@ -250,6 +251,7 @@ public final class SqlSinkConnection implements SinkConnection {
       throws SQLException, SinkException {
     if (!hasProgress(opened, catalog, progressTable)) {
       formerSinks.fenceSinks();
+      formerSinks.verifyInheritedProgress(requireNonNull(names).target());
       if (initial.stream().noneMatch(VnodeProgress::isMissing)) {
         // After --trust-target, the table does not have the rows of progress that a restore has
         // left.

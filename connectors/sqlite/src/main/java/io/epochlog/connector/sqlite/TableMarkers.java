@@ -29,6 +29,9 @@ final class TableMarkers {
   /** Selects the rows of sqlite_schema that are no sink's markers. */
   static final String EXCLUDING_FILTER = "name NOT GLOB 'epochlog_marker_*'";
 
+  /** Selects the rows of sqlite_schema that are the markers of target tables. */
+  static final String TARGET_FILTER = "name GLOB 'epochlog_marker_*_*_*_*'";
+
   /** Every copy of a file has the same table ids, so all files count as one system. */
   private static final String SYSTEM_ID = "sqlite";
 
@@ -59,7 +62,9 @@ final class TableMarkers {
   static List<String> listTableIds(Connection connection, TableName table) throws SQLException {
     return Statements.queryRows(
         connection,
-        "SELECT name FROM sqlite_schema WHERE name GLOB 'epochlog_marker_*_*_*_*' AND tbl_name = ? COLLATE NOCASE",
+        "SELECT name FROM sqlite_schema WHERE "
+            + TARGET_FILTER
+            + " AND tbl_name = ? COLLATE NOCASE",
         row -> SYSTEM_ID + "/" + Splitter.on('_').splitToList(row.getString(1)).get(3),
         table.name());
   }
