@@ -25,6 +25,11 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Adds the tests that a valid row reaches the table or stops the sink, and is never a dead letter.
  */
 public abstract class SqlValidRowContract extends SqlSuccessionContract {
+  private static final String PARENT_TABLE_SQL =
+      "CREATE TABLE parents (id bigint PRIMARY KEY, name text)";
+  private static final String CHILD_TABLE_SQL =
+      "CREATE TABLE events (id bigint REFERENCES parents (id), name text)";
+
   /** Returns the options of a sink whose dead letters go to {@code rejects}. */
   protected static Map<String, String> createDeadLetterOptions(String mode) {
     return Map.of("mode", mode, "dead_letter_table", "rejects");
@@ -184,12 +189,13 @@ public abstract class SqlValidRowContract extends SqlSuccessionContract {
 
   @Test
   void waitsForTheSinkOfAParentTableWithoutLogPositions() throws Exception {
-    createRelatedTablesWithoutLogPositions();
+    executeSql(PARENT_TABLE_SQL);
     try (SinkDriver parent =
         createDriver(SCHEMA, Map.of("table", "parents"), new SinkId(new UUID(1, 1)), List.of())) {
       parent.claimVnodes();
       parent.getConnection().identifyStore();
     }
+    executeSql(CHILD_TABLE_SQL);
     SinkDriver child = openDriver(SCHEMA, createDeadLetterOptions("append")).addRow(0, 1, "a");
     assertFailure(REJECTED, child::commitRows).contains("Wait for that sink");
 
@@ -201,18 +207,14 @@ public abstract class SqlValidRowContract extends SqlSuccessionContract {
 
   @Test
   void waitsForAParentSinkThatHasNeverConnected() throws Exception {
-    createRelatedTablesWithoutLogPositions();
+    executeSql(PARENT_TABLE_SQL);
+    executeSql(CHILD_TABLE_SQL);
 
     openDriver(SCHEMA, createDeadLetterOptions("append")).addRow(0, 1, "a").commitRows();
 
     List<String> letters = queryText("SELECT _seq FROM rejects");
     ExpectedFailure.assertFailsWith(
         "dead letters", () -> assertThat(letters).as("dead letters").isEmpty());
-  }
-
-  private void createRelatedTablesWithoutLogPositions() throws Exception {
-    executeSql("CREATE TABLE parents (id bigint PRIMARY KEY, name text)");
-    executeSql("CREATE TABLE events (id bigint REFERENCES parents (id), name text)");
   }
 
   @Test

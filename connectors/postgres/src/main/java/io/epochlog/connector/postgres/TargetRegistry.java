@@ -9,7 +9,8 @@ import java.util.List;
 
 /**
  * Shows the sink at the other end of a foreign key that a sink writes a table without {@code
- * _vnode}. Each such table has a row in the progress table that belongs to no sink.
+ * _vnode}. If such a table has a foreign key or can be referenced, it has a row in the progress
+ * table that belongs to no sink.
  */
 record TargetRegistry(Connection connection, SinkTables tables) {
   /**
@@ -41,7 +42,8 @@ record TargetRegistry(Connection connection, SinkTables tables) {
         INSERT INTO %1$s (sink_id, start_vnode, end_vnode, generation, commit_count, last_epoch,
           sequence_sum, initial_column_count, format_version, positions)
         SELECT (%2$s), 0, 0, 0, 0, 0, 0, 0, format_version, '' FROM %1$s, to_regclass(?) target
-        WHERE sink_id = ? AND EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND target IN (conrelid, confrelid))
+        WHERE sink_id = ? AND (EXISTS (SELECT FROM pg_constraint WHERE conrelid = target AND contype = 'f')
+          OR EXISTS (SELECT FROM pg_index WHERE indrelid = target AND indisunique))
         LIMIT 1 ON CONFLICT DO NOTHING
         """
             .formatted(tables.progress(), ROW_ID_SQL.formatted("target")),
