@@ -12,6 +12,9 @@
 to the server. Pausing the sink first does not help, since a frozen worker neither confirms nor closes, and a wait for the
 target would block the one command that removes a sink whose target is gone. The command prints a warning instead.
 
+**Not attempted.** That proof covers a target that no node reaches. If only the command line lacks a route or the credentials, a healthy worker could
+write the fence. That needs a new kind of task for workers, which outlives its job.
+
 **Iceberg** had no fence at all. It is now the table property `epochlog.fenced.SINK_ID`, which each commit checks in its base.
 A JDBC catalog compares that whole base. A REST catalog compares only the head, so there the command line adds an empty snapshot
 in the same commit. It refuses to write where its machine lacks the warehouse, or where a reader of the table could not read its files. The first version

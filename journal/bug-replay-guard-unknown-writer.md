@@ -25,6 +25,9 @@ shows nothing at all, and submitting during its outage is ordinary use. The expe
 That removed the expected failure's symptom. But of four ordinary submissions with new input it refused three: two because another cluster's
 sink wrote another table of the schema, and one during an outage. Each would need `--allow-replay`, which also skips the comparison of known input.
 
+**Not attempted.** A worker could look for an unknown sink's rows at its first claim, if the command line could not. That needs the sink to record
+that the check is owed, and a way to pass `--allow-replay` afterwards. It would not cover a table that a recorded sink has written too.
+
 **Cost.** A submission connects to its target, and waits for a connection timeout if that does not answer.
 A job that continues such a table with new input needs `--allow-replay` once.
 

@@ -10,6 +10,9 @@ So did `sink add --replace`, because the verdict belonged to the old sink's id.
 **Fix.** The verdict holds the sink's sequence sum. It ends when a claim finds a lower sum, which is restored or deleted progress, or when the operator resets it with the `UPDATE` in the error.
 That claim resets it too, since the sum reaches the stored value again. A replacement that inherits progress checks its predecessors' verdicts.
 
+**Limit.** By reading, a sink that inherits no progress, as after `sink remove` or a change of mode, does not see the verdict. A replacement does not examine the table
+for a predecessor that has not connected since the load.
+
 **Cost.** Two lookups by primary key in each claim of mode `append`. Progress from a backup that is not older than the stop needs the `UPDATE` too.
 
 **Tests.** `PostgresSuccessionContract.staysStoppedAtATruncatedTableAfterADumpAndRestore`, `staysStoppedAtATruncatedTableAfterAReplacement` and `staysStoppedAtATruncatedTableAfterACommitOfAnOpenConnection`
