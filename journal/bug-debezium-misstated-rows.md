@@ -8,7 +8,7 @@
 
 **Fix.** The array stops its partition; see `bug-debezium-toast-placeholder.md`.
 
-For the generated column, each offset keeps the columns that had a value in a snapshot event, and `FieldHistoryCheck` stops at the next streamed row if it lacks their fields. The set is cleared by the first streamed row that passes. Keeping every field ever seen would stop the job at each dropped column. An independent model tester showed that a partition without a snapshot row still stored null. Before its first event, a partition now takes those columns from the first 100 records of every partition (`SnapshotSample`), even if they precede the job's start. If they have no snapshot value of the column, or cannot be read within the timeout, its field is absent as one is that has not been added yet, so that case stays.
+For the generated column, each offset keeps the columns that had a value in a snapshot event, and `FieldHistoryCheck` stops at the next streamed row if it lacks their fields. The set is cleared by the first streamed row that passes. Keeping every field ever seen would stop the job at each dropped column. An independent model tester showed that a partition without a snapshot row still stored null. Before its first event, a partition now takes those columns from the first 100 records of every partition (`SnapshotSample`), even if they precede the job's start. If they have no snapshot value of the column, its field is absent as one is that has not been added yet, so that case stays.
 
 The others cannot be told from correct changes by their events, and `docs/connectors/formats.md` has the setup that avoids each. A replaced null equals an update to the default. A delete under another replica identity equals the delete of the key 0. A deferrable key's shift is "delete 1, insert 2, delete 2, insert 3", which equals moving one row twice.
 

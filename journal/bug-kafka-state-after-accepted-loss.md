@@ -11,3 +11,5 @@
 **Cost.** A record that was skipped or corrected but not yet passed stops its partition again. A directory that the user has set must still be emptied by the user.
 
 **Test.** `MissingRecordsTest.acceptedLossKeepsALeaderEpochAndNoDecisionAboutOldRecords`.
+
+**Refuted suspicion.** A watch reads passed records again, so discarded ranges could make it stop at a skipped record that `job skip` no longer accepts. The accepting update itself finds that record, and starts a new watch after it. `LateKeyMoveTest.watchPassesASkippedRecordAfterAnAcceptedLoss` passed without a change.

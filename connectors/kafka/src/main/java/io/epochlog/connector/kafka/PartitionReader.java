@@ -145,10 +145,7 @@ final class PartitionReader {
     }
     if (lacksKeys()) {
       return new SplitError(
-          "%s: compaction has removed unread records, and one record key has several values of the schema's key, so upsert may lack their rows; key the records by the schema's key or set cleanup.policy to delete; %s"
-              .formatted(
-                  options.describePosition(partition, getGapOffset()),
-                  options.describeAcceptance("reload this partition's rows from their origin")),
+          RecordKeySample.describeGap(options, partition, getGapOffset()),
           /* inputRejected= */ true);
     }
     if (position.offset() >= limitOffset) {
@@ -254,7 +251,7 @@ final class PartitionReader {
     return !lacksKeys();
   }
 
-  /** Returns false while the sample is being read. */
+  /** Returns false until a sample is complete. */
   private boolean addSnapshotColumns(RecordChunk chunk, Runnable inputListener) {
     if (snapshotSample == null || chunk.getRecordCount() == 0) {
       return true;
@@ -266,6 +263,19 @@ final class PartitionReader {
     if (!snapshotColumns.isDone()) {
       return false;
     }
+    if (snapshotColumns.isCompletedExceptionally()) {
+      decoderError =
+          new SplitError(
+              "%s: waits for the snapshot's columns: %s"
+                  .formatted(
+                      options.describePosition(partition, position.offset()),
+                      snapshotColumns.exceptionNow().getMessage()),
+              /* inputRejected= */ false);
+      snapshotColumns = null;
+      suspendFetches();
+      return false;
+    }
+    decoderError = null;
     history.getFields().getSnapshotColumns().or(snapshotColumns.join());
     snapshotSample = null;
     return true;

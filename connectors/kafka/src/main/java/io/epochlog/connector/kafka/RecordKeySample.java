@@ -40,6 +40,14 @@ final class RecordKeySample {
         .asLong();
   }
 
+  /** Returns the message for a gap at {@code gapOffset} in a topic with a coarse record key. */
+  static String describeGap(KafkaOptions options, int partition, long gapOffset) {
+    return "%s: compaction has removed unread records, and one record key has several values of the schema's key, so upsert may lack their rows; key the records by the schema's key or set cleanup.policy to delete; %s"
+        .formatted(
+            options.describePosition(partition, gapOffset),
+            options.describeAcceptance("reload this partition's rows from their origin"));
+  }
+
   boolean hasCoarseKey() {
     return hasCoarseKey.get();
   }

@@ -10,18 +10,16 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Finds the columns of a Debezium snapshot in the first records of all partitions, for a partition
  * from which the job may read no snapshot row. Thread-safe.
  */
 final class SnapshotSample {
-  private static final Logger LOG = LoggerFactory.getLogger(SnapshotSample.class);
   private static final VnodeRange VNODES = new VnodeRange(0, 1);
   private static final int RECORDS_PER_PARTITION = 100;
 
@@ -36,34 +34,39 @@ final class SnapshotSample {
 
   /**
    * Returns the column indexes, which the caller must not change. An empty result is not reused,
-   * because the snapshot may follow the job's start.
+   * because the snapshot may follow the job's start. The future fails if the sample is incomplete.
    */
   synchronized CompletableFuture<BitSet> requestColumns() {
-    if (columns == null || (columns.isDone() && columns.join().isEmpty())) {
+    if (columns == null
+        || columns.isCompletedExceptionally()
+        || (columns.isDone() && columns.join().isEmpty())) {
       columns =
           CompletableFuture.supplyAsync(
-                  this::readColumns,
-                  task ->
-                      Thread.ofPlatform()
-                          .daemon()
-                          .name("kafka-snapshot-" + options.topic())
-                          .start(task))
-              .exceptionally(this::reportFailure);
+              this::readColumns,
+              task ->
+                  Thread.ofPlatform()
+                      .daemon()
+                      .name("kafka-snapshot-" + options.topic())
+                      .start(task));
     }
     return columns;
   }
 
   private BitSet readColumns() {
     int partitionCount = options.startOffsets().size();
-    try (TopicAdmin admin = new TopicAdmin(options)) {
-      List<Long> starts = admin.fetchOffsets(partitionCount, OffsetSpec.earliest());
-      return readColumns(starts, admin.fetchOffsets(partitionCount, OffsetSpec.latest()));
+    try {
+      return TopicAdmin.runQuery(
+          options,
+          admin ->
+              readColumns(
+                  admin.fetchOffsets(partitionCount, OffsetSpec.earliest()),
+                  admin.fetchOffsets(partitionCount, OffsetSpec.latest())));
     } catch (IOException e) {
-      return reportFailure(e);
+      throw new CompletionException(e);
     }
   }
 
-  private BitSet readColumns(List<Long> starts, List<Long> ends) {
+  private BitSet readColumns(List<Long> starts, List<Long> ends) throws IOException {
     RecordConverter converter = new RecordConverter(schema, options);
     List<FieldHistory> histories = Stream.generate(FieldHistory::new).limit(ends.size()).toList();
     for (int partition = 0; partition < ends.size(); partition++) {
@@ -71,35 +74,27 @@ final class SnapshotSample {
     }
     RowBatch rows = new RowBatch(schema);
     int[] recordCounts = new int[ends.size()];
-    var _ =
-        TopicScan.sampleRecords(
-            options,
-            starts,
-            ends,
-            (partition, chunk, index) -> {
-              while (true) {
-                try {
-                  rows.clear();
-                  converter.appendRow(partition, chunk, index, rows, VNODES);
-                  break;
-                } catch (DecoderUnavailableException e) {
-                  e.waitForRetry();
-                } catch (InputException _) {
-                  // A rejected record adds nothing to the history.
-                  break;
-                }
-              }
-              return ++recordCounts[partition] < RECORDS_PER_PARTITION;
-            });
+    TopicScan.scanFirstRecords(
+        options,
+        starts,
+        ends,
+        (partition, chunk, index) -> {
+          while (true) {
+            try {
+              rows.clear();
+              converter.appendRow(partition, chunk, index, rows, VNODES);
+              break;
+            } catch (DecoderUnavailableException e) {
+              e.waitForRetry();
+            } catch (InputException _) {
+              // A rejected record adds nothing to the history.
+              break;
+            }
+          }
+          return ++recordCounts[partition] < RECORDS_PER_PARTITION;
+        });
     BitSet union = new BitSet();
     histories.forEach(history -> union.or(history.getSnapshotColumns()));
     return union;
-  }
-
-  /** A partition without a leader must not stop the others. */
-  private BitSet reportFailure(Throwable failure) {
-    LOG.warn(
-        "cannot read the snapshot's columns: {}", KafkaErrors.describeFailure(options, failure));
-    return new BitSet();
   }
 }

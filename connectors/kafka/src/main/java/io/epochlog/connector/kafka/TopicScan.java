@@ -20,6 +20,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.IsolationLevel;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +47,7 @@ final class TopicScan {
   private final List<Long> ends;
   private final RecordVisitor visitor;
   private final long[] remainingBytes;
+  private boolean endsPartitionAtRejection;
 
   /** Creates a scan that advances the elements of {@code starts}. */
   private TopicScan(
@@ -146,15 +148,31 @@ final class TopicScan {
    */
   static List<PartitionPosition> sampleRecords(
       KafkaOptions options, List<Long> starts, List<Long> ends, RecordVisitor visitor) {
-    TopicScan scan =
-        new TopicScan(
-            new TopicGuard(options, Set.of()),
-            new ArrayList<>(createPositions(starts)),
-            ends,
-            visitor,
-            SAMPLE_BYTES);
+    TopicScan scan = createSample(options, starts, ends, visitor);
     var _ = scan.readPartitions(0, 1, SAMPLE_TIMEOUT.toNanos());
     return scan.positions;
+  }
+
+  /**
+   * Like {@link #sampleRecords}, but has no time limit and throws at an outage. A rejected batch,
+   * which may precede the job's start, only ends its partition's range.
+   */
+  static void scanFirstRecords(
+      KafkaOptions options, List<Long> starts, List<Long> ends, RecordVisitor visitor)
+      throws IOException {
+    TopicScan scan = createSample(options, starts, ends, visitor);
+    scan.endsPartitionAtRejection = true;
+    throwFailure(scan.readPartitions(0, 1, Long.MAX_VALUE));
+  }
+
+  private static TopicScan createSample(
+      KafkaOptions options, List<Long> starts, List<Long> ends, RecordVisitor visitor) {
+    return new TopicScan(
+        new TopicGuard(options, Set.of()),
+        new ArrayList<>(createPositions(starts)),
+        ends,
+        visitor,
+        SAMPLE_BYTES);
   }
 
   static List<PartitionPosition> createPositions(List<Long> offsets) {
@@ -192,7 +210,11 @@ final class TopicScan {
         boolean hasInput = Uninterruptibles.tryAcquireUninterruptibly(announcements, POLL_TIMEOUT);
         queues.removeIf(this::drainQueue);
         Optional<SplitError> error =
-            queues.stream().map(ChunkQueue::getError).filter(Objects::nonNull).findFirst();
+            queues.stream()
+                .map(ChunkQueue::getError)
+                .filter(Objects::nonNull)
+                .filter(failure -> !endsPartition(failure))
+                .findFirst();
         if (error.isPresent()) {
           return error.map(SplitError::message);
         } else if (hasInput) {
@@ -213,6 +235,7 @@ final class TopicScan {
   /** Returns whether the partition is finished. */
   private boolean drainQueue(ChunkQueue queue) {
     int partition = queue.getPartition().partition();
+    boolean isLastDrain = endsPartition(queue.getError());
     for (RecordChunk chunk = queue.peekChunk(); chunk != null; chunk = queue.peekChunk()) {
       if (!visitChunk(partition, chunk)) {
         fetcher.closeQueue(queue);
@@ -220,7 +243,14 @@ final class TopicScan {
       }
       fetcher.removeChunk(queue);
     }
-    return false;
+    if (isLastDrain) {
+      fetcher.closeQueue(queue);
+    }
+    return isLastDrain;
+  }
+
+  private boolean endsPartition(@Nullable SplitError error) {
+    return endsPartitionAtRejection && error != null && error.inputRejected();
   }
 
   private boolean visitChunk(int partition, RecordChunk chunk) {

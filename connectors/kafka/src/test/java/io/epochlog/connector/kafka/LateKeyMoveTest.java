@@ -4,6 +4,7 @@ import static io.epochlog.client.connector.InputRequirement.EVERY_RECORD;
 import static io.epochlog.client.connector.InputRequirement.KEY_ORDER;
 import static io.epochlog.client.connector.InputRequirement.LATEST_RECORD_PER_KEY;
 import static io.epochlog.connector.kafka.SourceJob.formatRow;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -22,6 +23,7 @@ import io.epochlog.testing.BlackHoleProxy;
 import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
+import io.epochlog.testing.SchemaRegistryServer;
 import io.epochlog.testing.SourceDriver;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -174,6 +176,21 @@ class LateKeyMoveTest {
   }
 
   @Test
+  void watchPassesASkippedRecordAfterAnAcceptedLoss() throws Exception {
+    SourceJob job = submitAndGrow();
+    sendRecord(2, 1, null, "bad");
+    sendRow(2, 1, 2);
+    job.skipRecords(topic.getName() + ":2:0");
+    job.resumeJob().pollRows(1);
+
+    job.updateJob(setup.setOption("accept_loss", "1"));
+    assertThat(job.resumeJob().pollToEnd().getLongs(1)).isEmpty();
+    sendRow(0, 2, 3);
+
+    assertThat(pollUntilRowOrError(job).getLongs(1)).containsExactly(3L);
+  }
+
+  @Test
   void refusesToReleaseALateRecordWithAnOlderTimestampThanASavedOne() throws Exception {
     SourceJob job = submitAndGrow();
     sendRow(2, 1, 2);
@@ -227,6 +244,32 @@ class LateKeyMoveTest {
     }
     job.updateJob(setup.setOption("debezium.absent_columns", "v"));
     assertThat(job.resumeJob().pollRows(start.equals("latest") ? 1 : 2).getLongs(0)).contains(2L);
+  }
+
+  @Test
+  void firstEventWaitsForASampleThatARegistryOutageHasInterrupted() throws Exception {
+    try (SchemaRegistryServer registry = new SchemaRegistryServer(null)) {
+      sendRecord(0, 1, null, encodeAvroEvent(registry, 'r', List.of("id", "v")));
+      setup
+          .setOption("envelope", "debezium")
+          .setOption("format", "avro")
+          .setOption("schema_registry.url", registry.getUrl());
+      SourceJob job = submitJob(EVERY_RECORD);
+      sendRecord(1, 2, null, encodeAvroEvent(registry, 'c', List.of("id")));
+      registry.setFault(SchemaRegistryServer.Fault.UNAVAILABLE);
+      SourceDriver driver = job.resumeSplit(1);
+      assertThat(driver.pollUntilError().message()).contains("cannot fetch schema");
+
+      registry.setFault(SchemaRegistryServer.Fault.NONE);
+      driver.pollUntil(
+          "the row or its rejection",
+          1,
+          () ->
+              !driver.getRows().isEmpty()
+                  || driver.getReader().getErrors().toString().contains("debezium.absent_columns"));
+
+      assertThat(driver.getLongs(0)).isEmpty();
+    }
   }
 
   @ParameterizedTest
@@ -400,6 +443,19 @@ class LateKeyMoveTest {
                   .getList(STAGE_ENDS))
           .containsExactly("1", "0");
     }
+  }
+
+  /** Returns an event in which each of {@code fieldNames} is 1. All its bytes are ASCII. */
+  private String encodeAvroEvent(
+      SchemaRegistryServer registry, char operation, List<String> fieldNames) {
+    String schema =
+        "{'type':'record','name':'Event','fields':[{'name':'op','type':'string'},{'name':'after','type':{'type':'record','name':'Row','fields':%s}}]}"
+            .formatted(fieldNames.stream().map("{'name':'%s','type':'long'}"::formatted).toList());
+    int schemaId =
+        registry.registerSchema(topic.getName() + "-value", "AVRO", schema.replace('\'', '"'));
+    String varintOne = "\2";
+    String payload = varintOne + operation + varintOne.repeat(fieldNames.size());
+    return new String(SchemaRegistryServer.addHeader(schemaId, payload.getBytes(UTF_8)), UTF_8);
   }
 
   private static SourceDriver pollUntilRowOrError(SourceJob job) {
