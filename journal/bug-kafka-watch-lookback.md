@@ -8,7 +8,7 @@
 
 **Fix.** A reader that starts at the first offset that the job must keep in order sets no such bound.
 
-**Still open.** A reader that learns its partition later, as after a restart within its first keys or an upgrade, keeps the bound: a second tester got 2,042 rows for 2,000 keys, and `watchCoversAnOlderKeyIfThePartitionWasLearnedAfterARestart` is the expected failure. That tester also saw, in one of three runs, a false stop after `sink add --from latest` while a partition was empty, which by reading this fix causes. With event timestamps the bound can also lie before the old moves, and the job stops falsely: `PartitionerChangeTest.passesAMismatchIfTheEarlierMovesHaveLaterTimestamps`, an expected failure. Storing the offsets at which the job gained the requirement would end both; that was not attempted.
+**Gaps of this fix.** A reader that learned its partition later, as after a restart within its first keys, kept the bound: a second tester got 2,042 rows for 2,000 keys. That tester also saw, in one of three runs, a false stop after `sink add --from latest` while a partition was empty. `bug-kafka-watch-start-by-timestamp.md` replaces the bound.
 
 **Cost.** None.
 

@@ -122,6 +122,31 @@ class KafkaTopicChangesIT {
     }
   }
 
+  @Test
+  void lateKeyedSinkPassesAMismatchAlthoughKeysHaveMovedBeforeItsStart() throws Exception {
+    try (KafkaTopic topic = new KafkaTopic(kafka, 2)) {
+      cluster.runCommand("job", "submit", writeJob("moved", topic, "", "mode: append"));
+      topic.sendValues(0, formatRows(1));
+      sendVersion(topic, 2);
+      waitForJob("moved", job -> job.getSavedRows() == 2 * KEY_COUNT);
+      Path file =
+          Files.writeString(
+              cluster.getDirectory().resolve("latest.yaml"), formatSink("latest", UPSERT));
+      cluster.runCommand("sink", "add", "moved", file.toString(), "--from", "latest");
+      sendVersion(topic, 3);
+      for (int partition = 0; partition < 2; partition++) {
+        topic.sendRecords(
+            List.of(topic.createRecord(partition, "key", formatRow(KEY_COUNT + partition, 3))));
+      }
+
+      JobStatus status =
+          waitForJob(
+              "moved",
+              job -> job.getSavedRows() == 3 * KEY_COUNT + 2 || !job.getLastError().isEmpty());
+      assertThat(status.getLastError()).isEmpty();
+    }
+  }
+
   /** The job reads a backlog slowly, so its offsets advance during the command. */
   @Test
   void setsAnEndWhileTheOffsetsAdvanceAndLeavesTheJobRunning() throws Exception {

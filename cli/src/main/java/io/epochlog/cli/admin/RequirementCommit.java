@@ -28,7 +28,7 @@ record RequirementCommit(
       List<SinkSpec> sinks,
       ChangeJobRequest.Builder change,
       Consumer<ChangeJobRequest.Builder> committer) {
-    Function<StoredJob, List<String>> check =
+    Function<StoredJob, ChangeJobRequest> check =
         job.createRequirementCheck(connectors, sinks).orElse(null);
     if (check == null) {
       committer.accept(change);
@@ -37,11 +37,10 @@ record RequirementCommit(
     // The first check may scan the whole input. The later ones fit between two checkpoints.
     var _ = check.apply(job);
     for (int attempt = 1; ; attempt++) {
-      StoredJob current = jobReader.get();
       change
           .clearUnprovenRequirements()
-          .addAllUnprovenRequirements(check.apply(current))
-          .setOffsetsDigest(current.record().getOffsetsDigest());
+          .clearSourceOptions()
+          .mergeFrom(check.apply(jobReader.get()));
       try {
         committer.accept(change);
         return;

@@ -11,8 +11,9 @@ import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceState;
-import io.epochlog.core.schema.Schema;
+import io.epochlog.client.connector.Split;
 import io.epochlog.rpc.Schemas;
+import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.JobUpdate;
@@ -59,27 +60,34 @@ public record StoredJob(JobRecord record) {
   }
 
   /**
-   * If {@code sinks} add requirements, returns a function that names those that the rows before the
-   * offsets of a record of this job may not meet.
+   * If {@code sinks} add requirements, returns a function that checks the rows before the offsets
+   * of a record of this job, and returns the request fields that hold the result.
    */
-  public Optional<Function<StoredJob, List<String>>> createRequirementCheck(
+  public Optional<Function<StoredJob, ChangeJobRequest>> createRequirementCheck(
       ConnectorRegistry connectors, List<SinkSpec> sinks) {
     Set<InputRequirement> gained = findGainedRequirements(connectors, sinks);
     if (!getSpec().hasSource() || gained.isEmpty()) {
       return Optional.empty();
     }
+    Set<InputRequirement> previous = collectRequirements(connectors, getSinks());
     Supplier<Source> source =
         Suppliers.memoize(() -> JobSources.createSource(connectors, getSpec(), sinks));
     return Optional.of(
         job -> {
+          List<Split> splits = job.getSourceState().splits();
+          ChangeJobRequest.Builder result =
+              ChangeJobRequest.newBuilder().setOffsetsDigest(job.record().getOffsetsDigest());
           try {
-            return source
-                .get()
-                .findUnprovenRequirements(gained, job.getSourceState().splits())
-                .stream()
+            source.get().findUnprovenRequirements(gained, splits).stream()
                 .sorted()
-                .map(Enum::name)
-                .toList();
+                .forEach(requirement -> result.addUnprovenRequirements(requirement.name()));
+            source
+                .get()
+                .createRequirementOptions(previous, splits)
+                .forEach(
+                    (key, values) ->
+                        result.addSourceOptionsBuilder().setKey(key).addAllValues(values));
+            return result.build();
           } catch (IOException | InvalidOptionException e) {
             throw new CommandException("the job's source: " + ErrorMessages.describeFailure(e), e);
           }
@@ -88,10 +96,14 @@ public record StoredJob(JobRecord record) {
 
   private Set<InputRequirement> findGainedRequirements(
       ConnectorRegistry connectors, List<SinkSpec> sinks) {
-    Schema schema = Schemas.fromMessage(getSpec().getSchema());
     return Sets.difference(
-        JobSources.collectRequirements(connectors, schema, sinks),
-        JobSources.collectRequirements(connectors, schema, getSinks()));
+        collectRequirements(connectors, sinks), collectRequirements(connectors, getSinks()));
+  }
+
+  private Set<InputRequirement> collectRequirements(
+      ConnectorRegistry connectors, List<SinkSpec> sinks) {
+    return JobSources.collectRequirements(
+        connectors, Schemas.fromMessage(getSpec().getSchema()), sinks);
   }
 
   /** Returns the update of {@code job skip}. */

@@ -16,10 +16,12 @@ import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.ChangeJobRequest;
+import io.epochlog.rpc.proto.ConnectorOption;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.SinkSpec;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +51,14 @@ class RequirementCommitTest {
     assertThat(addSink().getUnprovenRequirementsList()).isEmpty();
     assertThat(isPaused).isTrue();
     assertThat(savedOffset).isEqualTo(RequirementCommit.MAX_CONFLICT_COUNT + 1);
+  }
+
+  @Test
+  void sendsTheSourceOptionsOfTheCommittedOffsets() {
+    remainingCheckpointCount = 2;
+
+    assertThat(addSink().getSourceOptionsList())
+        .containsExactly(ConnectorOption.newBuilder().setKey("offset").addValues("2").build());
   }
 
   private ChangeJobRequest.Builder addSink() {
@@ -100,6 +110,12 @@ class RequirementCommitTest {
       return Integer.parseInt(splits.getFirst().offset().toStringUtf8()) >= gapOffset
           ? gained
           : Set.of();
+    }
+
+    @Override
+    public Map<String, List<String>> createRequirementOptions(
+        Set<InputRequirement> previous, List<Split> splits) {
+      return Map.of("offset", List.of(splits.getFirst().offset().toStringUtf8()));
     }
 
     @Override

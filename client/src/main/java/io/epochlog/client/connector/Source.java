@@ -2,6 +2,7 @@ package io.epochlog.client.connector;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -38,6 +39,16 @@ public interface Source {
   default Set<InputRequirement> findUnprovenRequirements(
       Set<InputRequirement> gained, List<Split> splits) throws IOException {
     return Set.of();
+  }
+
+  /**
+   * Returns options that record that the rows before the offsets of {@code splits} need only the
+   * requirements {@code previous}. A change of sinks stores them, unless a sink that gains a
+   * requirement may get such a row.
+   */
+  default Map<String, List<String>> createRequirementOptions(
+      Set<InputRequirement> previous, List<Split> splits) {
+    return Map.of();
   }
 
   /** Returns whether {@link #discoverSplits} is to be called again while the job runs. */

@@ -2,8 +2,12 @@ package io.epochlog.coordinator.state;
 
 import static io.epochlog.coordinator.state.Refusals.require;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.epochlog.rpc.proto.ChangeJobRequest;
+import io.epochlog.rpc.proto.ConnectorOption;
+import io.epochlog.rpc.proto.ConnectorSpec;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.JobUpdate;
@@ -14,6 +18,9 @@ import io.epochlog.rpc.proto.SplitState;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 
@@ -85,13 +92,45 @@ final class JobChanges {
         "job %s has saved other offsets than those at which its rows were checked",
         jobName);
     Set<Object> previousArguments = collectSourceArguments(log);
+    Map<SinkState, SinkSpec> previousSpecs = Maps.toMap(log.getSinks(), SinkState::getSpec);
     change.accept(log, request);
+    // The options were computed for the previous source, whose offsets a new one may discard.
+    if (request.getSourceOptionsCount() > 0
+        && !request.getUpdateJob().hasSource()
+        && log.getSinks().stream()
+            .noneMatch(
+                sink ->
+                    gainsRequirementForSavedRows(
+                        log,
+                        sink,
+                        previousSpecs.getOrDefault(sink, SinkSpec.getDefaultInstance())))) {
+      setSourceOptions(log, request.getSourceOptionsList());
+    }
     createHistory(log, request).storeEpochs();
     if (log.getSpec().hasSource()
         && !log.hasInputEnded()
         && !collectSourceArguments(log).equals(previousArguments)) {
       log.getWriters().endGeneration();
     }
+  }
+
+  private static boolean gainsRequirementForSavedRows(
+      LogState log, SinkState sink, SinkSpec previous) {
+    return !previous
+            .getInputRequirementsList()
+            .containsAll(sink.getSpec().getInputRequirementsList())
+        && StartingPoints.mayPrecedeRows(
+            log, sink.getReleasedPoints(log.getAllVnodes()), log.getCommittedEpoch().value());
+  }
+
+  private static void setSourceOptions(LogState log, List<ConnectorOption> options) {
+    JobSpec.Builder spec = log.getSpec().toBuilder();
+    ConnectorSpec.Builder connector = spec.getSourceBuilder().getConnectorBuilder();
+    Map<String, ConnectorOption> optionsByKey = new LinkedHashMap<>();
+    Iterables.concat(connector.getOptionsList(), options)
+        .forEach(option -> optionsByKey.put(option.getKey(), option));
+    connector.clearOptions().addAllOptions(optionsByKey.values());
+    log.setSpec(spec.build());
   }
 
   /** Returns what a worker creates the source from, apart from the schema. */

@@ -7,6 +7,7 @@ import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.CommitCheckpoint;
 import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.CommandIdentity;
+import io.epochlog.rpc.proto.ConnectorOption;
 import io.epochlog.rpc.proto.DropJobRequest;
 import io.epochlog.rpc.proto.GetJobCatalogRequest;
 import io.epochlog.rpc.proto.GetJobCatalogResponse;
@@ -17,6 +18,8 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class JobChangesTest extends StateMachineFixture {
   @Test
@@ -114,6 +117,26 @@ class JobChangesTest extends StateMachineFixture {
         .getSpecBuilder()
         .setName("second");
     assertRefused(second, "the rows through epoch 1 were saved without it");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"START_AT_LATEST, new", "START_AT_RETAINED, old"})
+  void storesSourceOptionsOnlyIfTheSinkGetsNoSavedRow(SinkStart start, String expectedValue) {
+    ConnectorOption.Builder option =
+        ConnectorOption.newBuilder().setKey("offsets").addValues("old");
+    Command.Builder update = Command.newBuilder();
+    JobUpdate.Builder change = update.getChangeJobBuilder().getUpdateJobBuilder();
+    change.getSettingsBuilder().setJobName("job");
+    change.getSourceBuilder().getConnectorBuilder().addOptions(option);
+    commitEpoch();
+    applyCommand(update);
+    Command.Builder addition = createKeyedAddition(start);
+    addition.getChangeJobBuilder().addSourceOptions(option.setValues(0, "new"));
+
+    applyCommand(addition);
+
+    assertThat(getLog().getSpec().getSource().getConnector().getOptionsList())
+        .containsExactly(option.setValues(0, expectedValue).build());
   }
 
   @Test

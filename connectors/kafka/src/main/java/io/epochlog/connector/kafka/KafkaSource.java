@@ -13,6 +13,7 @@ import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -91,6 +92,23 @@ final class KafkaSource implements Source, SourceMonitor {
       unproven.addAll(check.findUnprovenRequirements(gained));
     }
     return unproven;
+  }
+
+  @Override
+  public Map<String, List<String>> createRequirementOptions(
+      Set<InputRequirement> previous, List<Split> splits) {
+    Map<String, List<String>> valuesByKey = new LinkedHashMap<>();
+    for (TopicSource topic : topics) {
+      if (topic.gainsKeyOrder(previous)) {
+        List<Split> partitions = topicSet.selectSplits(splits, topic.getName());
+        valuesByKey.put(
+            topicSet.formatKey(TopicBaseline.KEY_ORDER_OFFSETS, topic.getName()),
+            topic.getOptions().getPositions(partitions, partitions.size()).stream()
+                .map(position -> Long.toString(position.offset()))
+                .toList());
+      }
+    }
+    return valuesByKey;
   }
 
   @Override

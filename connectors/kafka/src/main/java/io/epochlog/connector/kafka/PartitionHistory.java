@@ -25,7 +25,6 @@ final class PartitionHistory {
   private int gapLossCount;
   private long watchEndMillis;
   private int hashMask;
-  private long matchStartMillis;
   private boolean hasMixedPlacement;
 
   /** The {@link KafkaOptions#getPlanId} under which a key has moved. */
@@ -56,15 +55,12 @@ final class PartitionHistory {
       for (int index = 0; index < keySlots.length && !input.isAtEnd(); index++) {
         keySlots[index] = input.readFixed64();
       }
-      matchStartMillis = input.isAtEnd() ? 0 : input.readSInt64();
+      // An unused field.
+      var _ = input.isAtEnd() ? 0 : input.readSInt64();
       if (!input.isAtEnd()) {
         trigger =
             new TriggeredWatch.Trigger(
-                input.readInt64(),
-                input.readInt64(),
-                input.readSInt64(),
-                matchStartMillis,
-                input.readInt64());
+                input.readInt64(), input.readInt64(), input.readSInt64(), input.readInt64());
       }
     } catch (IOException e) {
       throw new IllegalArgumentException(
@@ -109,7 +105,7 @@ final class PartitionHistory {
         for (long slot : keySlots) {
           output.writeFixed64NoTag(slot);
         }
-        output.writeSInt64NoTag(matchStartMillis);
+        output.writeSInt64NoTag(0);
       }
       if (trigger != null) {
         output.writeInt64NoTag(trigger.planId());
@@ -169,13 +165,7 @@ final class PartitionHistory {
     return hashMask;
   }
 
-  /** Returns the timestamp of the first record that those hashes have placed, or 0. */
-  long getMatchStartMillis() {
-    return matchStartMillis;
-  }
-
-  void setHashMask(int mask, long startMillis) {
-    matchStartMillis = startMillis;
+  void setHashMask(int mask) {
     hashMask = mask;
   }
 

@@ -27,15 +27,11 @@ final class PlacementCheck {
   private final boolean isEnabled;
   private final int minKeyCount;
 
-  /** If false, earlier records may have been read while no sink needed key order. */
-  private final boolean readsFromStart;
-
-  /** These four describe the records since the last mismatch, until they suffice as evidence. */
+  /** These three describe the records since the last mismatch, until they suffice as evidence. */
   private final Set<Long> matchedKeyHashes = new HashSet<>();
 
   private int matchedHashMask = PartitionerModel.ALL_HASHES;
   private int matchedRecordCount;
-  private long matchStartMillis;
 
   private boolean awaitsFirstRecord;
   private long checkedOffset = -1;
@@ -59,7 +55,6 @@ final class PlacementCheck {
     int partitionCount = options.getPartitionCount();
     isEnabled = guard.limitsPartitions() && partitionCount > 1 && !options.stage().isOpen();
     minKeyCount = (int) Math.ceil(EVIDENCE_BITS * Math.log(2) / Math.log(partitionCount));
-    readsFromStart = startOffset <= options.getOrderedOffset(partition);
     awaitsFirstRecord =
         guard.requirements().contains(InputRequirement.FIXED_SPLIT_PER_KEY)
             && partition > 0
@@ -73,7 +68,7 @@ final class PlacementCheck {
     }
     if (!guard.needsKeyOrder()
         && (history.getHashMask() != 0 || history.getTrigger(options) != null)) {
-      history.setHashMask(0, 0);
+      history.setHashMask(0);
       history.setTrigger(null);
       historyListener.run();
     }
@@ -177,7 +172,6 @@ final class PlacementCheck {
             options.getPlanId(),
             entry.offset(),
             entry.timestampMillis(),
-            history.getMatchStartMillis(),
             System.currentTimeMillis() + KeyMoveWatch.DURATION.toMillis());
     history.setTrigger(trigger);
     historyListener.run();
@@ -197,16 +191,13 @@ final class PlacementCheck {
       return mask != 0;
     }
     matchedHashMask = mask;
-    if (matchedRecordCount == 0) {
-      matchStartMillis = readsFromStart ? 0 : chunk.getEntry(index).timestampMillis();
-    }
     matchedRecordCount = Math.min(matchedRecordCount + 1, MIXED_RECORD_COUNT);
     if (matchedKeyHashes.size() < minKeyCount) {
       matchedKeyHashes.add(RecordKeySample.hashRecordKey(chunk, index));
     }
     if (matchedKeyHashes.size() == minKeyCount
         && (!history.hasMixedPlacement() || matchedRecordCount == MIXED_RECORD_COUNT)) {
-      history.setHashMask(mask, matchStartMillis);
+      history.setHashMask(mask);
       historyListener.run();
     }
     return true;
@@ -217,7 +208,7 @@ final class PlacementCheck {
     matchedHashMask = PartitionerModel.ALL_HASHES;
     matchedRecordCount = 0;
     if (history.getHashMask() != 0) {
-      history.setHashMask(0, 0);
+      history.setHashMask(0);
       historyListener.run();
     }
   }

@@ -22,6 +22,8 @@ import org.apache.kafka.clients.admin.OffsetSpec;
  *     or {@link #UNKNOWN_COUNT}
  * @param gapRanges where those offsets are, in ascending order
  * @param acceptedOffsets records below these may be missing
+ * @param keyOrderOffsets where the first sink that needs key order has started; empty if it got
+ *     earlier rows
  * @param configuredLossCount the option {@code accept_loss}
  * @param recreationLossCount the value of {@code accept_loss} that accepted the topic's id, or 0
  */
@@ -31,9 +33,11 @@ record TopicBaseline(
     List<Long> missingCounts,
     ListMultimap<Integer, GapRange> gapRanges,
     List<Long> acceptedOffsets,
+    List<Long> keyOrderOffsets,
     int configuredLossCount,
     int recreationLossCount) {
   static final String ACCEPT_LOSS = "accept_loss";
+  static final String KEY_ORDER_OFFSETS = "baseline.key_order_offsets";
   static final String RECREATION_LOSS_COUNT = "baseline.recreation_loss_count";
 
   /** The partition is compacted, and was not counted to its end. */
@@ -54,6 +58,7 @@ record TopicBaseline(
           MISSING_COUNTS,
           GAP_RANGES,
           ACCEPTED_OFFSETS,
+          KEY_ORDER_OFFSETS,
           RECREATION_LOSS_COUNT);
 
   static TopicBaseline parse(ConnectorOptions options) {
@@ -66,6 +71,7 @@ record TopicBaseline(
             Lists.transform(options.getList(GAP_RANGES), text -> GapRange.parse(GAP_RANGES, text)),
             GapRange::partition),
         KafkaOptions.parseResolvedNumbers(options, ACCEPTED_OFFSETS),
+        KafkaOptions.parseResolvedNumbers(options, KEY_ORDER_OFFSETS),
         parseLossCount(options),
         (int) options.getLong(RECREATION_LOSS_COUNT, 0, 0, Integer.MAX_VALUE));
   }
@@ -124,8 +130,10 @@ record TopicBaseline(
   /** Sets {@code endOffsets}. A record behind an open transaction precedes the job too. */
   static ConnectorOptions measureEnds(
       ConnectorOptions resolved, TopicAdmin admin, int partitionCount) {
-    return resolved.withOption(
-        END_OFFSETS, KafkaOptions.formatNumbers(admin.fetchHighWatermarks(partitionCount)));
+    return resolved
+        .withOption(KEY_ORDER_OFFSETS)
+        .withOption(
+            END_OFFSETS, KafkaOptions.formatNumbers(admin.fetchHighWatermarks(partitionCount)));
   }
 
   /**

@@ -159,7 +159,7 @@ record TopicSet(List<String> names) {
     }
   }
 
-  private String formatKey(String key, String topic) {
+  String formatKey(String key, String topic) {
     return isFirst(topic) ? key : key + "." + topic;
   }
 

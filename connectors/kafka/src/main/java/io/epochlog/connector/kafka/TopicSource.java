@@ -75,6 +75,10 @@ final class TopicSource {
             : TopicAdmin.runQuery(options, TopicAdmin::fetchPartitionCount));
   }
 
+  boolean gainsKeyOrder(Set<InputRequirement> previous) {
+    return guard.needsKeyOrder() && !new TopicGuard(options, previous).needsKeyOrder();
+  }
+
   boolean canAddPartitions() {
     return !options.isBounded() && !guard.endsAtBarrier();
   }
@@ -119,6 +123,7 @@ final class TopicSource {
     boolean isFinished =
         IntStream.range(0, offsets.size())
             .allMatch(partition -> offsets.get(partition) >= options.getEndOffset(partition));
+    reportCoarseKeyGaps(splits, warnings);
     List<SplitProgress.Lag> lags = new ArrayList<>();
     try {
       lags.addAll(lagMeter.measureLags(offsets));
@@ -152,6 +157,23 @@ final class TopicSource {
                     offsets.get(partition),
                     lags.isEmpty() ? null : lags.get(partition)))
         .toList();
+  }
+
+  /** Reports the gaps that a reader has passed because only another worker saw a coarse key. */
+  private void reportCoarseKeyGaps(List<Split> splits, Consumer<String> warnings) {
+    if (!guard.needsFineRecordKeys()
+        || splits.stream()
+            .noneMatch(split -> new PartitionHistory(split.offset()).hasCoarseKey())) {
+      return;
+    }
+    for (Split split : splits) {
+      PartitionHistory history = new PartitionHistory(split.offset());
+      long gapOffset = history.getGapOffset(options.baseline().getLossCount());
+      if (gapOffset != PartitionHistory.NO_GAP && !history.hasCoarseKey()) {
+        warnings.accept(
+            RecordKeySample.describeGap(options, Integer.parseInt(split.id()), gapOffset));
+      }
+    }
   }
 
   /**

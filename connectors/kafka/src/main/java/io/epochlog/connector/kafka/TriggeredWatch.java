@@ -23,11 +23,9 @@ final class TriggeredWatch {
    * The record that has started a watch. It is saved in its partition's offset.
    *
    * @param planId see {@link KafkaOptions#getPlanId}
-   * @param matchStartMillis the timestamp from which the partition's records had matched, or 0
    * @param endMillis when the watch ends
    */
-  record Trigger(
-      long planId, long offset, long timestampMillis, long matchStartMillis, long endMillis) {}
+  record Trigger(long planId, long offset, long timestampMillis, long endMillis) {}
 
   private final ConnectorOptions selected;
   private final TopicGuard guard;
@@ -131,18 +129,16 @@ final class TriggeredWatch {
                 ? OffsetSpec.forTimestamp(Math.max(0, trigger.timestampMillis()))
                 : OffsetSpec.latest());
     long lookbackCount = looksBack ? LOOKBACK_OFFSET_COUNT / partitionCount : 0;
-    // Keys may have moved before any sink needed key order, which is before the first match.
-    List<Long> matchOffsets =
-        admin.fetchOffsets(
-            partitionCount, OffsetSpec.forTimestamp(Math.max(0, trigger.matchStartMillis())));
     // A sharded sink does not wait at the barrier after the history.
     boolean includesHistory = !isDeclared && hasFixedSplits;
     List<Long> starts = new ArrayList<>();
     for (int partition = 0; partition < partitionCount; partition++) {
       long offset = partition == triggerPartition ? trigger.offset() : offsets.get(partition);
+      // Keys may have moved before any sink needed key order.
+      long keyOrderOffset = KafkaOptions.getOrZero(options.baseline().keyOrderOffsets(), partition);
       starts.add(
           Math.max(
-              Math.clamp(matchOffsets.get(partition), offset - lookbackCount, offset),
+              Math.max(keyOrderOffset, offset - lookbackCount),
               includesHistory
                   ? options.getStartPosition(partition).offset()
                   : options.getOrderedOffset(partition)));

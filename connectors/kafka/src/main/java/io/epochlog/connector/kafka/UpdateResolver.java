@@ -257,8 +257,12 @@ final class UpdateResolver {
     ConnectorOptions accepted =
         TopicBaseline.acceptLoss(updated, admin, partitionCount).withOption(SkippedRecords.KEY);
     if (topic.topicId().toString().equals(stored.topicId())) {
-      return accepted.withOption(
-          KafkaOptions.Stage.WATCH_OFFSETS, limitOffsets(admin, stored.stage().watchOffsets()));
+      return accepted
+          .withOption(
+              KafkaOptions.Stage.WATCH_OFFSETS, limitOffsets(admin, stored.stage().watchOffsets()))
+          .withOption(
+              TopicBaseline.KEY_ORDER_OFFSETS,
+              limitOffsets(admin, stored.baseline().keyOrderOffsets()));
     }
     if (partitionCount < current.splits().size()) {
       throw new InvalidOptionException(

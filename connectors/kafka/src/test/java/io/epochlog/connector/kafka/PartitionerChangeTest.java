@@ -7,10 +7,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
-import io.epochlog.client.connector.Source;
 import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
@@ -20,7 +18,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongToIntFunction;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -104,13 +101,7 @@ class PartitionerChangeTest {
     SourceDriver driver = job.resumeJob().pollRows(KEY_COUNT + 1);
     sendRows(KEY_COUNT, 1, 3, _ -> 1 - formerPartition);
 
-    driver.pollUntil(
-        "the row or a stop",
-        KEY_COUNT + 2,
-        () ->
-            driver.getRows().getRowCount() > KEY_COUNT + 1
-                || !driver.getReader().getErrors().isEmpty());
-
+    pollUntilRowsOrError(driver, KEY_COUNT + 2);
     assertThat(driver.getLongs(1)).doesNotContain(3L);
     assertThat(driver.pollUntilError().message()).contains(MOVED_KEY);
   }
@@ -126,15 +117,9 @@ class PartitionerChangeTest {
     SourceDriver driver = job.resumeJob().pollRows(KEY_COUNT);
     sendRows(KEY_COUNT, 1, 3, _ -> 1 - formerPartition);
 
-    driver.pollUntil(
-        "the row or a stop",
-        KEY_COUNT + 1,
-        () ->
-            driver.getRows().getRowCount() > KEY_COUNT
-                || !driver.getReader().getErrors().isEmpty());
-
-    ExpectedFailure.assertFailsWith(
-        "but found", () -> assertThat(driver.getLongs(1)).doesNotContain(3L));
+    pollUntilRowsOrError(driver, KEY_COUNT + 1);
+    assertThat(driver.getLongs(1)).doesNotContain(3L);
+    assertThat(driver.pollUntilError().message()).contains(MOVED_KEY);
   }
 
   @Test
@@ -145,6 +130,17 @@ class PartitionerChangeTest {
     SourceDriver driver = job.resumeJob();
     assertThat(driver.pollUntilError().message()).contains(MOVED_KEY);
     assertThat(driver.getLongs(0)).isEmpty();
+  }
+
+  @Test
+  void workerWithoutAMismatchHoldsAKeyThatMovesIntoItsPartition() throws Exception {
+    SourceJob job = submitAndMisplaceKey();
+    sendRows(KEY_COUNT, 1, 2, id -> hashKey(id, 2));
+
+    SourceDriver driver = pollUntilRowsOrError(job.resumeSplit(hashKey(KEY_COUNT, 2)), 1);
+
+    ExpectedFailure.assertFailsWith(
+        "but found", () -> assertThat(driver.getLongs(1)).doesNotContain(2L));
   }
 
   @Test
@@ -161,48 +157,72 @@ class PartitionerChangeTest {
     assertThat(job.resumeJob().pollToEnd().getLongs(1)).containsExactly(3L);
   }
 
-  @Test
-  void passesAMismatchAlthoughKeysHaveMovedBeforeASinkNeededKeyOrder() throws Exception {
-    assertThat(readMismatchAfterEarlierMoves(3)).isEmpty();
+  /** With the version 0, the later records have older timestamps than the moves. */
+  @ParameterizedTest
+  @ValueSource(longs = {3, 0})
+  void passesAMismatchAlthoughKeysHaveMovedBeforeASinkNeededKeyOrder(long laterVersion)
+      throws Exception {
+    SourceJob job = submitAndMoveKeys();
+    job.addSinkAtLatest(KEY_ORDER);
+    job.updateJob(setup.setOption("accept_loss", "1"));
+    sendRows(0, KEY_COUNT, laterVersion, id -> hashKey(id, 2));
+    SourceDriver driver = readMismatch(job);
+    assertThat(driver.getReader().getErrors()).isEmpty();
+
+    sendRows(0, 1, 5, id -> 1 - hashKey(id, 2));
+    assertThat(driver.pollUntilError().message()).contains(MOVED_KEY);
   }
 
   @Test
-  void passesAMismatchIfTheEarlierMovesHaveLaterTimestamps() throws Exception {
-    String errors = readMismatchAfterEarlierMoves(0);
+  void passesAMismatchIfKeysHaveMovedBeforeTheBacklogOfALateSink() throws Exception {
+    SourceJob job = submitAndMoveKeys();
+    job.addSinkAtBacklog(KEY_ORDER);
+    sendRows(0, KEY_COUNT, 3, id -> hashKey(id, 2));
+    SourceDriver driver = readMismatch(job);
 
-    ExpectedFailure.assertFailsWith(MOVED_KEY, () -> assertThat(errors).isEmpty());
+    ExpectedFailure.assertFailsWith(
+        MOVED_KEY, () -> assertThat(driver.getReader().getErrors()).isEmpty());
   }
 
-  /** Keys move at the versions 1 and 2, before the job needs key order. Returns its errors. */
-  private String readMismatchAfterEarlierMoves(long laterVersion) throws Exception {
+  @Test
+  void watchCoversKeysFromBeforeASecondSink() throws Exception {
+    SourceJob job = submitJob(KEY_ORDER);
+    sendRows(0, KEY_COUNT, 1, id -> hashKey(id, 2));
+    job.resumeJob().pollRows(KEY_COUNT);
+    job.addSinkAtLatest(EVERY_RECORD);
+    sendRows(0, 1, 2, id -> 1 - hashKey(id, 2));
+
+    assertThat(job.resumeJob().pollUntilError().message()).contains(MOVED_KEY);
+  }
+
+  @Test
+  void watchOfALateSinkCoversTheFirstKeysOfARecreatedTopic() throws Exception {
+    SourceJob job = submitAndMoveKeys();
+    job.addSinkAtLatest(KEY_ORDER);
+    topic.recreateTopic(2);
+    job.updateJob(setup.setOption("accept_loss", "1"));
+    sendRows(0, KEY_COUNT, 3, id -> hashKey(id, 2));
+    SourceDriver driver = job.resumeJob().pollRows(KEY_COUNT);
+    sendRows(0, 1, 4, id -> 1 - hashKey(id, 2));
+
+    assertThat(driver.pollUntilError().message()).contains(MOVED_KEY);
+  }
+
+  /** Returns a job without key order that has saved each key from both partitions. */
+  private SourceJob submitAndMoveKeys() throws Exception {
     SourceJob job = submitJob(EVERY_RECORD);
     sendRows(0, KEY_COUNT, 1, id -> 1 - hashKey(id, 2));
     sendRows(0, KEY_COUNT, 2, id -> hashKey(id, 2));
-    Map<String, ByteString> offsets =
-        job.resumeJob().pollRows(2 * KEY_COUNT).getReader().getOffsets();
-    Source source =
-        new KafkaSourceFactory()
-            .createSource(
-                job.getState(/* active= */ true, /* drained= */ true).options(),
-                SourceJob.SCHEMA,
-                16,
-                Set.of(KEY_ORDER));
-    try (SourceDriver driver =
-        new SourceDriver(source, SourceJob.SCHEMA, List.of("0", "1"), offsets)) {
-      sendRows(0, KEY_COUNT, laterVersion, id -> hashKey(id, 2));
-      driver.pollRows(KEY_COUNT);
-      sendRows(KEY_COUNT, 1, 4, id -> 1 - hashKey(id, 2));
+    job.resumeJob().pollRows(2 * KEY_COUNT);
+    job.close();
+    return job;
+  }
 
-      driver.pollUntil(
-          "the row or a stop",
-          KEY_COUNT + 1,
-          () ->
-              driver.getRows().getRowCount() > KEY_COUNT
-                  || !driver.getReader().getErrors().isEmpty());
-      return driver.getReader().getErrors().isEmpty()
-          ? ""
-          : driver.getReader().getErrors().toString();
-    }
+  /** Reads {@link #KEY_COUNT} rows, and then a new key from the wrong partition. */
+  private SourceDriver readMismatch(SourceJob job) throws Exception {
+    SourceDriver driver = job.resumeJob().pollRows(KEY_COUNT);
+    sendRows(KEY_COUNT, 1, 4, id -> 1 - hashKey(id, 2));
+    return pollUntilRowsOrError(driver, KEY_COUNT + 1);
   }
 
   @Test
@@ -338,6 +358,15 @@ class PartitionerChangeTest {
   private SourceJob submitJob(InputRequirement requirement) throws IOException {
     jobs.add(new SourceJob(setup.resolveOptions(), requirement));
     return jobs.getLast();
+  }
+
+  private static SourceDriver pollUntilRowsOrError(SourceDriver driver, int rowCount) {
+    return driver.pollUntil(
+        "the rows or a stop",
+        rowCount,
+        () ->
+            driver.getRows().getRowCount() >= rowCount
+                || !driver.getReader().getErrors().isEmpty());
   }
 
   private static int hashKey(long id, int partitionCount) {

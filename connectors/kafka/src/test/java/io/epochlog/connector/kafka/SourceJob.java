@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
@@ -30,7 +31,7 @@ final class SourceJob implements AutoCloseable {
           List.of("id"));
 
   private final KafkaSourceFactory factory = new KafkaSourceFactory();
-  private final Set<InputRequirement> requirements;
+  private Set<InputRequirement> requirements;
   private final Map<String, ByteString> offsets = new LinkedHashMap<>();
   private ConnectorOptions stored;
   private @Nullable SourceDriver driver;
@@ -83,6 +84,21 @@ final class SourceJob implements AutoCloseable {
     stored = update.options();
     update.addedSplitIds().forEach(id -> offsets.putIfAbsent(id, ByteString.EMPTY));
     return update;
+  }
+
+  /** Adds a sink that has {@code requirement} and starts at the saved offsets. */
+  void addSinkAtLatest(InputRequirement requirement) {
+    Set<InputRequirement> previous = requirements;
+    addSinkAtBacklog(requirement);
+    createSource()
+        .createRequirementOptions(
+            previous, getState(/* active= */ true, /* drained= */ true).splits())
+        .forEach((key, values) -> stored = stored.withOption(key, values.toArray(String[]::new)));
+  }
+
+  /** Adds a sink that has {@code requirement} and gets saved rows, so that no option changes. */
+  void addSinkAtBacklog(InputRequirement requirement) {
+    requirements = Sets.union(requirements, Set.of(requirement));
   }
 
   /** Lets the watch of the last update expire, and saves its end in each offset. */
