@@ -17,7 +17,7 @@ A worker whose partitions show no mismatch goes on, because its records all look
 | A restart ended the watch, and 764 of 2,000 keys ended stale | The triggering record and the watch's end are saved in the offset |
 | `job update` cleared the stop although both records were saved, and 30 of 50 keys ended stale | It scans the watch's saved records, and refuses until `accept_loss` is raised |
 | The stop survived a recreated topic | The mark names the recreation too |
-| A false stop at moves from before `sink add --from latest` | The watch looks back only to the timestamp of the partition's first matching record |
+| A false stop at moves from before `sink add --from latest` | The watch looks back only to the timestamp of the partition's first matching record; replaced in `bug-kafka-watch-start-by-timestamp.md` |
 | A false stop at a growth that a job of format version 2 had passed | Such a job's watch starts at the other partitions' ends |
 
 **Failed attempt.** A permanent watch needs no hash. With its limits of time and records removed, one reader took 6.2 to 7.5 s for 4 million records in place of 1.1 to 1.4 s, and every worker pays that for the whole topic. It then passed a key in two partitions, because its table was full. A table without a limit grows with the keys, and one that evicts them misses a move of an evicted key, whose first row a paused sink may still lack.
@@ -27,3 +27,5 @@ A worker whose partitions show no mismatch goes on, because its records all look
 **Still open.** Records without a record key, a custom partitioner, a partition with too few keys (32 with 2 partitions, 11 with 8), and a moved key whose earlier record precedes the watch. For a sharded sink under a custom partitioner: new partitions that already had records at the submission. In each case a reader's own records equal those of unrelated keys, so only the permanent watch could tell.
 
 **Test.** `PartitionerChangeTest`, `KeyOrderTest.stopsAShardedSinkAtAKeyThatMovesIntoAPartitionThatWasEmpty`. Expected failures: `LateKeyMoveTest.expectedFailureProducerMovesAKeyAfterTheWatch`, `KeyOrderTest.expectedFailureKeyMovesForAShardedSinkUnderACustomPartitioner`.
+
+The tests of the table's five fixes fail on the code before af10a08e. `recreatedTopicEndsTheStop` fails there in its setup, and at its own assertion if only the recreation is removed from the mark.
