@@ -10,6 +10,7 @@ import io.epochlog.connector.text.InputException;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.io.StringReader;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ import java.util.stream.Stream;
  * @param padded whether a space follows each delimiter, and so presumably in the rows too
  * @param quoted whether names are in quotes, and so presumably all text in the rows
  * @param titles the fields of each line above it that is not blank
- * @param usualFieldCount that of most rows among the first lines, with trailing empty fields
+ * @param usualFieldCount that of most rows among the first records, with trailing empty fields
  */
 record CsvHeader(
     int lineIndex,
@@ -42,6 +43,9 @@ record CsvHeader(
   private static final int MAX_SAMPLE_LINE_COUNT = 50;
   private static final int MAX_SAMPLE_LENGTH = 256 << 10;
 
+  /** The fewest records among which one with a surplus field is a minority. */
+  private static final int MIN_SAMPLE_RECORD_COUNT = 3;
+
   /** Returns the header, or nothing if the file is blank. */
   static Optional<CsvHeader> findHeader(
       Path file, FileOptions options, Schema schema, ReaderMemory memory) throws IOException {
@@ -54,7 +58,7 @@ record CsvHeader(
         selectHeader(sample, usualDelimiter, options, options.createFieldNames(schema));
     new CsvTitles(schema, options, header)
         .rejectRows(sample.subList(0, header.lineIndex - options.skipLineCount()));
-    return Optional.of(header);
+    return Optional.of(header.withUsualFieldCount(header.sampleFieldCounts(file, options, memory)));
   }
 
   /** Returns the delimiters to try, with {@code preferred} first unless the option is set. */
@@ -106,7 +110,9 @@ record CsvHeader(
                       .map(title -> splitLine(title, delimiter, options))
                       .filter(title -> !title.isEmpty())
                       .toList(),
-                  findUsualFieldCount(sample.subList(index, sample.size()), delimiter, options));
+                  parseLine(line, delimiter, options.allowsQuotes())
+                      .map(CsvFields::getFieldCount)
+                      .orElse(names.size()));
           if (columnCount > 1 && columnCount == names.size()) {
             return best;
           }
@@ -121,28 +127,51 @@ record CsvHeader(
     return best;
   }
 
-  /** The first of {@code lines} is the header. Of equally frequent counts, the lowest is usual. */
-  private static int findUsualFieldCount(List<String> lines, char delimiter, FileOptions options) {
-    List<String> names = splitLine(lines.getFirst(), delimiter, options);
+  /** Returns the field counts of the rows among the first records, each of which is read whole. */
+  private Multiset<Integer> sampleFieldCounts(Path file, FileOptions options, ReaderMemory memory)
+      throws IOException {
     Multiset<Integer> fieldCounts = TreeMultiset.create();
-    StringReader rows = new StringReader(String.join("\n", lines.subList(1, lines.size())));
-    try {
+    try (LineReader lines = new LineReader(file, options.encoding(), memory)) {
+      for (int index = 0; index <= lineIndex && lines.readLine(); index++) {
+        lines.markConsumed();
+      }
+      LineFeeder feeder = new LineFeeder(lines, /* replacesLoneCr= */ true);
+      feeder.replaceMalformedInput();
+      int recordCount = 0;
       for (CsvFields fields :
-          new CsvFields(/* trim= */ true).createReader(delimiter, options.allowsQuotes(), rows)) {
+          new CsvFields(/* trim= */ true).createReader(delimiter, options.allowsQuotes(), feeder)) {
+        lines.markConsumed();
         if (fields.getFieldCount() >= names.size()
-            && !fields.getNames().isEmpty()
-            && !fields.getNames().equals(names)) {
+            && !fields.areBlank(0, fields.getFieldCount())
+            && !repeatsNames(fields)) {
           fieldCounts.add(fields.getFieldCount());
         }
+        recordCount++;
+        if (recordCount == MAX_SAMPLE_LINE_COUNT
+            || (recordCount >= MIN_SAMPLE_RECORD_COUNT
+                && lines.getConsumedByteCount() >= MAX_SAMPLE_LENGTH)) {
+          break;
+        }
       }
-    } catch (CsvParseException _) {
-      // The sample may end within quotes. An invalid record is reported in its turn.
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    } catch (CsvParseException | InputException _) {
+      // An invalid record is reported in its turn.
     }
-    return fieldCounts.isEmpty()
-        ? parseLine(lines.getFirst(), delimiter, options.allowsQuotes())
-            .map(CsvFields::getFieldCount)
-            .orElse(names.size())
-        : Multisets.copyHighestCountFirst(fieldCounts).iterator().next();
+    return fieldCounts;
+  }
+
+  /** Copies no large record, for which {@link ReaderMemory} has no reservation. */
+  private boolean repeatsNames(CsvFields fields) {
+    return fields.getOffset(fields.getFieldCount()) <= MAX_SAMPLE_LENGTH
+        && fields.getNames().equals(names);
+  }
+
+  /** Of equally frequent counts, the lowest is usual. Without any, the header's own count stays. */
+  private CsvHeader withUsualFieldCount(Multiset<Integer> fieldCounts) {
+    int fieldCount =
+        Multisets.copyHighestCountFirst(fieldCounts).stream().findFirst().orElse(usualFieldCount);
+    return new CsvHeader(lineIndex, delimiter, names, padded, quoted, titles, fieldCount);
   }
 
   /** Returns no lines only if the whole file is blank. */

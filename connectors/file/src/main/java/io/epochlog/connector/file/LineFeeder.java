@@ -5,6 +5,7 @@ import java.io.Reader;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 
@@ -47,6 +48,11 @@ final class LineFeeder extends Reader {
   @Override
   public void close() throws IOException {
     lines.close();
+  }
+
+  /** Makes invalid UTF-8 a replacement character instead of an error. */
+  void replaceMalformedInput() {
+    decoder.onMalformedInput(CodingErrorAction.REPLACE);
   }
 
   /** Returns whether line {@code index} of the current record ended in a CR that became an LF. */

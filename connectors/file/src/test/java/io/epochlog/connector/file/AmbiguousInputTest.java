@@ -234,6 +234,38 @@ final class AmbiguousInputTest {
     assertThat(writeInput("users", text, null).readWithRestarts(100)).hasSize(addressCount + 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'id,name,email,,', x, 300000",
+    "'id,name,email', x, 300000",
+    "'id,name,email', x~, 60"
+  })
+  void readsAPaddedFileWhoseFirstRecordExceedsTheSample(String header, String part, int partCount)
+      throws IOException {
+    String value = (part.contains("~") ? "\"%s\"" : "%s").formatted(part.repeat(partCount));
+    FileFixture files = writeInput("users", header + "~1,a," + value + ",,~2,b,c,,", null);
+
+    assertThat(files.readWithRestarts(1)).hasSize(2).endsWith("2|b|c");
+  }
+
+  @Test
+  void stopsAtASurplusFieldInAFirstRecordThatExceedsTheSample() throws IOException {
+    String text = "id,name,email~1," + "x".repeat(300_000) + ", Jo,~2,b,~3,c,";
+    Outcome outcome = writeInput("users", text, null).readAll();
+
+    assertThat(outcome.rows()).isEmpty();
+    assertThat(outcome.getErrorMessage()).contains("line 2: the record has 4 fields");
+  }
+
+  @Test
+  void stopsAtASurplusFieldThatPrecedesAnEncodingError() throws IOException {
+    FileFixture files = writeInput("users", "id", null);
+    Files.writeString(
+        directory.resolve("a.csv"), "id,name,email\n1,Doe, Jo,\n2,Zoë,\n3,c,\n", ISO_8859_1);
+
+    assertThat(files.readAll().getErrorMessage()).contains("line 2: the record has 4 fields");
+  }
+
   @Test
   void readsALineBreakInAQuotedTsvField() throws IOException {
     assertThat(writeInput("users", "id^name~1^\"a~b\"", null).readAll().rows())
