@@ -47,6 +47,9 @@ final class SnapshotCommitter {
   /** No metadata file is deleted while it is unknown. */
   private @Nullable Duration retention;
 
+  /** The property that names the sink's last commit, as of {@link #readProgress}. */
+  private @Nullable String observedLastCommit;
+
   private boolean hasDeletionFailed;
   private boolean isCatalogClockAhead;
 
@@ -88,6 +91,7 @@ final class SnapshotCommitter {
   TableProgress readProgress() throws SinkException {
     TableMetadata metadata = operations.refresh();
     var _ = recordSnapshots(metadata);
+    observedLastCommit = metadata.properties().get(keys.progress());
     return finder.findProgress(metadata);
   }
 
@@ -199,6 +203,7 @@ final class SnapshotCommitter {
       TableMetadata base = operations.current();
       SinkFence.checkNotFenced(base, keys);
       checkProgress(base, expected);
+      checkNoUnobservedRollback(base, expected);
       for (StagedFiles lane : staged) {
         lane.checkSpecExists(base);
       }
@@ -283,6 +288,25 @@ final class SnapshotCommitter {
       return append.apply();
     } catch (RuntimeException failure) {
       throw RowFailures.hideValues(failure, "write the manifests", table.spec());
+    }
+  }
+
+  /**
+   * A rollback can restore {@code expected} after another committer has delivered the same range.
+   * Only a commit that follows a new read of the progress may repeat it, as the sink may have
+   * ended.
+   */
+  private void checkNoUnobservedRollback(TableMetadata base, TableProgress expected)
+      throws SinkException {
+    String lastCommit = base.properties().get(keys.progress());
+    if (lastCommit != null
+        && !lastCommit.equals(observedLastCommit)
+        && !ProgressMarker.parseText(lastCommit).progress().equals(expected)) {
+      throw new SinkException(
+          SinkException.Kind.FENCED,
+          "table %s was rolled back to epoch %s after this connection read its progress"
+              .formatted(table.name(), expected.epoch()),
+          null);
     }
   }
 

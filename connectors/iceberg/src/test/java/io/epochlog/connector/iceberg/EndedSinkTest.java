@@ -106,6 +106,31 @@ class EndedSinkTest {
     assertThat(fixture.readColumn("name")).containsExactly("successor");
   }
 
+  /** A sink without a backlog ends without a fence, and its successor may never connect. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void refusesALateDuplicateCommitWithoutAFence(boolean isRestCatalog, boolean isRolledBack)
+      throws Exception {
+    if (isRestCatalog) {
+      fixture.setOption("uri", server.getUri());
+    }
+    SinkDriver frozen = fixture.openDriver(SCHEMA);
+    frozen.addRow(0, 0, "early").commitRows();
+    long earlySnapshotId = fixture.loadTable().currentSnapshot().snapshotId();
+    frozen.addRow(0, 1, "late").writeRows();
+    fixture.openDriver(SCHEMA).addRow(0, 1, "delivered").commitRows();
+    if (isRolledBack) {
+      fixture.loadTable().manageSnapshots().rollbackTo(earlySnapshotId).commit();
+    }
+
+    assertThatThrownBy(frozen::commitRows)
+        .isInstanceOfSatisfying(
+            SinkException.class,
+            failure -> assertThat(failure.getKind()).isEqualTo(SinkException.Kind.FENCED));
+
+    assertThat(fixture.readColumn("name")).doesNotContain("late");
+  }
+
   @Test
   void changesNoTableThatTheEndedSinkHasNotUsed() throws Exception {
     fenceSink();
