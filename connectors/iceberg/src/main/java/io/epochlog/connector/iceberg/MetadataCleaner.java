@@ -37,8 +37,14 @@ import org.jspecify.annotations.Nullable;
  * age the monotonic time for which their connection has known it, so no wall clock takes part.
  */
 final class MetadataCleaner {
-  /** The user's least retention. A table without it keeps all metadata files. */
+  /** The user's least retention. Without it and {@link #TAKEOVER_KEY}, all metadata files stay. */
   static final String RETENTION_KEY = "epochlog.metadata-retention-ms";
+
+  /**
+   * Marks a table in which the sink has replaced Iceberg's own deletion. A late request to a REST
+   * catalog that set {@link #RETENTION_KEY} instead could overwrite the user's value.
+   */
+  static final String TAKEOVER_KEY = "epochlog.metadata-deletion";
 
   static final String BATCH_PREFIX = "epochlog.metadata-batch.";
 
@@ -216,7 +222,8 @@ final class MetadataCleaner {
   }
 
   private static boolean isEnabled(TableMetadata metadata) {
-    return metadata.properties().containsKey(RETENTION_KEY)
+    return (metadata.properties().containsKey(RETENTION_KEY)
+            || metadata.propertyAsBoolean(TAKEOVER_KEY, false))
         && !metadata.properties().containsKey(METADATA_DELETE_AFTER_COMMIT_ENABLED)
         && metadata.propertyAsBoolean(TableProperties.GC_ENABLED, true)
         && metadata.metadataFileLocation() != null;
@@ -224,7 +231,7 @@ final class MetadataCleaner {
 
   private static long getRetentionMillis(TableMetadata metadata) {
     return Math.max(
-        parseMillis(RETENTION_KEY, metadata.property(RETENTION_KEY, "")),
+        parseMillis(RETENTION_KEY, metadata.property(RETENTION_KEY, "0")),
         getJobRetentionMillis(metadata));
   }
 

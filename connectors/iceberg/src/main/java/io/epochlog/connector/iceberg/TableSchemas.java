@@ -116,9 +116,7 @@ final class TableSchemas {
               if (MetadataCleaner.deletesAtDefaultLimit(base)) {
                 properties
                     .remove(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED)
-                    .set(
-                        MetadataCleaner.RETENTION_KEY,
-                        base.property(MetadataCleaner.RETENTION_KEY, "0"));
+                    .set(MetadataCleaner.TAKEOVER_KEY, "true");
               }
               FieldIds.storeMapping(properties, base, keys, fieldIds);
               properties.commit();

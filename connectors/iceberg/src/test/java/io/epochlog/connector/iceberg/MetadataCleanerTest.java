@@ -187,20 +187,33 @@ class MetadataCleanerTest {
 
   @Test
   void takesOverTheDeletionInATableOfAnEarlierRelease() throws Exception {
-    fixture
-        .loadTable()
-        .updateProperties()
-        .remove(MetadataCleaner.RETENTION_KEY)
-        .remove(METADATA_PREVIOUS_VERSIONS_MAX)
-        .set(METADATA_DELETE_AFTER_COMMIT_ENABLED, "true")
-        .commit();
+    setPropertiesOfAnEarlierRelease();
 
     commitRows(driver, Duration.ofMinutes(1), 1);
 
     assertThat(fixture.loadTable().properties())
-        .containsEntry(MetadataCleaner.RETENTION_KEY, "0")
+        .containsEntry(MetadataCleaner.TAKEOVER_KEY, "true")
         .containsKey(SINK_RETENTION_PREFIX + "60000")
         .doesNotContainKey(METADATA_DELETE_AFTER_COMMIT_ENABLED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3600000, true", "0, false"})
+  void appliesTheRetentionThatAUserSetsDuringTheTakeoverInARestCatalog(
+      String retentionMillis, boolean isFileKept) throws Exception {
+    Path backupFile =
+        commitAfterAChangeDuringTheTakeover(MetadataCleaner.RETENTION_KEY, retentionMillis);
+
+    assertThat(Files.exists(backupFile)).isEqualTo(isFileKept);
+  }
+
+  /** No REST request can depend on a property; see journal/bug-iceberg-takeover-race.md. */
+  @Test
+  void keepsAllFilesIfAUserDisablesTheDeletionDuringTheTakeover() throws Exception {
+    Path backupFile =
+        commitAfterAChangeDuringTheTakeover(METADATA_DELETE_AFTER_COMMIT_ENABLED, "false");
+
+    ExpectedFailure.assertFailsWith("to exist", () -> assertThat(backupFile).exists());
   }
 
   @Test
@@ -392,6 +405,32 @@ class MetadataCleanerTest {
     driver = fixture.openDriver(SCHEMA);
     setProperty(METADATA_PREVIOUS_VERSIONS_MAX, Integer.toString(LOG_SIZE));
     return server;
+  }
+
+  private void setPropertiesOfAnEarlierRelease() {
+    fixture
+        .loadTable()
+        .updateProperties()
+        .remove(MetadataCleaner.RETENTION_KEY)
+        .remove(METADATA_PREVIOUS_VERSIONS_MAX)
+        .set(METADATA_DELETE_AFTER_COMMIT_ENABLED, "true")
+        .commit();
+  }
+
+  /** Returns the metadata file from before the takeover. */
+  private Path commitAfterAChangeDuringTheTakeover(String key, String value) throws Exception {
+    try (RestCatalogServer server = openRestCatalog()) {
+      setPropertiesOfAnEarlierRelease();
+      server.interceptNextCommit(
+          commit -> {
+            setProperty(key, value);
+            setProperty(METADATA_PREVIOUS_VERSIONS_MAX, Integer.toString(LOG_SIZE));
+            return commit.get();
+          });
+      Path backupFile = Path.of(loadMetadata().metadataFileLocation());
+      commitRows(driver, Duration.ZERO, COMMIT_COUNT);
+      return backupFile;
+    }
   }
 
   private TableFixture registerCopyInAnotherCatalog() throws IOException {
