@@ -26,10 +26,13 @@ A copy made by `register_table` shares the UUID, and its sink deleted the origin
 
 **Not fixable.** `register_table` writes only the new catalog's entry, so a copy without commits leaves nothing that the original's sink could read. It is a catalog backup, and outlasts the retention no better. A paused sink of another cluster may not write the table, and has no other way to its sinks. The expected failure is `MetadataCleanerTest.keepsTheFileOfARegisteredCopyWithoutACommit`.
 
+**The default loses no row.** Only metadata files are deleted, and the newest one has every snapshot that no user has expired. `MetadataCleanerTest.keepsTheRowsOfADeletedMetadataFileReadable` recovers a copy from it. Earlier releases deleted these files too, after 100 commits.
+
 | Option | Why not |
 |---|---|
 | Iceberg's deletion, with a limit derived from the retention | Other writers' commits count toward it, and delete files within the retention |
 | A metadata log as long as the retention | It overwrites the user's property, and grows every file |
+| Delete nothing by default | That was the first fix. It keeps every copy readable, and has the growth above. |
 | List the directory | A renamed table and its successor share it |
 | Expire snapshots | Time travel and incremental readers need them |
 

@@ -26,6 +26,17 @@ The first version of the test measured 0 KiB in the first row, because its basel
 
 A row group ends only at a multiple of 128 rows, so very large rows close the file instead. Not covered: the metadata of a table with many thousands of snapshots, and the descriptions of a range's closed files.
 
+Each test of `WriterMemoryTest` fails without a limit. One run of each, with the rows of the table above:
+
+| Removed | Fails |
+|---|---|
+| The lowering of Parquet's sizes | Row 3 |
+| The limit of the partition buffer | Rows 2 and 5 |
+| The closing of a file with a large row group | Row 4 |
+| The first and the third | Rows 1, 3 and 4 |
+| The omission of snapshots in staging lanes | The test with many snapshots: 217 MB, against a limit of 25 |
+| The stop at too many snapshots | Its expected failure |
+
 ## Paths
 
 Partition directories put row values into every file error, and a value of 320 characters stopped the sink with a file name that was too long. Redacting messages would not reach the logs of an object store's client. Iceberg does not need the directories, so the sink no longer makes them.

@@ -12,6 +12,7 @@ import io.epochlog.client.connector.SourceUpdate;
 import io.epochlog.client.connector.Split;
 import io.epochlog.connector.file.FileFixture.Outcome;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -171,6 +172,17 @@ final class FileUpdateTest {
     Files.delete(directory.resolve("a.csv"));
     files.writeFile("b.csv", "id,name\n3,c\n");
     assertThat(updateFrom("", state).addedSplitIds()).containsExactly("b.csv");
+  }
+
+  /** See journal/bug-file-overwritten-after-end.md. */
+  @Test
+  void reportsAFinishedFileThatIsReplacedWithAnotherSize() throws IOException {
+    SourceState state = createState(files.readAll(), true);
+    files.writeFile("a.csv", "id,name\n3,c\n4,d\n5,e\n");
+
+    ExpectedFailure.assertFailsWith(
+        "changed input",
+        () -> assertThat(factory.findChangedInput(state)).as("changed input").isPresent());
   }
 
   @ParameterizedTest

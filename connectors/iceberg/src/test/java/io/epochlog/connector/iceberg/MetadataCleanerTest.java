@@ -350,6 +350,24 @@ class MetadataCleanerTest {
   }
 
   @Test
+  void keepsTheRowsOfADeletedMetadataFileReadable() throws Exception {
+    commitRows(driver, Duration.ZERO, 2);
+    TableMetadata earlier = loadMetadata();
+    commitRows(driver, Duration.ZERO, COMMIT_COUNT);
+    assertThat(Path.of(earlier.metadataFileLocation())).doesNotExist();
+
+    try (TableFixture copy = registerCopyInAnotherCatalog()) {
+      copy.loadTable()
+          .manageSnapshots()
+          .rollbackTo(earlier.currentSnapshot().snapshotId())
+          .commit();
+
+      assertThat(copy.readColumn("id")).containsExactlyInAnyOrder(0L, 1L);
+    }
+    assertThat(fixture.readColumn("id")).hasSize(2 + COMMIT_COUNT);
+  }
+
+  @Test
   void keepsTheProgressOfAPausedSinkAfterARollbackToBeforeItsConfirmation() throws Exception {
     try (SinkDriver paused = openOtherSink()) {
       commitRows(paused, Duration.ZERO, 1);
