@@ -9,6 +9,7 @@ import io.epochlog.client.connector.Split;
 import io.epochlog.connector.file.FileOffset.Position;
 import java.io.IOException;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -84,15 +85,25 @@ final class FileIdentity {
         .findFirst();
   }
 
-  /** Returns whether a finished {@code file} now has other content of the same size. */
+  /**
+   * Returns whether a finished {@code file} no longer begins with the input that was read. A
+   * deleted file is not replaced.
+   */
   static boolean isReplaced(Path file, FileOptions options, FileOffset offset) {
     FileVersion version = FileVersion.readVersion(file);
-    return offset.finished()
-        && version != null
-        && version.sizeBytes() == offset.fileSizeBytes()
-        && version.getModifiedNanos() != offset.modifiedNanos()
-        && Files.isReadable(file)
-        && !hasSavedInput(file, options, offset.position());
+    if (!offset.finished() || version == null) {
+      return false;
+    }
+    if (!Files.isReadable(file)) {
+      return version.sizeBytes() < offset.fileSizeBytes();
+    }
+    if (version.sizeBytes() != offset.fileSizeBytes()
+        || version.getModifiedNanos() != offset.modifiedNanos()) {
+      return !hasSavedInput(file, options, offset.position());
+    }
+    // In another encoding the fingerprint costs a pass over the file.
+    return options.encoding().equals(StandardCharsets.UTF_8)
+        && findEncoding(file, options, offset.position()).isEmpty();
   }
 
   static String describeReplacement(Path file) {

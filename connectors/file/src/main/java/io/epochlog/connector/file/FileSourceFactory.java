@@ -54,10 +54,7 @@ public final class FileSourceFactory implements SourceFactory {
         other, splitIds.stream().map(options.getBaseDirectory()::resolve).toList());
   }
 
-  /**
-   * A file must have its size or begin as it was read, because this machine may have another at
-   * that path.
-   */
+  /** Every machine has the same files at the paths of the splits, or none. */
   @Override
   public Optional<String> findChangedInput(SourceState ended) {
     FileOptions options = FileOptions.parse(ended.options());
@@ -68,8 +65,7 @@ public final class FileSourceFactory implements SourceFactory {
         return Optional.of(FileIdentity.describeReplacement(file));
       }
       ChangeDetector changes = new ChangeDetector(file, options, null);
-      if (changes.hasGrown(offset)
-          && FileIdentity.findEncoding(file, options, offset.position()).isPresent()) {
+      if (changes.hasGrown(offset)) {
         FileChangedException growth = changes.createGrowthError(offset, offset.fileSizeBytes());
         return Optional.of(
             "%s, line %d: %s".formatted(file, growth.getLineNumber(), growth.getMessage()));

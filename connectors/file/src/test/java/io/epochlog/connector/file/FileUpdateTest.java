@@ -12,7 +12,6 @@ import io.epochlog.client.connector.SourceUpdate;
 import io.epochlog.client.connector.Split;
 import io.epochlog.connector.file.FileFixture.Outcome;
 import io.epochlog.core.id.VnodeRange;
-import io.epochlog.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -26,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class FileUpdateTest {
   private static final String TEXT = "id,name\n1,é\n2,b\n";
@@ -174,15 +174,36 @@ final class FileUpdateTest {
     assertThat(updateFrom("", state).addedSplitIds()).containsExactly("b.csv");
   }
 
-  /** See journal/bug-file-overwritten-after-end.md. */
-  @Test
-  void reportsAFinishedFileThatIsReplacedWithAnotherSize() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"id,name\n3,c\n4,d\n5,e\n", "id,name\n3,c\n", "id,name\n1,é\n", ""})
+  void reportsAFinishedFileThatIsReplacedWithAnotherSize(String newText) throws IOException {
     SourceState state = createState(files.readAll(), true);
-    files.writeFile("a.csv", "id,name\n3,c\n4,d\n5,e\n");
+    files.writeFile("a.csv", newText);
 
-    ExpectedFailure.assertFailsWith(
-        "changed input",
-        () -> assertThat(factory.findChangedInput(state)).as("changed input").isPresent());
+    assertThat(factory.findChangedInput(state)).get().asString().contains("other content");
+    assertThatThrownBy(() -> updateFrom("", state)).hasMessageContaining("other content");
+
+    Files.delete(directory.resolve("a.csv"));
+    assertThat(factory.findChangedInput(state)).isEmpty();
+  }
+
+  @Test
+  void reportsAFinishedFileThatIsReplacedWithTheSameSizeAndTime() throws IOException {
+    SourceState state = createState(files.readAll(), true);
+    Path file = directory.resolve("a.csv");
+    FileTime modifiedAt = Files.getLastModifiedTime(file);
+    Files.setLastModifiedTime(Files.writeString(file, TEXT.replace('2', '3')), modifiedAt);
+
+    assertThat(factory.findChangedInput(state)).get().asString().contains("other content");
+  }
+
+  @Test
+  void reportsAndAcceptsTheGrowthOfAFinishedFile() throws IOException {
+    SourceState state = createState(files.readAll(), true);
+    files.writeFile("a.csv", TEXT + "3,c\n");
+
+    assertThat(factory.findChangedInput(state)).get().asString().contains("it grew");
+    assertThat(updateFrom("", state).addedSplitIds()).isEmpty();
   }
 
   @ParameterizedTest
