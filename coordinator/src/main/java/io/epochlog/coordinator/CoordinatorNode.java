@@ -1,7 +1,7 @@
 package io.epochlog.coordinator;
 
 import io.epochlog.coordinator.consensus.RaftOptions;
-import io.epochlog.coordinator.consensus.RatisLog;
+import io.epochlog.coordinator.consensus.ratis.RatisLog;
 import io.epochlog.coordinator.term.CoordinatorOptions;
 import io.epochlog.core.block.ZstdLibrary;
 import io.epochlog.core.id.NodeId;

@@ -2,9 +2,9 @@ package io.epochlog.coordinator;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.epochlog.coordinator.leader.Leader;
-import io.epochlog.coordinator.state.BlobTable;
 import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.state.MetadataStateMachine;
+import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.coordinator.term.CoordinatorOptions;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.id.NodeId;

@@ -1,6 +1,6 @@
 package io.epochlog.coordinator;
 
-import io.epochlog.coordinator.consensus.RaftWarmUp;
+import io.epochlog.coordinator.consensus.ratis.RaftWarmUp;
 import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.core.runtime.TaskExecutor;

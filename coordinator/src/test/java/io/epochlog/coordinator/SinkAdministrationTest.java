@@ -2,7 +2,7 @@ package io.epochlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.coordinator.state.SinkClaims;
+import io.epochlog.coordinator.state.sink.SinkClaims;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.LaneMessages;
 import io.epochlog.rpc.proto.ClaimReport;

@@ -3,7 +3,7 @@ package io.epochlog.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.LaneMessages;
 import io.epochlog.rpc.RpcException;

@@ -1,7 +1,7 @@
 package io.epochlog.simulation;
 
 import io.epochlog.coordinator.state.LogState;
-import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.fake.FakeNode;
 import io.epochlog.rpc.CommandSender;

@@ -6,7 +6,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import io.epochlog.client.writer.BufferOptions;
 import io.epochlog.coordinator.proto.Command;
-import io.epochlog.coordinator.state.BlobTable;
+import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.fake.FakeCluster;
 import io.epochlog.fake.FakeNetwork.LinkConditions;
 import io.epochlog.fake.FakeNode;

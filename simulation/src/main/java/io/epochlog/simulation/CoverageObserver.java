@@ -9,7 +9,7 @@ import io.epochlog.coordinator.proto.CommandResult;
 import io.epochlog.coordinator.proto.CommitCheckpoint;
 import io.epochlog.coordinator.proto.StartGeneration;
 import io.epochlog.coordinator.state.LogState;
-import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.fake.FakeNode;

@@ -1,7 +1,7 @@
 package io.epochlog.simulation;
 
-import io.epochlog.coordinator.state.BlobTable;
 import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.fake.FakeCluster;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobStatus;

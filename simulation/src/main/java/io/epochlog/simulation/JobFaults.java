@@ -7,7 +7,7 @@ import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.CommandBatch;
 import io.epochlog.coordinator.proto.Plan;
 import io.epochlog.coordinator.state.MetadataStateMachine;
-import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.ColumnMessage;

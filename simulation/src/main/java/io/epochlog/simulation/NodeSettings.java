@@ -7,9 +7,9 @@ import io.epochlog.client.writer.UploadOptions;
 import io.epochlog.coordinator.term.CoordinatorOptions;
 import io.epochlog.coordinator.term.PollTimeouts;
 import io.epochlog.simulation.model.Draws;
-import io.epochlog.worker.SourceOptions;
 import io.epochlog.worker.WorkerOptions;
-import io.epochlog.worker.reader.stream.ReaderOptions;
+import io.epochlog.worker.sink.stream.ReaderOptions;
+import io.epochlog.worker.source.SourceOptions;
 import java.time.Duration;
 
 /** The options of each role. Sizes are tiny, so that a few rows reach every limit. */

@@ -2,7 +2,7 @@ package io.epochlog.simulation;
 
 import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.state.LogState;
-import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.fake.FakeCluster;
 import io.epochlog.rpc.proto.DropJobRequest;
 import io.epochlog.rpc.proto.JobSpec;

@@ -2,7 +2,7 @@ package io.epochlog.simulation;
 
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.RecordClaim;
-import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.fake.FakeNode;
 import io.epochlog.rpc.proto.ClaimVerdict;
 import io.epochlog.rpc.proto.JobStatus;

@@ -2,7 +2,7 @@ package io.epochlog.simulation;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import io.epochlog.coordinator.state.BlobTable;
+import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.config.CoordinatorAddress;

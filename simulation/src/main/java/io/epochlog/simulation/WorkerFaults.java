@@ -1,15 +1,15 @@
 package io.epochlog.simulation;
 
 import io.epochlog.client.writer.BufferOptions;
-import io.epochlog.coordinator.state.BlobTable;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.PlanState;
+import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.fake.FakeNetwork.LinkConditions;
 import io.epochlog.simulation.model.Draws;
 import io.epochlog.simulation.model.SimulatedSink;
 import io.epochlog.simulation.model.World;
-import io.epochlog.worker.SourceOptions;
-import io.epochlog.worker.reader.stream.ReaderOptions;
+import io.epochlog.worker.sink.stream.ReaderOptions;
+import io.epochlog.worker.source.SourceOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

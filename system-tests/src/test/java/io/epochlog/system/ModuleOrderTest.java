@@ -1,11 +1,15 @@
 package io.epochlog.system;
 
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
+import static com.tngtech.archunit.core.domain.properties.CanBeAnnotated.Predicates.annotatedWith;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.epochlog.coordinator.state.StateMachineOnly;
 import org.junit.jupiter.api.Test;
 
 /** Dependencies between modules point one way, from the command down to the value types. */
@@ -58,5 +62,15 @@ class ModuleOrderTest {
   @Test
   void connectorsHaveNoDependencyCycle() {
     slices().matching("io.epochlog.connector.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void onlyTheStateMachineCallsItsInternalMembers() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("io.epochlog.coordinator.state..")
+        .should()
+        .accessTargetWhere(target(annotatedWith(StateMachineOnly.class)))
+        .check(CLASSES);
   }
 }

@@ -5,7 +5,7 @@ import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.Formats;
 import io.epochlog.cli.status.StatusText;
 import io.epochlog.client.admin.AdminClient;
-import io.epochlog.coordinator.state.BlobTable;
+import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.NodeStatus;
 import java.time.Duration;

@@ -8,7 +8,7 @@ import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.SourceUpdate;
-import io.epochlog.coordinator.state.Retention;
+import io.epochlog.coordinator.state.sink.Retention;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.VariableOption;

@@ -7,7 +7,7 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.Range;
 import com.google.common.collect.SetMultimap;
 import io.epochlog.coordinator.proto.BlobRecord;
-import io.epochlog.coordinator.state.BlobTable;
+import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.coordinator.term.Term;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -3,7 +3,7 @@ package io.epochlog.coordinator.blobs;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.epochlog.coordinator.proto.BlobRecord;
-import io.epochlog.coordinator.state.BlobTable;
+import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.ReplicaLength;
 import java.util.HashMap;

@@ -6,7 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import io.epochlog.coordinator.proto.ReplicaSet;
-import io.epochlog.coordinator.state.BlobTable;
+import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.rpc.proto.BlobConstraint;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.DeleteBlobs;
-import io.epochlog.coordinator.state.BlobTable;
 import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
 import java.util.ArrayList;

@@ -8,7 +8,7 @@ import io.epochlog.coordinator.blobs.DegradedBlobs.Defect;
 import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.ReplaceReplica;
-import io.epochlog.coordinator.state.BlobTable;
+import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.rpc.RpcException;

@@ -1,6 +1,6 @@
 package io.epochlog.coordinator.blobs;
 
-import static io.epochlog.coordinator.state.BlobTable.REPLICA_COUNT;
+import static io.epochlog.coordinator.state.blob.BlobTable.REPLICA_COUNT;
 
 import java.util.Comparator;
 import java.util.HashMap;

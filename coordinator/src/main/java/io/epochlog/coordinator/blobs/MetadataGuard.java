@@ -2,8 +2,8 @@ package io.epochlog.coordinator.blobs;
 
 import com.google.common.primitives.Longs;
 import io.epochlog.coordinator.proto.Command;
-import io.epochlog.coordinator.state.BlobTable;
 import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;

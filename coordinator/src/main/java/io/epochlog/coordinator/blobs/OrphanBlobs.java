@@ -1,7 +1,7 @@
 package io.epochlog.coordinator.blobs;
 
 import io.epochlog.coordinator.proto.BlobRecord;
-import io.epochlog.coordinator.state.BlobTable;
+import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.PhaseKind;

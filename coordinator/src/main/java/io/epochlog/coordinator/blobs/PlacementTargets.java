@@ -3,7 +3,7 @@ package io.epochlog.coordinator.blobs;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
-import io.epochlog.coordinator.state.BlobTable;
+import io.epochlog.coordinator.state.blob.BlobTable;
 import java.util.List;
 import java.util.function.Predicate;
 

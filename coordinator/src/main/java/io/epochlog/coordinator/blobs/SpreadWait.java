@@ -2,7 +2,7 @@ package io.epochlog.coordinator.blobs;
 
 import com.google.common.collect.Maps;
 import io.epochlog.coordinator.proto.BlobNodeRecord;
-import io.epochlog.coordinator.state.BlobTable;
+import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.coordinator.term.Term;
 import java.time.Duration;
 import java.util.ArrayDeque;

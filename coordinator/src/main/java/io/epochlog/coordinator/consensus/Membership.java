@@ -26,7 +26,7 @@ public record Membership(NodeId self, ImmutableSortedMap<NodeId, String> address
         addresses.keySet());
   }
 
-  int getMajorityCount() {
+  public int getMajorityCount() {
     return addresses.size() / 2 + 1;
   }
 
@@ -35,16 +35,16 @@ public record Membership(NodeId self, ImmutableSortedMap<NodeId, String> address
     return addresses.keySet().stream().filter(member -> !member.equals(self)).toList();
   }
 
-  String getAddress(NodeId member) {
+  public String getAddress(NodeId member) {
     return Objects.requireNonNull(addresses.get(member));
   }
 
   /** Returns an id that differs between any two sets of member ids. */
-  UUID computeGroupId() {
+  public UUID computeGroupId() {
     return UUID.nameUUIDFromBytes(addresses.keySet().toString().getBytes(UTF_8));
   }
 
-  RaftGroup createRatisGroup() {
+  public RaftGroup createRatisGroup() {
     return RaftGroup.valueOf(
         RaftGroupId.valueOf(computeGroupId()),
         addresses.keySet().stream()

@@ -20,15 +20,15 @@ import java.util.function.Function;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /** Sends Raft requests through one endpoint. */
-final class PeerClient {
+public final class PeerClient {
   /** A response and the Ratis message that followed it. */
-  record PeerReply(RaftResponse response, byte[] payload) {}
+  public record PeerReply(RaftResponse response, byte[] payload) {}
 
   private final Membership membership;
   private final Endpoint endpoint;
   private final RaftRequest template;
 
-  PeerClient(Membership membership, Endpoint endpoint, long bootId) {
+  public PeerClient(Membership membership, Endpoint endpoint, long bootId) {
     this.membership = membership;
     this.endpoint = endpoint;
     template =
@@ -40,17 +40,18 @@ final class PeerClient {
   }
 
   /** Sends a request without a payload. Must be called on the endpoint's loop. */
-  CompletableFuture<RaftResponse> queryPeer(NodeId peer, RaftRequest.Kind kind, Duration timeout) {
+  public CompletableFuture<RaftResponse> queryPeer(
+      NodeId peer, RaftRequest.Kind kind, Duration timeout) {
     return queryPeer(peer, createRequest(kind), timeout);
   }
 
-  CompletableFuture<RaftResponse> queryPeer(
+  public CompletableFuture<RaftResponse> queryPeer(
       NodeId peer, RaftRequest.Builder request, Duration timeout) {
     return sendRequest(peer, request, new byte[0], timeout).thenApply(PeerReply::response);
   }
 
   /** Opens any connection that is closed. Any thread may call this. */
-  void connectToPeers() {
+  public void connectToPeers() {
     endpoint
         .getLoop()
         .execute(
@@ -60,12 +61,12 @@ final class PeerClient {
                     .forEach(peer -> endpoint.connect(membership.getAddress(peer))));
   }
 
-  RaftRequest.Builder createRequest(RaftRequest.Kind kind) {
+  public RaftRequest.Builder createRequest(RaftRequest.Kind kind) {
     return template.toBuilder().setKind(kind);
   }
 
   /** Sends a Ratis message and blocks until the reply. Must not be called on a loop. */
-  PeerReply callPeer(
+  public PeerReply callPeer(
       NodeId peer, RaftRequest.Builder request, MessageLite message, Duration minTimeout)
       throws IOException {
     byte[] payload = message.toByteArray();
@@ -99,7 +100,7 @@ final class PeerClient {
   }
 
   /** Copies and releases {@code buffer}. */
-  static byte[] takeBytes(ByteBuf buffer) {
+  public static byte[] takeBytes(ByteBuf buffer) {
     try {
       return ByteBufUtil.getBytes(buffer);
     } finally {

@@ -1,5 +1,7 @@
 package io.epochlog.coordinator.consensus;
 
+import io.epochlog.coordinator.consensus.election.GroupMonitor;
+import io.epochlog.coordinator.consensus.ratis.RatisLog;
 import java.time.Duration;
 
 /**
@@ -20,18 +22,18 @@ public record RaftOptions(Duration electionTimeout, long snapshotThresholdBytes,
   public static final int MAX_COMMAND_BYTES = 8 << 20;
 
   /** The largest log entry, and the largest batch of entries in one message. */
-  static final int MAX_ENTRY_BYTES = MAX_COMMAND_BYTES + 4096;
+  public static final int MAX_ENTRY_BYTES = MAX_COMMAND_BYTES + 4096;
 
   /** The limit on the commands that await their commit. */
-  static final int MAX_PENDING_BYTES = 64 << 20;
+  public static final int MAX_PENDING_BYTES = 64 << 20;
 
   /** The cost of a log entry beyond its command, so that many small ones also reach a limit. */
-  static final int ENTRY_OVERHEAD_BYTES = 1024;
+  public static final int ENTRY_OVERHEAD_BYTES = 1024;
 
   /**
    * Raft's own timeouts are this many election timeouts, because they must cover several fsyncs.
    */
-  static final int FALLBACK_TIMEOUT_FACTOR = 6;
+  public static final int FALLBACK_TIMEOUT_FACTOR = 6;
 
   /**
    * Returns the shortest timeout of Raft itself, which applies if {@link GroupMonitor} does not

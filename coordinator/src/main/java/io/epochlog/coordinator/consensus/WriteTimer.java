@@ -3,7 +3,7 @@ package io.epochlog.coordinator.consensus;
 import java.util.OptionalLong;
 
 /** Times the writes of the Raft log, including one that never ends. Thread-safe. */
-final class WriteTimer {
+public final class WriteTimer {
   private static final long NONE = -1;
 
   /** The entry whose fsync is being timed. */
@@ -14,7 +14,7 @@ final class WriteTimer {
   private long longestNanos = NONE;
 
   /** Records that the entries through {@code index} are about to be written. */
-  synchronized void startWrite(long index) {
+  public synchronized void startWrite(long index) {
     lastIndex = index;
     if (pendingIndex == NONE) {
       pendingIndex = index;
@@ -23,7 +23,7 @@ final class WriteTimer {
   }
 
   /** Records the end of a follower's write, which may have been refused. */
-  synchronized void finishWrite() {
+  public synchronized void finishWrite() {
     if (pendingIndex != NONE) {
       longestNanos = Math.max(longestNanos, System.nanoTime() - startNanos);
       pendingIndex = NONE;
@@ -31,7 +31,7 @@ final class WriteTimer {
   }
 
   /** Ratis does not report the end of a leader's write, so {@code flushIndex} is polled. */
-  synchronized OptionalLong sampleWriteNanos(long flushIndex) {
+  public synchronized OptionalLong sampleWriteNanos(long flushIndex) {
     long sampleNanos = longestNanos;
     longestNanos = NONE;
     if (pendingIndex != NONE) {

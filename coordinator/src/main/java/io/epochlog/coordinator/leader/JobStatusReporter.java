@@ -5,7 +5,7 @@ import io.epochlog.coordinator.blobs.BlobService;
 import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.proto.Plan;
 import io.epochlog.coordinator.state.LogState;
-import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
 import io.epochlog.core.id.Epoch;

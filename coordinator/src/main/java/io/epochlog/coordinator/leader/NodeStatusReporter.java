@@ -8,7 +8,7 @@ import com.google.common.collect.Multiset;
 import io.epochlog.coordinator.blobs.BlobNodeRegistry;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.PlanState;
-import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
 import io.epochlog.rpc.proto.ErrorCode;

@@ -3,7 +3,7 @@ package io.epochlog.coordinator.leader;
 import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 
-import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
 import io.epochlog.rpc.VariableOption;

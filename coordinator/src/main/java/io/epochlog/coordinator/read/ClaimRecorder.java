@@ -4,9 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.RecordClaim;
-import io.epochlog.coordinator.state.ClaimReview;
 import io.epochlog.coordinator.state.LogState;
-import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.state.sink.ClaimReview;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.id.Generation;

@@ -1,7 +1,7 @@
 package io.epochlog.coordinator.read;
 
 import io.epochlog.coordinator.state.LogState;
-import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.runtime.BatchSizer;

@@ -1,7 +1,7 @@
 package io.epochlog.coordinator.read;
 
-import io.epochlog.coordinator.state.BlobTable;
 import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.rpc.proto.CheckpointRecord;

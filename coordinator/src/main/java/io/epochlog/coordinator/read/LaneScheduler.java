@@ -10,7 +10,7 @@ import io.epochlog.coordinator.plan.PlannedLane;
 import io.epochlog.coordinator.plan.VnodeLoads;
 import io.epochlog.coordinator.proto.Plan;
 import io.epochlog.coordinator.state.LogState;
-import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.LaneState;

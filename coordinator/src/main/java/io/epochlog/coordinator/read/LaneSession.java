@@ -11,7 +11,7 @@ import io.epochlog.coordinator.plan.PlannedLane;
 import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.Truncate;
-import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.id.ActorId;

@@ -20,7 +20,7 @@ import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.StartGeneration;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.PlanState;
-import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;

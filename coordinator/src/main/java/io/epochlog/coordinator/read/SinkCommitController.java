@@ -10,7 +10,7 @@ import io.epochlog.coordinator.phase.ReportResult;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.Truncate;
 import io.epochlog.coordinator.state.LogState;
-import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.LongPolls;
 import io.epochlog.coordinator.term.PhaseReports;

@@ -9,7 +9,7 @@ import io.epochlog.coordinator.phase.PhaseTracker;
 import io.epochlog.coordinator.phase.RejectionReason;
 import io.epochlog.coordinator.phase.ReportResult;
 import io.epochlog.coordinator.proto.ActorGroup;
-import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.id.ActorId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;

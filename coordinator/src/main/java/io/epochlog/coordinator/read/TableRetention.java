@@ -1,7 +1,7 @@
 package io.epochlog.coordinator.read;
 
 import io.epochlog.coordinator.state.LogState;
-import io.epochlog.coordinator.state.Retention;
+import io.epochlog.coordinator.state.sink.Retention;
 import io.epochlog.rpc.proto.ConnectorSpec;
 import java.time.Duration;
 import java.util.Collection;

@@ -5,6 +5,7 @@ import static io.epochlog.coordinator.state.Refusals.require;
 import io.epochlog.coordinator.phase.PhaseTracker;
 import io.epochlog.coordinator.phase.ReportResult;
 import io.epochlog.coordinator.proto.CommitCheckpoint;
+import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.PhaseId;

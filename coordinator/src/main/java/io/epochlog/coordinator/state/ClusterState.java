@@ -8,6 +8,9 @@ import io.epochlog.coordinator.proto.BlobNodeRecord;
 import io.epochlog.coordinator.proto.NodeHealthRecord;
 import io.epochlog.coordinator.proto.SnapshotHeader;
 import io.epochlog.coordinator.proto.WorkerRecord;
+import io.epochlog.coordinator.state.blob.BlobTable;
+import io.epochlog.coordinator.state.job.JobCatalog;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.rpc.proto.DrainNodeRequest;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.FormerSinkMessage;
@@ -78,7 +81,8 @@ public final class ClusterState {
     return blobs;
   }
 
-  JobCatalog getCatalog() {
+  @StateMachineOnly
+  public JobCatalog getCatalog() {
     return catalog;
   }
 
@@ -163,18 +167,21 @@ public final class ClusterState {
     }
   }
 
-  void addLog(LogState log) {
+  @StateMachineOnly
+  public void addLog(LogState log) {
     logsById.put(log.getId().toString(), log);
   }
 
-  void removeLog(LogState log) {
+  @StateMachineOnly
+  public void removeLog(LogState log) {
     catalog.recordDrop(log);
     blobs.deleteBlobs(log);
     logsById.remove(log.getId().toString());
     retiredIds.add(log.getId().toString());
   }
 
-  void removeSink(LogState log, SinkState sink) {
+  @StateMachineOnly
+  public void removeSink(LogState log, SinkState sink) {
     catalog.recordFormerTarget(log, sink);
     log.removeSink(sink);
     retiredIds.add(sink.getId().toString());
@@ -184,7 +191,8 @@ public final class ClusterState {
    * Returns whether a log or a sink with {@code id} has existed. A repeated request must not create
    * it again, because sinks still store progress and generations under that id.
    */
-  boolean isRetired(String id) {
+  @StateMachineOnly
+  public boolean isRetired(String id) {
     return retiredIds.contains(id);
   }
 

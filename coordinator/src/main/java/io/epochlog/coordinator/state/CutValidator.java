@@ -4,6 +4,7 @@ import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 
 import io.epochlog.coordinator.proto.BlobRecord;
+import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.Actor;
@@ -16,7 +17,7 @@ import io.epochlog.rpc.proto.VnodeCounts;
 import java.util.function.IntToLongFunction;
 
 /** Checks that a cut continues the log and touches only what its reporting actors own. */
-final class CutValidator {
+public final class CutValidator {
   private final LogState log;
   private final BlobTable blobs;
   private final ReportPhaseRequest report;
@@ -29,7 +30,8 @@ final class CutValidator {
     this(log, blobs, report, findOwnedVnodes(report), log.getSaved()::getSequence);
   }
 
-  CutValidator(
+  @StateMachineOnly
+  public CutValidator(
       LogState log,
       BlobTable blobs,
       ReportPhaseRequest report,
@@ -60,7 +62,8 @@ final class CutValidator {
     return new VnodeRange(start, end);
   }
 
-  void checkCut() {
+  @StateMachineOnly
+  public void checkCut() {
     CutReport cut = report.getCut();
     if (cut.getCutNumber() != report.getPhase().getEpoch()) {
       throw createRefusal("its cut number is " + cut.getCutNumber());

@@ -5,6 +5,10 @@ import static io.epochlog.coordinator.state.Refusals.require;
 
 import io.epochlog.coordinator.proto.LogRecord;
 import io.epochlog.coordinator.proto.StartGeneration;
+import io.epochlog.coordinator.state.external.AttemptTable;
+import io.epochlog.coordinator.state.external.CheckpointChains;
+import io.epochlog.coordinator.state.sink.Retention;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.VnodeRange;
@@ -41,7 +45,8 @@ public final class LogState {
   private long nextEpoch;
   private long nextDueAtMillis;
 
-  LogState(LogRecord stored) {
+  @StateMachineOnly
+  public LogState(LogRecord stored) {
     id = LogId.parse(stored.getLogId());
     spec = stored.getSpec();
     writers = new PlanState(spec.getVnodeCount(), stored.getGeneration(), stored.getPlan());
@@ -118,7 +123,8 @@ public final class LogState {
     return attempts;
   }
 
-  CheckpointChains getChains() {
+  @StateMachineOnly
+  public CheckpointChains getChains() {
     return chains;
   }
 
@@ -247,20 +253,24 @@ public final class LogState {
     }
   }
 
-  void reopenInput() {
+  @StateMachineOnly
+  public void reopenInput() {
     inputEnded = false;
     nextDueAtMillis = 0;
   }
 
-  void setSpec(JobSpec spec) {
+  @StateMachineOnly
+  public void setSpec(JobSpec spec) {
     this.spec = spec;
   }
 
-  void setPaused(boolean paused) {
+  @StateMachineOnly
+  public void setPaused(boolean paused) {
     this.paused = paused;
   }
 
-  void addSink(SinkState sink) {
+  @StateMachineOnly
+  public void addSink(SinkState sink) {
     sinksById.put(sink.getId().toString(), sink);
   }
 

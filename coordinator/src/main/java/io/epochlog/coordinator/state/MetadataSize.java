@@ -1,5 +1,7 @@
 package io.epochlog.coordinator.state;
 
+import io.epochlog.coordinator.state.sink.Retention;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SubmitJobRequest;

@@ -3,6 +3,8 @@ package io.epochlog.coordinator.state;
 import static io.epochlog.coordinator.state.Refusals.require;
 
 import com.google.common.collect.Iterables;
+import io.epochlog.coordinator.state.sink.SinkState;
+import io.epochlog.coordinator.state.sink.StartingPoints;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.CheckpointRecord;
@@ -74,7 +76,8 @@ public final class OrderBarriers {
   }
 
   /** Adds the last checkpoint of {@code log} to the barriers in {@code spec}. */
-  static void addBarrier(LogState log, JobSpec.Builder spec, List<SinkSpec> updatedSinks) {
+  @StateMachineOnly
+  public static void addBarrier(LogState log, JobSpec.Builder spec, List<SinkSpec> updatedSinks) {
     for (SinkSpec sink :
         Iterables.concat(Iterables.transform(log.getSinks(), SinkState::getSpec), updatedSinks)) {
       require(
@@ -90,7 +93,8 @@ public final class OrderBarriers {
    * Adds the last checkpoint of {@code log} to its barriers, before the first epoch of an outside
    * engine that may map keys to other vnodes than its predecessor.
    */
-  static void addExternalBarrier(LogState log) {
+  @StateMachineOnly
+  public static void addExternalBarrier(LogState log) {
     if (log.getCommittedEpoch().value() > 0) {
       JobSpec.Builder spec = log.getSpec().toBuilder();
       appendBarrier(log, spec);
@@ -127,7 +131,8 @@ public final class OrderBarriers {
   }
 
   /** Refuses a new sink that would start before a barrier that it cannot pass. */
-  static void checkStart(LogState log, TruncationPoints start, SinkSpec sink) {
+  @StateMachineOnly
+  public static void checkStart(LogState log, TruncationPoints start, SinkSpec sink) {
     if (ignoresBarriers(log, sink)) {
       return;
     }
@@ -144,7 +149,8 @@ public final class OrderBarriers {
   }
 
   /** Refuses an update after which {@code current} could not pass a barrier that it retains. */
-  static void checkUpdate(LogState log, SinkState current, SinkSpec next) {
+  @StateMachineOnly
+  public static void checkUpdate(LogState log, SinkState current, SinkSpec next) {
     if (current.getSpec().getInputRequirementsCount() > 0
         && !requiresFixedVnodes(current.getSpec())) {
       checkStart(log, current.getReleasedPoints(log.getAllVnodes()), next);

@@ -3,6 +3,7 @@ package io.epochlog.coordinator.state;
 import static java.util.Objects.requireNonNull;
 
 import io.epochlog.coordinator.proto.BlobRecord;
+import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.rpc.proto.BlobExtent;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.CutReport;
@@ -15,7 +16,7 @@ import java.util.TreeMap;
  * The next epoch of a log, made of validated cuts. Internal and external checkpoints both reach the
  * state through it. The state must not change between the constructor and {@link #commitEpoch}.
  */
-final class PendingEpoch {
+public final class PendingEpoch {
   private final LogState log;
   private final BlobTable blobs;
   private final List<CutReport> cuts;
@@ -30,7 +31,8 @@ final class PendingEpoch {
    * @param header the checkpoint's record, apart from its row and byte counts
    * @param cuts the cuts of each writer are in order
    */
-  PendingEpoch(
+  @StateMachineOnly
+  public PendingEpoch(
       LogState log, BlobTable blobs, CheckpointRecord.Builder header, List<CutReport> cuts) {
     this.log = log;
     this.blobs = blobs;
@@ -48,7 +50,8 @@ final class PendingEpoch {
     cuts.forEach(this::growBlobs);
   }
 
-  void commitEpoch(long nextDueAtMillis, boolean inputEnded) {
+  @StateMachineOnly
+  public void commitEpoch(long nextDueAtMillis, boolean inputEnded) {
     grownBlobs.values().forEach(blobs::replaceGrownBlob);
     for (CutReport cut : cuts) {
       log.getSaved().addCounts(cut.getCounts(), 0);

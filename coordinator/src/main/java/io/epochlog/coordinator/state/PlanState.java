@@ -28,7 +28,8 @@ public final class PlanState {
   private @Nullable PhasePlan phasePlan;
   private final Map<VnodeRange, ActorGroup> groupsByRange = new HashMap<>();
 
-  PlanState(int vnodeCount, long generation, Plan plan) {
+  @StateMachineOnly
+  public PlanState(int vnodeCount, long generation, Plan plan) {
     this.vnodeCount = vnodeCount;
     setPlan(generation, plan);
   }
@@ -62,7 +63,8 @@ public final class PlanState {
     return claimed == generation || (group != null && getGroupGeneration(group) == claimed);
   }
 
-  void requireOwner(long claimed, VnodeRange vnodes) {
+  @StateMachineOnly
+  public void requireOwner(long claimed, VnodeRange vnodes) {
     if (!isOwner(claimed, vnodes)) {
       requireCurrent(claimed);
     }
@@ -95,7 +97,8 @@ public final class PlanState {
   }
 
   /** Fences the current actors without naming their successors. */
-  void endGeneration() {
+  @StateMachineOnly
+  public void endGeneration() {
     setPlan(generation + 1, Plan.getDefaultInstance());
   }
 

@@ -58,7 +58,8 @@ public final class SplitTable {
     return splits;
   }
 
-  ByteString computeOffsetsDigest() {
+  @StateMachineOnly
+  public ByteString computeOffsetsDigest() {
     Hasher hasher = Hashing.sha256().newHasher();
     offsets.forEach(offset -> hasher.putInt(offset.length).putBytes(offset));
     return ByteString.copyFrom(hasher.hash().asBytes());
@@ -78,7 +79,8 @@ public final class SplitTable {
     return allVnodes.getPart(splitIndex % rangeCount, rangeCount);
   }
 
-  void addSplits(List<String> newIds) {
+  @StateMachineOnly
+  public void addSplits(List<String> newIds) {
     for (String id : newIds) {
       if (ids.add(id)) {
         offsets.add(new byte[0]);

@@ -13,7 +13,8 @@ public final class VnodeCounters {
   private long totalRows;
   private long totalBytes;
 
-  VnodeCounters(List<Long> sequences, List<Long> storedBytes) {
+  @StateMachineOnly
+  public VnodeCounters(List<Long> sequences, List<Long> storedBytes) {
     this.sequences = Longs.toArray(sequences);
     this.storedBytes = Longs.toArray(storedBytes);
     totalRows = Arrays.stream(this.sequences).sum();
@@ -51,7 +52,8 @@ public final class VnodeCounters {
   }
 
   /** Advances by the rows of one cut. Index 0 of these counters is {@code firstVnode}. */
-  void addCounts(VnodeCounts counts, int firstVnode) {
+  @StateMachineOnly
+  public void addCounts(VnodeCounts counts, int firstVnode) {
     for (int i = 0; i < counts.getVnodesCount(); i++) {
       int index = counts.getVnodes(i) - firstVnode;
       setPosition(
@@ -61,7 +63,8 @@ public final class VnodeCounters {
     }
   }
 
-  void setPosition(int vnode, long sequence, long bytes) {
+  @StateMachineOnly
+  public void setPosition(int vnode, long sequence, long bytes) {
     totalRows += sequence - sequences[vnode];
     totalBytes += bytes - storedBytes[vnode];
     sequences[vnode] = sequence;

@@ -11,16 +11,16 @@ import java.util.List;
  * credit for others only once the writer confirms it, so the credit that writers hold never exceeds
  * the bytes that were available when it was granted.
  */
-final class CreditTable {
+public final class CreditTable {
   /** One writer's credit. It keeps its values while the writer is not a holder. */
-  static final class Account {
+  public static final class Account {
     private long storedBytes;
     private long heldLimitBytes;
     private long grantedLimitBytes;
     private boolean isHolder;
 
     /** Returns the writer's bytes that are committed or staged. */
-    long getStoredBytes() {
+    public long getStoredBytes() {
       return storedBytes;
     }
 
@@ -28,7 +28,7 @@ final class CreditTable {
       return grantedLimitBytes;
     }
 
-    boolean isHolder() {
+    public boolean isHolder() {
       return isHolder;
     }
 

@@ -12,6 +12,7 @@ import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.PhaseReports;
 import io.epochlog.coordinator.term.Term;
+import io.epochlog.coordinator.write.checkpoint.BarrierSchedule;
 import io.epochlog.rpc.proto.BlobExtent;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PhaseKind;

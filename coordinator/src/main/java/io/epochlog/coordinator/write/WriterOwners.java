@@ -2,8 +2,8 @@ package io.epochlog.coordinator.write;
 
 import static io.epochlog.coordinator.state.Refusals.require;
 
-import io.epochlog.coordinator.state.Attempt;
 import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.external.Attempt;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ExternalCheckpoint;
@@ -17,14 +17,14 @@ import java.util.Map;
  * checkpoints of the first. The leases are not replicated, so a new leader starts with one for each
  * open attempt. The safety of stored checkpoints does not depend on them.
  */
-final class WriterOwners {
+public final class WriterOwners {
   private record Lease(String owner, long renewedActiveNanos) {}
 
   private final Term term;
   private final LogState log;
   private final Map<WorkerIdentity, Lease> leasesByWriter = new LinkedHashMap<>();
 
-  WriterOwners(Term term, LogState log) {
+  public WriterOwners(Term term, LogState log) {
     this.term = term;
     this.log = log;
     for (Attempt attempt : log.getAttempts().listAttempts()) {
@@ -35,7 +35,7 @@ final class WriterOwners {
   }
 
   /** Refuses {@code request} while a writer of another owner is polling. */
-  void acquireLease(OpenWriterRequest request) {
+  public void acquireLease(OpenWriterRequest request) {
     checkOwner(request.getOwner());
     renewLease(request.getWorker(), request.getOwner());
   }
@@ -43,7 +43,7 @@ final class WriterOwners {
   /**
    * Refuses the uncommitted checkpoint of another run while a writer of another owner is polling.
    */
-  void checkSender(ExternalCheckpoint checkpoint) {
+  public void checkSender(ExternalCheckpoint checkpoint) {
     if (checkpoint.hasSender()
         && checkpoint.getSender().getRunId() != checkpoint.getRunId()
         && checkpoint.getId().getEpoch() > log.getCommittedEpoch().value()) {
@@ -51,11 +51,11 @@ final class WriterOwners {
     }
   }
 
-  void renewLease(WorkerIdentity writer, String owner) {
+  public void renewLease(WorkerIdentity writer, String owner) {
     leasesByWriter.put(writer, new Lease(owner, term.getActiveNanos()));
   }
 
-  void releaseLease(WorkerIdentity writer) {
+  public void releaseLease(WorkerIdentity writer) {
     leasesByWriter.remove(writer);
   }
 

@@ -20,9 +20,9 @@ import java.util.function.IntFunction;
  * at a barrier and when the {@link Conditions} change, and otherwise rarely. Any other gets
  * frequent grants, and a backpressured one is answered within a tick of a rise in its credit.
  */
-final class WriterPolls {
+public final class WriterPolls {
   /** The part of a response that depends on who decides on checkpoints. */
-  interface Driver {
+  public interface Driver {
     /** Returns the session of a running writer, and refuses any other caller. */
     WriterSession getSession(WriterId writer);
 
@@ -59,7 +59,7 @@ final class WriterPolls {
   private Conditions conditions = new Conditions(List.of(), 0, true);
 
   /** {@code longTimeouts} maps the writer count to the timeout of a poll with a large grant. */
-  WriterPolls(
+  public WriterPolls(
       Term term,
       LogState log,
       BlobService blobs,
@@ -74,11 +74,11 @@ final class WriterPolls {
     longPolls = new LongPolls(term.getLoop(), () -> longTimeouts.apply(creditHolders.size()));
   }
 
-  List<WriterSession> getCreditHolders() {
+  public List<WriterSession> getCreditHolders() {
     return creditHolders;
   }
 
-  void setCreditHolders(List<WriterSession> sessions) {
+  public void setCreditHolders(List<WriterSession> sessions) {
     creditHolders = sessions;
     credit.setHolders(sessions.stream().map(WriterSession::getCredit).toList());
   }
@@ -89,19 +89,19 @@ final class WriterPolls {
   }
 
   /** Records bytes of {@code session} that have been committed or staged. */
-  void recordStoredBytes(WriterSession session, long byteCount) {
+  public void recordStoredBytes(WriterSession session, long byteCount) {
     credit.recordStoredBytes(session.getCredit(), byteCount);
   }
 
   /** Records {@code poll}, unless a newer one has overtaken it. */
-  void recordPoll(WriterSession session, PollWriterRequest poll) {
+  public void recordPoll(WriterSession session, PollWriterRequest poll) {
     if (session.recordPoll(poll, term.getActiveNanos())) {
       credit.confirmLimit(session.getCredit(), poll.getHeldCreditBytes());
     }
   }
 
   /** Answers now if {@code hasUpdate} or the writer can use new credit, and else holds the poll. */
-  CompletableFuture<PollWriterResponse> answerPoll(
+  public CompletableFuture<PollWriterResponse> answerPoll(
       WriterSession session, PollWriterRequest poll, boolean hasUpdate) {
     return (canHoldLong(session) ? longPolls : shortPolls)
         .answerPoll(
@@ -110,7 +110,7 @@ final class WriterPolls {
   }
 
   /** Answers the polls that have timed out or have something to learn. Called on each tick. */
-  void releaseDuePolls() {
+  public void releaseDuePolls() {
     Conditions previous = conditions;
     conditions =
         new Conditions(
@@ -152,7 +152,7 @@ final class WriterPolls {
     polls.releaseOldest(Math.min(batchSize, pollCount));
   }
 
-  void failAll() {
+  public void failAll() {
     shortPolls.failAll();
     longPolls.failAll();
   }

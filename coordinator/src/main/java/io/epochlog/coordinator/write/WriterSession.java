@@ -6,14 +6,14 @@ import io.epochlog.rpc.proto.WriterId;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader knows of one writer, of a worker or of an outside engine, from its polls. */
-final class WriterSession {
+public final class WriterSession {
   private final WriterId id;
   private final CreditTable.Account credit = new CreditTable.Account();
   private PollWriterRequest lastPoll;
   private long lastPollActiveNanos;
   private WriterPolls.@Nullable Conditions sentConditions;
 
-  WriterSession(WriterId id, int splitCount, long activeNanos) {
+  public WriterSession(WriterId id, int splitCount, long activeNanos) {
     this.id = id;
     lastPoll =
         PollWriterRequest.newBuilder()
@@ -27,16 +27,16 @@ final class WriterSession {
     return id;
   }
 
-  CreditTable.Account getCredit() {
+  public CreditTable.Account getCredit() {
     return credit;
   }
 
-  PollWriterRequest getLastPoll() {
+  public PollWriterRequest getLastPoll() {
     return lastPoll;
   }
 
   /** Returns when the last poll arrived, or when the session started if none has. */
-  long getLastPollActiveNanos() {
+  public long getLastPollActiveNanos() {
     return lastPollActiveNanos;
   }
 
@@ -59,7 +59,7 @@ final class WriterSession {
   }
 
   /** Adds the writer's condition to {@code status}. An error of rejected input is not replaced. */
-  void describeWriter(JobStatus.Builder status) {
+  public void describeWriter(JobStatus.Builder status) {
     status.setBackpressured(status.getBackpressured() || lastPoll.getBackpressured());
     if (!lastPoll.getError().isEmpty() && !status.getInputRejected()) {
       status

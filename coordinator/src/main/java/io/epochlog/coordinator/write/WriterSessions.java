@@ -6,7 +6,7 @@ import io.epochlog.coordinator.phase.PhasePlan;
 import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Plan;
 import io.epochlog.coordinator.state.LogState;
-import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.RecordClaim;
 import io.epochlog.coordinator.proto.Truncate;
+import io.epochlog.coordinator.state.sink.ClaimReview;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.ClaimReport;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.CommandResult;
 import io.epochlog.coordinator.proto.ReplicaSet;
+import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.proto.WorkerIdentity;

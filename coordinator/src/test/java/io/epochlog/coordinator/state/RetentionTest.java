@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.coordinator.proto.AdvanceRetention;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.RetentionRecord;
+import io.epochlog.coordinator.state.sink.Retention;
+import io.epochlog.coordinator.state.sink.VnodePositions;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.TruncationPoints;

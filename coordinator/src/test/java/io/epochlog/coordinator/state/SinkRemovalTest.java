@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.SnapshotHeader;
+import io.epochlog.coordinator.state.job.JobCatalog;
+import io.epochlog.coordinator.state.sink.ClaimReview;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.KeyVersions;
 import io.epochlog.rpc.VnodeRanges;

@@ -15,6 +15,7 @@ import io.epochlog.coordinator.proto.Plan;
 import io.epochlog.coordinator.proto.ReplicaSet;
 import io.epochlog.coordinator.proto.StartGeneration;
 import io.epochlog.coordinator.proto.Truncate;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.Actor;

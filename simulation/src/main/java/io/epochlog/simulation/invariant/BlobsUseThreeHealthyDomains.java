@@ -5,7 +5,7 @@ import com.google.common.collect.Table;
 import io.epochlog.coordinator.proto.BlobNodeRecord;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.NodeHealthRecord;
-import io.epochlog.coordinator.state.BlobTable;
+import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.fake.FakeNode;
 import io.epochlog.rpc.proto.BlobConstraint;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;

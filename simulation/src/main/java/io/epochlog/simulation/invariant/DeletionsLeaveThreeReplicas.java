@@ -1,7 +1,7 @@
 package io.epochlog.simulation.invariant;
 
 import io.epochlog.coordinator.proto.BlobRecord;
-import io.epochlog.coordinator.state.BlobTable;
+import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.simulation.model.Coverage;
 import io.epochlog.simulation.model.SimulatedDisk;
 import io.epochlog.simulation.model.World;

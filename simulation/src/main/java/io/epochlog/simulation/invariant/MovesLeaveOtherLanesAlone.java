@@ -2,7 +2,7 @@ package io.epochlog.simulation.invariant;
 
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.coordinator.phase.PhasePlan;
-import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.fake.FakeNode;
 import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.Request;

@@ -5,7 +5,7 @@ import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.Plan;
 import io.epochlog.coordinator.proto.StartGeneration;
-import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.fake.FakeNode;
 import io.epochlog.rpc.proto.LaneId;

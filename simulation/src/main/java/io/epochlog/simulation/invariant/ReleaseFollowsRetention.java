@@ -4,7 +4,7 @@ import io.epochlog.coordinator.proto.AdvanceRetention;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.Confirmation;
 import io.epochlog.coordinator.state.LogState;
-import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.simulation.model.World;
 import java.util.ArrayList;

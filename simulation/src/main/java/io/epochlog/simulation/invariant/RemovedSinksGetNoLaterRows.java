@@ -2,7 +2,7 @@ package io.epochlog.simulation.invariant;
 
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.state.LogState;
-import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.simulation.model.SimulatedSink;
 import io.epochlog.simulation.model.SourceRow;
 import io.epochlog.simulation.model.World;

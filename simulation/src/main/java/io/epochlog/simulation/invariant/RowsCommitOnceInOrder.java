@@ -5,7 +5,7 @@ import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.RecordClaim;
 import io.epochlog.coordinator.state.LogState;
-import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.simulation.model.SimulatedSink;
 import io.epochlog.simulation.model.SourceRow;

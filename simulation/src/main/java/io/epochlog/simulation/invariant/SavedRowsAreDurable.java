@@ -3,7 +3,7 @@ package io.epochlog.simulation.invariant;
 import io.epochlog.coordinator.proto.BlobNodeRecord;
 import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.proto.Command;
-import io.epochlog.coordinator.state.BlobTable;
+import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.rpc.proto.BlobExtent;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.simulation.model.World;

@@ -1,8 +1,8 @@
 package io.epochlog.simulation.model;
 
 import io.epochlog.client.connector.SinkClaim;
-import io.epochlog.coordinator.state.Retention;
-import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.state.sink.Retention;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.StoreIdentityMessage;
 import java.util.ArrayList;

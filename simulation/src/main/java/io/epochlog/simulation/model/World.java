@@ -5,7 +5,7 @@ import com.google.common.collect.Multiset;
 import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.MetadataStateMachine;
-import io.epochlog.coordinator.state.SinkState;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.fake.FakeCluster;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,14 +1,14 @@
 package io.epochlog.simulation.raft;
 
-import io.epochlog.coordinator.consensus.CpuMeter;
-import io.epochlog.coordinator.consensus.GroupJoiner;
-import io.epochlog.coordinator.consensus.GroupLeaver;
-import io.epochlog.coordinator.consensus.GroupMonitor;
-import io.epochlog.coordinator.consensus.JoinRule;
-import io.epochlog.coordinator.consensus.MemberContext;
-import io.epochlog.coordinator.consensus.MemberState;
 import io.epochlog.coordinator.consensus.Membership;
 import io.epochlog.coordinator.consensus.RaftOptions;
+import io.epochlog.coordinator.consensus.election.CpuMeter;
+import io.epochlog.coordinator.consensus.election.GroupJoiner;
+import io.epochlog.coordinator.consensus.election.GroupLeaver;
+import io.epochlog.coordinator.consensus.election.GroupMonitor;
+import io.epochlog.coordinator.consensus.election.JoinRule;
+import io.epochlog.coordinator.consensus.election.MemberState;
+import io.epochlog.coordinator.consensus.ratis.MemberContext;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.fake.FakeNode;
 import io.epochlog.rpc.Endpoint;

@@ -1,0 +1,176 @@
+package io.epochlog.connector.kafka.common;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.client.connector.SecretVariable;
+import io.epochlog.core.text.Suggestions;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.serialization.ByteBufferDeserializer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of Kafka's clients. It holds only the names of the file and the environment
+ * variables with secrets, and reads them for each new connection.
+ */
+public record ClientSettings(
+    String servers,
+    Path baseDirectory,
+    Map<String, String> properties,
+    Map<String, SecretVariable> variablesByProperty,
+    @Nullable Path propertiesFile) {
+  private static final String PROPERTIES = "properties";
+  private static final String PROPERTIES_ENV = "properties_env";
+  private static final String SERVERS = "bootstrap_servers";
+
+  /** A URL with user information or a query, a JAAS entry, or a PEM key. */
+  private static final Pattern EMBEDDED_SECRET =
+      Pattern.compile("://.*[@?]|(password|secret)\\s*=|PRIVATE KEY", Pattern.CASE_INSENSITIVE);
+
+  /** A smaller fetch than Kafka's 50 MiB bounds the memory for each broker. */
+  private static final Map<String, String> DEFAULTS =
+      ImmutableMap.of(
+          "client.id", "epochlog",
+          "fetch.max.bytes", "4194304",
+          "max.partition.fetch.bytes", "4194304",
+          "fetch.max.wait.ms", "200",
+          "receive.buffer.bytes", "-1",
+          "enable.metrics.push", "false",
+          "metric.reporters", "");
+
+  /** The guarantees depend on these. */
+  private static final Map<String, String> FIXED =
+      ImmutableMap.of(
+          "isolation.level", "read_committed",
+          "auto.offset.reset", "none",
+          "enable.auto.commit", "false",
+          "allow.auto.create.topics", "false",
+          "check.crcs", "true");
+
+  public static ClientSettings parse(ConnectorOptions options) {
+    List<String> servers = options.getList(SERVERS);
+    if (servers.isEmpty()) {
+      throw options.createMissingKeyError(SERVERS);
+    }
+    if (servers.stream().anyMatch(server -> server.contains("@"))) {
+      throw new InvalidOptionException(
+          SERVERS, "expected HOST:PORT without credentials, which belong in properties_file");
+    }
+    ClientSettings settings =
+        new ClientSettings(
+            String.join(",", servers),
+            options.getBaseDirectory(),
+            options.getMap(PROPERTIES),
+            options.getSecretVariables(PROPERTIES_ENV),
+            options.findString("properties_file").isPresent()
+                ? options.getPath("properties_file")
+                : null);
+    settings.validateProperties();
+    return settings;
+  }
+
+  /** Returns the settings with their secrets. They must never be logged or stored. */
+  public Map<String, Object> loadProperties() throws IOException {
+    Map<String, Object> merged = new HashMap<>(DEFAULTS);
+    if (propertiesFile != null) {
+      merged.putAll(readPropertiesFile(propertiesFile));
+    }
+    merged.putAll(properties);
+    for (Map.Entry<String, SecretVariable> entry : variablesByProperty.entrySet()) {
+      SecretVariable variable = entry.getValue();
+      merged.put(
+          entry.getKey(),
+          variable.findValue().orElseThrow(() -> new IOException(variable.describeMissingValue())));
+    }
+    if (!merged.getOrDefault(ConsumerConfig.INTERCEPTOR_CLASSES_CONFIG, "").equals("")) {
+      throw new IOException(
+          "the source runs no consumer interceptors; remove the property interceptor.classes");
+    }
+    merged.keySet().removeIf(ClientSettings::isManaged);
+    merged.putAll(FIXED);
+    merged.put("bootstrap.servers", servers);
+    for (String key : List.of("ssl.truststore.location", "ssl.keystore.location")) {
+      merged.computeIfPresent(key, (_, path) -> baseDirectory.resolve((String) path).toString());
+    }
+    return merged;
+  }
+
+  /** Returns the validated settings of a fetch session, with Kafka's defaults. */
+  public ConsumerConfig loadConsumerConfig() throws IOException {
+    Map<String, Object> loaded = loadProperties();
+    loaded.put(ConsumerConfig.KEY_DESERIALIZER_CLASS_CONFIG, ByteBufferDeserializer.class);
+    loaded.put(ConsumerConfig.VALUE_DESERIALIZER_CLASS_CONFIG, ByteBufferDeserializer.class);
+    return new ConsumerConfig(loaded);
+  }
+
+  /**
+   * Refuses, before they are stored, properties whose type does not show that they hold a secret.
+   */
+  public void rejectEmbeddedSecrets() {
+    properties.forEach(
+        (name, value) -> {
+          if (EMBEDDED_SECRET.matcher(value).find()) {
+            throw createSecretError(name);
+          }
+        });
+  }
+
+  private void validateProperties() {
+    Map<String, ConfigDef.ConfigKey> definitions = ConsumerConfig.configDef().configKeys();
+    for (String name : properties.keySet()) {
+      if (findDefinition(PROPERTIES, name, definitions).type == ConfigDef.Type.PASSWORD) {
+        throw createSecretError(name);
+      }
+    }
+    variablesByProperty.keySet().forEach(name -> findDefinition(PROPERTIES_ENV, name, definitions));
+  }
+
+  private static InvalidOptionException createSecretError(String name) {
+    return new InvalidOptionException(
+        PROPERTIES + "." + name,
+        "this value may hold a secret, and would be stored with the job; move it to properties_env or properties_file");
+  }
+
+  private static ConfigDef.ConfigKey findDefinition(
+      String section, String name, Map<String, ConfigDef.ConfigKey> definitions) {
+    ConfigDef.ConfigKey definition = definitions.get(name);
+    if (definition == null) {
+      throw new InvalidOptionException(
+          section + "." + name,
+          Suggestions.describeUnknown("consumer property", name, definitions.keySet()));
+    }
+    if (isManaged(name)) {
+      throw new InvalidOptionException(
+          section + "." + name, "the source manages the property " + name + "; remove it");
+    }
+    return definition;
+  }
+
+  private static boolean isManaged(String name) {
+    return FIXED.containsKey(name)
+        || name.equals("bootstrap.servers")
+        || name.startsWith("group.")
+        || name.endsWith(".deserializer");
+  }
+
+  private static Map<String, String> readPropertiesFile(Path file) throws IOException {
+    Properties loaded = new Properties();
+    try {
+      loaded.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
+    } catch (IOException | IllegalArgumentException e) {
+      throw new IOException("cannot read properties_file " + file + ": " + e, e);
+    }
+    return Maps.fromProperties(loaded);
+  }
+}

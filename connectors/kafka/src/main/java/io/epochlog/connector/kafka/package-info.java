@@ -1,5 +1,0 @@
-/** The source type {@code kafka}. See docs/connectors/kafka.md. */
-@NullMarked
-package io.epochlog.connector.kafka;
-
-import org.jspecify.annotations.NullMarked;

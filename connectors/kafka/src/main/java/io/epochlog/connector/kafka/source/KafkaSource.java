@@ -1,0 +1,162 @@
+package io.epochlog.connector.kafka.source;
+
+import com.google.common.collect.Maps;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.MemoryAccount;
+import io.epochlog.client.connector.Source;
+import io.epochlog.client.connector.SourceMonitor;
+import io.epochlog.client.connector.SourceReader;
+import io.epochlog.client.connector.Split;
+import io.epochlog.client.connector.SplitProgress;
+import io.epochlog.connector.kafka.source.gap.TopicBaseline;
+import io.epochlog.core.schema.Schema;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+
+/** The topics of a job. Each partition is one split. */
+final class KafkaSource implements Source, SourceMonitor {
+  private static final int MAX_MONITOR_THREAD_COUNT = 4;
+
+  private final ConnectorOptions options;
+  private final TopicSet topicSet;
+  private final List<TopicSource> topics;
+  private final InputCheck inputCheck;
+  private final Map<String, Map<Set<InputRequirement>, Boolean>> scanResultsByTopic =
+      new ConcurrentHashMap<>();
+
+  KafkaSource(ConnectorOptions options, Schema schema, Set<InputRequirement> requirements) {
+    TopicSet parsed = TopicSet.parse(options);
+    this.options = options;
+    topicSet = parsed;
+    topics =
+        parsed.names().stream()
+            .map(name -> new TopicSource(parsed.selectOptions(options, name), schema, requirements))
+            .toList();
+    inputCheck =
+        new InputCheck(topics.stream().map(TopicSource::getOptions).toList(), schema, requirements);
+  }
+
+  @Override
+  public List<String> discoverSplits() throws IOException {
+    List<String> splitIds = new ArrayList<>();
+    for (TopicSource topic : topics) {
+      topic
+          .discoverPartitions()
+          .forEach(id -> splitIds.add(topicSet.formatSplitId(topic.getName(), id)));
+    }
+    return splitIds;
+  }
+
+  @Override
+  public void checkInput() throws IOException {
+    inputCheck.checkTopics();
+  }
+
+  @Override
+  public void checkUpdatedInput(ConnectorOptions previous) throws IOException {
+    TopicSet previousTopics = TopicSet.parse(previous);
+    inputCheck.checkUpdate(
+        Maps.toMap(
+            previousTopics.names(),
+            name -> KafkaOptions.parse(previousTopics.selectOptions(previous, name))),
+        options.findChangedKeys(previous));
+  }
+
+  @Override
+  public void checkAddedColumns() throws IOException {
+    inputCheck.checkAddedColumns();
+  }
+
+  @Override
+  public Set<InputRequirement> findUnprovenRequirements(
+      Set<InputRequirement> gained, List<Split> splits) throws IOException {
+    Set<InputRequirement> unproven = EnumSet.noneOf(InputRequirement.class);
+    for (TopicSource topic : topics) {
+      SavedRowsCheck check =
+          new SavedRowsCheck(
+              topic.getOptions(),
+              inputCheck.schema(),
+              topicSet.selectSplits(splits, topic.getName()),
+              scanResultsByTopic.computeIfAbsent(topic.getName(), _ -> new ConcurrentHashMap<>()));
+      unproven.addAll(check.findUnprovenRequirements(gained));
+    }
+    return unproven;
+  }
+
+  @Override
+  public Map<String, List<String>> createRequirementOptions(
+      Set<InputRequirement> previous, List<Split> splits) {
+    Map<String, List<String>> valuesByKey = new LinkedHashMap<>();
+    for (TopicSource topic : topics) {
+      if (topic.gainsKeyOrder(previous)) {
+        List<Split> partitions = topicSet.selectSplits(splits, topic.getName());
+        valuesByKey.put(
+            topicSet.formatKey(TopicBaseline.KEY_ORDER_OFFSETS, topic.getName()),
+            topic.getOptions().getPositions(partitions, partitions.size()).stream()
+                .map(position -> Long.toString(position.offset()))
+                .toList());
+      }
+    }
+    return valuesByKey;
+  }
+
+  @Override
+  public void setMemoryAccount(MemoryAccount account) {
+    topics.forEach(topic -> topic.setMemoryAccount(account));
+  }
+
+  @Override
+  public boolean canAddSplits() {
+    return topics.stream().anyMatch(TopicSource::canAddPartitions);
+  }
+
+  @Override
+  public SourceReader createReader(List<Split> splits) {
+    List<PartitionReader> partitions = new ArrayList<>();
+    for (TopicSource topic : topics) {
+      String name = topic.getName();
+      partitions.addAll(
+          topic.createReaders(
+              topicSet.selectSplits(splits, name), id -> topicSet.formatSplitId(name, id)));
+    }
+    return new KafkaSourceReader(partitions);
+  }
+
+  @Override
+  public Optional<SourceMonitor> getMonitor() {
+    return Optional.of(this);
+  }
+
+  @Override
+  public List<SplitProgress> handleCheckpoint(List<Split> splits, Consumer<String> warnings) {
+    List<SplitProgress> progress = new ArrayList<>();
+    try (ExecutorService executor =
+        Executors.newFixedThreadPool(Math.min(topics.size(), MAX_MONITOR_THREAD_COUNT))) {
+      topics.stream()
+          .map(
+              topic ->
+                  CompletableFuture.supplyAsync(
+                      () ->
+                          topic.handleCheckpoint(
+                              topicSet.selectSplits(splits, topic.getName()),
+                              id -> topicSet.formatSplitId(topic.getName(), id),
+                              warnings),
+                      executor))
+          .toList()
+          .forEach(result -> progress.addAll(result.join()));
+    }
+    return progress;
+  }
+}

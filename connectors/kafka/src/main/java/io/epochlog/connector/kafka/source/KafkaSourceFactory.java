@@ -1,0 +1,301 @@
+package io.epochlog.connector.kafka.source;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.client.connector.Source;
+import io.epochlog.client.connector.SourceFactory;
+import io.epochlog.client.connector.SourceState;
+import io.epochlog.client.connector.SourceUpdate;
+import io.epochlog.connector.kafka.format.RecordFormat;
+import io.epochlog.connector.kafka.source.deadletter.DeadLetterOptions;
+import io.epochlog.connector.kafka.source.deadletter.DeadLetterPublisher;
+import io.epochlog.connector.kafka.source.gap.TopicBaseline;
+import io.epochlog.core.schema.Schema;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+
+/** Creates sources of type {@code kafka}. */
+public final class KafkaSourceFactory implements SourceFactory {
+  @Override
+  public String getType() {
+    return "kafka";
+  }
+
+  @Override
+  public ConnectorOptions resolveOptions(ConnectorOptions options) throws IOException {
+    return TopicSet.parse(options)
+        .resolveOptions(
+            DeadLetterOptions.resolveId(
+                resolveCorrectionsDirectory(RecordFormat.enableKeyPayloads(options))
+                    .withOption(DeadLetterOptions.ID)),
+            (_, topic) -> resolveTopic(topic));
+  }
+
+  /** Fixes the topic's id and the start and end offsets, so that no restart can change them. */
+  private static ConnectorOptions resolveTopic(ConnectorOptions options) throws IOException {
+    KafkaOptions parsed = KafkaOptions.parse(options);
+    parsed.client().rejectEmbeddedSecrets();
+    return TopicAdmin.runQuery(
+        parsed,
+        admin -> {
+          TopicDescription topic = admin.describeTopic();
+          TopicGuard.checkTopicId(parsed, topic.topicId());
+          int partitionCount = topic.partitions().size();
+          checkDeclaredPartitions(parsed, partitionCount);
+          checkOffsets(options, "start", parsed.startOffsets(), partitionCount);
+          checkOffsets(options, "end", parsed.endOffsets(), partitionCount);
+          List<Long> startOffsets =
+              parsed.startOffsets().isEmpty()
+                  ? admin.fetchOffsets(partitionCount, parsed.getStartSpec())
+                  : parsed.startOffsets();
+          ConnectorOptions resolved =
+              options
+                  .withOption(KafkaOptions.TOPIC_ID, topic.topicId().toString())
+                  .withOption(KafkaOptions.START_OFFSETS, KafkaOptions.formatNumbers(startOffsets))
+                  .withOption(
+                      KafkaOptions.START_EPOCHS,
+                      KafkaOptions.formatNumbers(admin.fetchLeaderEpochs(startOffsets)));
+          if (parsed.end() == KafkaOptions.End.LATEST) {
+            List<Long> offsets = admin.fetchOffsets(partitionCount, OffsetSpec.latest());
+            resolved =
+                resolved.withOption(KafkaOptions.END_OFFSETS, KafkaOptions.formatNumbers(offsets));
+          }
+          resolved = TopicBaseline.measureTopic(resolved, admin);
+          List<Long> ends = TopicBaseline.parse(resolved).endOffsets();
+          if (!ends.equals(startOffsets) && parsed.declaredPartitionCount() > 0) {
+            resolved =
+                resolved.withOption(
+                    KafkaOptions.Stage.END_OFFSETS, KafkaOptions.formatNumbers(startOffsets));
+          } else if (!ends.equals(startOffsets)
+              && partitionCount > 1
+              && parsed.end() != KafkaOptions.End.LATEST) {
+            resolved = resolved.withOption(ORDER_BARRIER_KEY, KafkaOptions.formatNumbers(ends));
+          }
+          return resolved;
+        });
+  }
+
+  @Override
+  public SourceUpdate resolveUpdate(SourceState current, ConnectorOptions requested)
+      throws IOException {
+    TopicSet storedTopics = TopicSet.parse(current.options());
+    TopicSet topics = TopicSet.parse(requested);
+    storedTopics.checkUpdate(topics);
+    Map<String, SourceUpdate> updates = new LinkedHashMap<>();
+    ConnectorOptions merged =
+        topics.resolveOptions(
+            keepSharedOptions(current.options(), requested),
+            (topic, options) -> {
+              SourceUpdate update =
+                  storedTopics.names().contains(topic)
+                      ? new UpdateResolver(topics.selectState(current, topic), options)
+                          .resolveUpdate()
+                      : addTopic(options);
+              updates.put(topic, update);
+              return update.options();
+            });
+    List<String> splitIds = new ArrayList<>();
+    updates.forEach(
+        (topic, update) ->
+            update.addedSplitIds().forEach(id -> splitIds.add(topics.formatSplitId(topic, id))));
+    return new SourceUpdate(
+        merged,
+        splitIds,
+        updates.values().stream()
+            .map(SourceUpdate::pendingWork)
+            .filter(work -> !work.isEmpty())
+            .findFirst()
+            .orElse(""),
+        updates.values().stream().anyMatch(SourceUpdate::orderBarrier),
+        updates.values().stream().anyMatch(SourceUpdate::dependsOnOffsets));
+  }
+
+  /**
+   * Each of {@code records} is {@code TOPIC:PARTITION:OFFSET} or {@code
+   * TOPIC:PARTITION:FIRST-LAST}.
+   */
+  @Override
+  public ConnectorOptions skipRecords(SourceState current, List<String> records)
+      throws IOException {
+    TopicSet topics = TopicSet.parse(current.options());
+    ListMultimap<String, String> rangesByTopic = ArrayListMultimap.create();
+    for (String record : records) {
+      List<String> parts = Splitter.on(':').limit(2).splitToList(record);
+      if (parts.size() < 2 || !topics.names().contains(parts.getFirst())) {
+        throw new InvalidOptionException(
+            SkippedRecords.KEY,
+            "expected TOPIC:PARTITION:OFFSET with a topic among %s, but got \"%s\""
+                .formatted(topics.names(), record));
+      }
+      rangesByTopic.put(parts.getFirst(), parts.getLast());
+    }
+    return topics.resolveOptions(
+        current.options(),
+        (topic, options) ->
+            rangesByTopic.containsKey(topic)
+                ? SkippedRecords.addRanges(
+                    topics.selectState(current, topic), rangesByTopic.get(topic))
+                : options);
+  }
+
+  @Override
+  public void writePendingOutput(SourceState saved) throws IOException {
+    if (DeadLetterOptions.parse(saved.options()).id().isEmpty()) {
+      return;
+    }
+    TopicSet topics = TopicSet.parse(saved.options());
+    for (String topic : topics.names()) {
+      SourceState state = topics.selectState(saved, topic);
+      new DeadLetterPublisher(KafkaOptions.parse(state.options()), saved.schema())
+          .publishAllLetters(state.splits());
+    }
+  }
+
+  @Override
+  public Optional<String> findReplayedInput(
+      SourceState other, ConnectorOptions options, List<String> splitIds) {
+    TopicSet otherTopics = TopicSet.parse(other.options());
+    TopicSet topics = TopicSet.parse(options);
+    return topics.names().stream()
+        .filter(otherTopics.names()::contains)
+        .flatMap(
+            topic ->
+                findReplayedOffsets(
+                    otherTopics.selectState(other, topic),
+                    topics.selectOptions(options, topic),
+                    topics.selectIds(splitIds, topic))
+                    .stream())
+        .findFirst();
+  }
+
+  @Override
+  public boolean hasStableKeyPlacement() {
+    return true;
+  }
+
+  @Override
+  public Optional<String> findReorderedInput(ConnectorOptions other, ConnectorOptions options) {
+    List<String> otherNames = TopicSet.parse(other).names();
+    List<String> names = TopicSet.parse(options).names();
+    return names.stream()
+        .filter(
+            name -> otherNames.contains(name) && otherNames.indexOf(name) != names.indexOf(name))
+        .findFirst()
+        .map(name -> "topic %s (its topics: %s)".formatted(name, String.join(", ", otherNames)));
+  }
+
+  private static SourceUpdate addTopic(ConnectorOptions options) throws IOException {
+    ConnectorOptions resolved = resolveTopic(options);
+    KafkaOptions parsed = KafkaOptions.parse(resolved);
+    return new SourceUpdate(
+        resolved,
+        TopicSource.listSplitIds(parsed.startOffsets().size()),
+        parsed.stage().isOpen()
+            ? "the records of topic " + parsed.topic() + " are released in stages"
+            : "",
+        /* orderBarrier= */ false);
+  }
+
+  /** The generated corrections directory stays where it is, even if the job file has moved. */
+  private static ConnectorOptions keepSharedOptions(
+      ConnectorOptions stored, ConnectorOptions requested) {
+    String key = KafkaOptions.CORRECTIONS_DIRECTORY;
+    ConnectorOptions kept = requested.withDefaults(stored, List.of(key, DeadLetterOptions.ID));
+    Path directory = KafkaOptions.parseCorrectionsDirectory(stored);
+    if (requested.findString(key).isEmpty()
+        && !KafkaOptions.parseCorrectionsDirectory(kept).equals(directory)) {
+      kept = kept.withOption(key, directory.toString());
+    }
+    return DeadLetterOptions.resolveId(RecordFormat.keepKeyPayloads(stored, kept));
+  }
+
+  private static Optional<String> findReplayedOffsets(
+      SourceState other, ConnectorOptions options, List<String> splitIds) {
+    KafkaOptions previous = KafkaOptions.parse(other.options());
+    KafkaOptions next = KafkaOptions.parse(options);
+    if (!previous.topicId().equals(next.topicId())) {
+      return Optional.empty();
+    }
+    List<Integer> partitions = splitIds.stream().map(Integer::valueOf).toList();
+    List<PartitionPosition> positions =
+        previous.getPositions(other.splits(), partitions.stream().reduce(-1, Math::max) + 1);
+    for (int partition : partitions) {
+      long start =
+          Math.max(
+              previous.getStartPosition(partition).offset(),
+              next.getStartPosition(partition).offset());
+      // An earlier release could set an end that the job had passed. Without a baseline, a saved
+      // offset beyond the end is only that of the last fetch.
+      long previousEnd =
+          previous.baseline().endOffsets().isEmpty()
+              ? previous.getEndOffset(partition)
+              : Math.max(previous.getEndOffset(partition), positions.get(partition).offset());
+      long end = Math.min(previousEnd, next.getEndOffset(partition));
+      if (start < end && (other.active() || start < positions.get(partition).offset())) {
+        return Optional.of(
+            "topic %s, partition %d from offset %d".formatted(next.topic(), partition, start));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * By default each submission has its own directory. In a shared one, a file that was written for
+   * another job would skip or replace this job's record.
+   */
+  private static ConnectorOptions resolveCorrectionsDirectory(ConnectorOptions options) {
+    return options.findString(KafkaOptions.CORRECTIONS_DIRECTORY).isPresent()
+        ? options
+        : options.withOption(
+            KafkaOptions.CORRECTIONS_DIRECTORY,
+            KafkaOptions.DEFAULT_CORRECTIONS_ROOT + "/" + UUID.randomUUID());
+  }
+
+  @Override
+  public Source createSource(ConnectorOptions options, Schema schema, int vnodeCount) {
+    return createSource(options, schema, vnodeCount, Set.of(InputRequirement.EVERY_RECORD));
+  }
+
+  @Override
+  public Source createSource(
+      ConnectorOptions options, Schema schema, int vnodeCount, Set<InputRequirement> requirements) {
+    return new KafkaSource(options, schema, requirements);
+  }
+
+  static void checkDeclaredPartitions(KafkaOptions options, int partitionCount) {
+    if (options.declaredPartitionCount() > 0
+        && options.declaredPartitionCount() != partitionCount) {
+      throw new InvalidOptionException(
+          KafkaOptions.PARTITIONS,
+          "expected %d, the topic's partition count, but got %d"
+              .formatted(partitionCount, options.declaredPartitionCount()));
+    }
+  }
+
+  static void checkOffsets(
+      ConnectorOptions options, String positionKey, List<Long> offsets, int partitionCount) {
+    String key = positionKey + "_offsets";
+    if (!offsets.isEmpty() && options.findString(positionKey).isPresent()) {
+      throw new InvalidOptionException(key, "set either " + positionKey + " or " + key);
+    }
+    if (!offsets.isEmpty() && offsets.size() != partitionCount) {
+      throw new InvalidOptionException(
+          key,
+          "expected %d offsets, one for each partition, but got %d"
+              .formatted(partitionCount, offsets.size()));
+    }
+  }
+}

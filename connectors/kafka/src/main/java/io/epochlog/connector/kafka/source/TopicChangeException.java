@@ -1,0 +1,12 @@
+package io.epochlog.connector.kafka.source;
+
+import java.io.IOException;
+
+/** The topic has changed in a way that stops all partitions until an operator acts. */
+public final class TopicChangeException extends IOException {
+  private static final long serialVersionUID = 1L;
+
+  TopicChangeException(String message) {
+    super(message);
+  }
+}

@@ -1,0 +1,192 @@
+package io.epochlog.connector.kafka.source;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.MemoryAccount;
+import io.epochlog.client.connector.Split;
+import io.epochlog.client.connector.SplitProgress;
+import io.epochlog.connector.kafka.source.deadletter.DeadLetterPublisher;
+import io.epochlog.connector.kafka.source.deadletter.PendingLetters;
+import io.epochlog.connector.kafka.source.deadletter.PublishedOffsets;
+import io.epochlog.connector.kafka.source.fetch.Fetcher;
+import io.epochlog.core.schema.Schema;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * One topic on one worker, whose splits are named by partition. All readers share a few fetchers,
+ * so connections and memory do not grow with the partitions or the actors. Thread-safe.
+ */
+final class TopicSource {
+  private final KafkaOptions options;
+  private final TopicGuard guard;
+  private final Schema schema;
+  private final List<Fetcher> fetchers;
+  private final PublishedOffsets publishedOffsets;
+  private final DeadLetterPublisher deadLetters;
+  private final LagMeter lagMeter;
+  private final KeyMoveWatch watch;
+  private final TriggeredWatch triggeredWatch;
+  private final SnapshotSample snapshotSample;
+  private final AtomicBoolean hasCoarseKey = new AtomicBoolean();
+
+  TopicSource(ConnectorOptions selected, Schema schema, Set<InputRequirement> requirements) {
+    this.schema = schema;
+    options = KafkaOptions.parse(selected);
+    options.format().checkJob(schema, requirements);
+    guard = new TopicGuard(options, requirements);
+    fetchers = Stream.generate(() -> new Fetcher(guard)).limit(options.consumerCount()).toList();
+    publishedOffsets = new PublishedOffsets(options);
+    deadLetters =
+        new DeadLetterPublisher(KafkaOptions.parse(limitFetches(selected, 1 << 20)), schema);
+    ConnectorOptions watchOptions = limitFetches(selected, 512 << 10);
+    watch =
+        new KeyMoveWatch(
+            watchOptions,
+            requirements,
+            schema,
+            /* startQuery= */ null,
+            options.stage().watchEndMillis());
+    triggeredWatch = new TriggeredWatch(watchOptions, guard, schema);
+    snapshotSample =
+        new SnapshotSample(KafkaOptions.parse(limitFetches(selected, 64 << 10)), schema);
+    lagMeter = new LagMeter(KafkaOptions.parse(limitFetches(selected, 16 << 10)));
+  }
+
+  static List<String> listSplitIds(int partitionCount) {
+    return IntStream.range(0, partitionCount).mapToObj(Integer::toString).toList();
+  }
+
+  String getName() {
+    return options.topic();
+  }
+
+  KafkaOptions getOptions() {
+    return options;
+  }
+
+  List<String> discoverPartitions() throws IOException {
+    return listSplitIds(
+        options.isBounded()
+            ? options.endOffsets().size()
+            : TopicAdmin.runQuery(options, TopicAdmin::fetchPartitionCount));
+  }
+
+  boolean gainsKeyOrder(Set<InputRequirement> previous) {
+    return guard.needsKeyOrder() && !new TopicGuard(options, previous).needsKeyOrder();
+  }
+
+  boolean canAddPartitions() {
+    return !options.isBounded() && !guard.endsAtBarrier();
+  }
+
+  void setMemoryAccount(MemoryAccount account) {
+    fetchers.forEach(fetcher -> fetcher.setMemoryAccount(account));
+  }
+
+  List<PartitionReader> createReaders(List<Split> splits, UnaryOperator<String> jobSplitIds) {
+    RecordHandler handler = new RecordHandler(schema, options);
+    RecordKeySample keySample =
+        guard.needsFineRecordKeys() && !schema.key().isEmpty() && !splits.isEmpty()
+            ? new RecordKeySample(schema, hasCoarseKey)
+            : null;
+    return splits.stream()
+        .map(
+            split ->
+                new PartitionReader(
+                    guard,
+                    split,
+                    jobSplitIds.apply(split.id()),
+                    fetchers.get(Integer.parseInt(split.id()) % fetchers.size()),
+                    handler,
+                    new PendingLetters(options, split, publishedOffsets),
+                    watch,
+                    triggeredWatch,
+                    snapshotSample,
+                    keySample))
+        .toList();
+  }
+
+  /**
+   * Measures and publishes the checkpointed {@code splits}. No step depends on another's success.
+   */
+  List<SplitProgress> handleCheckpoint(
+      List<Split> splits, UnaryOperator<String> jobSplitIds, Consumer<String> warnings) {
+    List<Long> offsets =
+        options.getPositions(splits, splits.size()).stream()
+            .map(PartitionPosition::offset)
+            .toList();
+    // A topic that is read to its end may be deleted.
+    boolean isFinished =
+        IntStream.range(0, offsets.size())
+            .allMatch(partition -> offsets.get(partition) >= options.getEndOffset(partition));
+    reportCoarseKeyGaps(splits, warnings);
+    List<SplitProgress.Lag> lags = new ArrayList<>();
+    try {
+      lags.addAll(lagMeter.measureLags(offsets));
+    } catch (IOException e) {
+      if (!isFinished) {
+        warnings.accept("the lag is unknown: " + e.getMessage());
+      }
+    }
+    try {
+      deadLetters.publishLetters(splits);
+    } catch (IOException e) {
+      warnings.accept(
+          "dead letters wait for topic %s: %s"
+              .formatted(options.deadLetters().topic(), e.getMessage()));
+    }
+    try {
+      if (!options.consumerGroup().isEmpty()) {
+        TopicAdmin.commitOffsets(options, offsets);
+      }
+    } catch (IOException e) {
+      warnings.accept(
+          "consumer_group %s, which must have no members, is not updated: %s"
+              .formatted(options.consumerGroup(), e.getMessage()));
+    }
+    return IntStream.range(0, offsets.size())
+        .mapToObj(
+            partition ->
+                new SplitProgress(
+                    jobSplitIds.apply(Integer.toString(partition)),
+                    getName() + ":" + partition,
+                    offsets.get(partition),
+                    lags.isEmpty() ? null : lags.get(partition)))
+        .toList();
+  }
+
+  /** Reports the gaps that a reader has passed because only another worker saw a coarse key. */
+  private void reportCoarseKeyGaps(List<Split> splits, Consumer<String> warnings) {
+    if (!guard.needsFineRecordKeys()
+        || splits.stream()
+            .noneMatch(split -> new PartitionHistory(split.offset()).hasCoarseKey())) {
+      return;
+    }
+    for (Split split : splits) {
+      PartitionHistory history = new PartitionHistory(split.offset());
+      long gapOffset = history.getGapOffset(options.baseline().getLossCount());
+      if (gapOffset != PartitionHistory.NO_GAP && !history.hasCoarseKey()) {
+        warnings.accept(
+            RecordKeySample.describeGap(options, Integer.parseInt(split.id()), gapOffset));
+      }
+    }
+  }
+
+  /**
+   * The monitor's scans have no memory account, because a job at its cap may hold all of its share.
+   */
+  private static ConnectorOptions limitFetches(ConnectorOptions options, int bytesPerPartition) {
+    return options
+        .withOption("buffer_size", "1MiB")
+        .withOption("properties.fetch.max.bytes", "524288")
+        .withOption("properties.max.partition.fetch.bytes", Integer.toString(bytesPerPartition));
+  }
+}

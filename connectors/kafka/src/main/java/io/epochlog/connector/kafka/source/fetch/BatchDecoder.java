@@ -1,0 +1,232 @@
+package io.epochlog.connector.kafka.source.fetch;
+
+import io.epochlog.connector.kafka.source.PartitionHistory;
+import io.epochlog.connector.kafka.source.PartitionPosition;
+import io.epochlog.connector.kafka.source.gap.GapPolicy;
+import io.epochlog.connector.text.JsonObjectParser;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns one partition's fetched batches into chunks of committed records. It accounts for every
+ * offset: one that no batch holds a record for is a gap, which the {@link GapPolicy} must allow.
+ */
+public final class BatchDecoder implements AutoCloseable {
+  /** The largest value, with an allowance for the key and the headers. */
+  public static final int MAX_RECORD_BYTES = JsonObjectParser.MAX_TEXT_BYTES + (1 << 20);
+
+  private static final int CHUNK_BYTES = 256 << 10;
+  private static final int ASSUMED_COMPRESSION_RATIO = 16;
+  private static final byte[] NO_DATA = new byte[0];
+
+  private final int partition;
+  private final Iterator<? extends RecordBatch> batches;
+  private final AbortedTransactions transactions;
+  private final GapPolicy gaps;
+  private final BufferSupplier buffers = BufferSupplier.create();
+  private final int recordLimitBytes;
+  private final int chunkBytes;
+
+  /** Lags behind {@link #nextOffset} while a batch is open. */
+  private PartitionPosition position;
+
+  private long nextOffset;
+  private int batchEpoch;
+  private long batchEnd;
+  private long newGapOffset = PartitionHistory.NO_GAP;
+  private double storedBytesPerOffset;
+  private @Nullable RecordStream records;
+  private boolean hasHeader;
+  private List<RecordChunk.Entry> entries = new ArrayList<>();
+  private byte[] data = NO_DATA;
+  private int dataBytes;
+  private int largestRecordBytes;
+  private boolean finished;
+  private @Nullable String stopCause;
+
+  /** Creates a decoder that finishes early, before a record above {@code recordLimitBytes}. */
+  BatchDecoder(
+      PartitionData fetched, PartitionPosition start, GapPolicy gaps, int recordLimitBytes) {
+    this.gaps = gaps;
+    this.recordLimitBytes = recordLimitBytes;
+    partition = fetched.partitionIndex();
+    batches = FetchResponse.recordsOrFail(fetched).batches().iterator();
+    transactions = new AbortedTransactions(fetched);
+    long estimatedBytes = (long) ASSUMED_COMPRESSION_RATIO * FetchResponse.recordsSize(fetched);
+    chunkBytes = Math.clamp(estimatedBytes, 1, Math.min(CHUNK_BYTES, recordLimitBytes));
+    position = start;
+    nextOffset = start.offset();
+  }
+
+  boolean isFinished() {
+    return finished;
+  }
+
+  /** Returns why the partition cannot continue after the last chunk. */
+  @Nullable String getStopCause() {
+    return stopCause;
+  }
+
+  /** Returns the size of the largest record so far, also if it was above the limit. */
+  int getLargestRecordBytes() {
+    return largestRecordBytes;
+  }
+
+  /** Returns the next chunk, which may be empty. It takes at most about the record limit. */
+  RecordChunk decodeChunk() {
+    PartitionPosition start = getPosition();
+    try {
+      fillChunk();
+    } catch (GapPolicy.GapException e) {
+      position = e.getPosition();
+      stopCause = e.getMessage();
+    } catch (IOException | KafkaException | IllegalArgumentException | BufferUnderflowException e) {
+      // A decompressor's message may quote its input.
+      stopCause =
+          "the record batch is corrupt (%s); repair the broker's replica"
+              .formatted(e.getClass().getSimpleName());
+    }
+    finished |= stopCause != null;
+    RecordChunk chunk =
+        new RecordChunk(
+            start,
+            entries,
+            Arrays.copyOf(data, dataBytes),
+            getPosition(),
+            storedBytesPerOffset,
+            newGapOffset);
+    newGapOffset = PartitionHistory.NO_GAP;
+    entries = new ArrayList<>();
+    dataBytes = 0;
+    if (data.length > chunkBytes) {
+      data = NO_DATA;
+    }
+    return chunk;
+  }
+
+  @Override
+  public void close() {
+    if (records != null) {
+      records.close();
+      records = null;
+    }
+  }
+
+  private void fillChunk() throws IOException, GapPolicy.GapException {
+    while (!finished) {
+      RecordStream current = records;
+      if (current == null) {
+        openBatch();
+      } else if (!hasHeader && !current.readHeader()) {
+        close();
+        passGap(batchEnd);
+      } else if (current.getOffset() >= nextOffset) {
+        passGap(current.getOffset());
+        hasHeader = !appendRecord(current);
+        if (hasHeader) {
+          return;
+        }
+      }
+    }
+  }
+
+  private void openBatch() throws GapPolicy.GapException {
+    position = getPosition();
+    if (!batches.hasNext()) {
+      finished = true;
+      return;
+    }
+    RecordBatch batch = batches.next();
+    batch.ensureValid();
+    batchEpoch = batch.partitionLeaderEpoch();
+    batchEnd = batch.nextOffset();
+    storedBytesPerOffset = batch.sizeInBytes() / (double) (batchEnd - batch.baseOffset());
+    if (transactions.admitBatch(batch)) {
+      records = new RecordStream(batch, buffers);
+    } else {
+      passGap(batch.baseOffset());
+      nextOffset = Math.max(nextOffset, batchEnd);
+    }
+  }
+
+  private void passGap(long gapEnd) throws GapPolicy.GapException {
+    if (gapEnd > nextOffset) {
+      if (gaps.checkGap(partition, getPosition(), gapEnd)) {
+        newGapOffset = Math.min(newGapOffset, nextOffset);
+      }
+      position =
+          position.withOffset(gapEnd, batchEpoch, position.missingCount() + gapEnd - nextOffset);
+      nextOffset = gapEnd;
+    }
+  }
+
+  /** Returns false if the record needs another chunk, or a decoder with a higher limit. */
+  private boolean appendRecord(RecordStream record) throws IOException {
+    boolean omitted = record.getRecordBytes() > MAX_RECORD_BYTES;
+    int recordBytes = omitted ? 0 : record.getRecordBytes();
+    largestRecordBytes = Math.max(largestRecordBytes, recordBytes);
+    finished = recordBytes > recordLimitBytes;
+    int usedBytes = dataBytes + RecordChunk.OVERHEAD_BYTES_PER_RECORD * entries.size();
+    if (finished || (!entries.isEmpty() && usedBytes + recordBytes > chunkBytes)) {
+      return false;
+    }
+    if (entries.isEmpty() && data.length < Math.max(chunkBytes, recordBytes)) {
+      data = new byte[Math.max(chunkBytes, recordBytes)];
+    }
+    entries.add(
+        omitted
+            ? new RecordChunk.Entry(
+                nextOffset,
+                batchEpoch,
+                position.missingCount(),
+                record.getTimestampMillis(),
+                0,
+                -1,
+                0,
+                -1,
+                -1)
+            : readEntry(record));
+    nextOffset++;
+    return true;
+  }
+
+  private RecordChunk.Entry readEntry(RecordStream record) throws IOException {
+    ByteBuffer fields = record.readFields(data, dataBytes);
+    int keyLength = ByteUtils.readVarint(fields);
+    int keyStart = fields.position();
+    int valueLength = ByteUtils.readVarint(fields.position(keyStart + Math.max(0, keyLength)));
+    if (valueLength > fields.remaining()) {
+      throw new EOFException("the value exceeds its record");
+    }
+    dataBytes = fields.limit();
+    return new RecordChunk.Entry(
+        nextOffset,
+        batchEpoch,
+        position.missingCount(),
+        record.getTimestampMillis(),
+        keyStart,
+        keyLength,
+        fields.position(),
+        valueLength,
+        dataBytes);
+  }
+
+  private PartitionPosition getPosition() {
+    return nextOffset == position.offset()
+        ? position
+        : position.withOffset(nextOffset, batchEpoch, position.missingCount());
+  }
+}

@@ -1,0 +1,80 @@
+package io.epochlog.connector.kafka.source.fetch;
+
+import io.epochlog.client.connector.SplitError;
+import io.epochlog.connector.kafka.source.PartitionPosition;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries one partition's records, or the reason for their absence, from a {@link Fetcher} to a
+ * reader. The fetcher's lock guards every change to the chunks.
+ */
+public final class ChunkQueue {
+  private record QueuedChunk(RecordChunk chunk, @Nullable FetchMemory memory) {}
+
+  private final TopicPartition partition;
+  private final Runnable inputListener;
+  private final Queue<QueuedChunk> chunks = new ConcurrentLinkedQueue<>();
+  private PartitionPosition fetchPosition;
+  private @Nullable SplitError error;
+
+  ChunkQueue(TopicPartition partition, PartitionPosition start, Runnable inputListener) {
+    this.partition = partition;
+    this.inputListener = inputListener;
+    fetchPosition = start;
+  }
+
+  public TopicPartition getPartition() {
+    return partition;
+  }
+
+  /** Returns the position that follows the last added chunk. */
+  public synchronized PartitionPosition getFetchPosition() {
+    return fetchPosition;
+  }
+
+  synchronized void addChunk(RecordChunk chunk, @Nullable FetchMemory memory) {
+    if (memory != null) {
+      memory.addChunk(chunk);
+    }
+    if (chunk.getEnd().offset() != fetchPosition.offset()) {
+      error = null;
+    }
+    fetchPosition = chunk.getEnd();
+    chunks.add(new QueuedChunk(chunk, memory));
+  }
+
+  void announceInput() {
+    inputListener.run();
+  }
+
+  public @Nullable RecordChunk peekChunk() {
+    QueuedChunk first = chunks.peek();
+    return first == null ? null : first.chunk();
+  }
+
+  RecordChunk removeChunk() {
+    QueuedChunk first = chunks.remove();
+    if (first.memory() != null) {
+      first.memory().releaseChunk(first.chunk());
+    }
+    return first.chunk();
+  }
+
+  public synchronized @Nullable SplitError getError() {
+    return error;
+  }
+
+  synchronized void clearError() {
+    error = null;
+  }
+
+  /** A rejection is not displaced by the state of the connection. */
+  synchronized void setError(SplitError newError) {
+    if (error == null || !error.inputRejected() || newError.inputRejected()) {
+      error = newError;
+    }
+  }
+}

@@ -1,0 +1,229 @@
+package io.epochlog.connector.kafka.source.gap;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.connector.kafka.source.KafkaOptions;
+import io.epochlog.connector.kafka.source.PartitionPosition;
+import io.epochlog.connector.kafka.source.TopicAdmin;
+import io.epochlog.connector.kafka.source.TopicScan;
+import io.epochlog.connector.kafka.source.fetch.MonotonicClock;
+import io.epochlog.connector.kafka.source.fetch.RecordChunk;
+import io.epochlog.connector.kafka.source.gap.InitialGaps.GapRange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.OffsetSpec;
+
+/**
+ * What the topic lacked when the job was submitted, and the losses that an operator has accepted
+ * since. It is stored among the options. Lists are by partition.
+ *
+ * @param horizon starts at the submission, or at the last accepted loss
+ * @param endOffsets the high watermarks at the submission, or when a new topic was accepted
+ * @param missingCounts the offsets without a record between the job's start and {@code endOffsets},
+ *     or {@link #UNKNOWN_COUNT}
+ * @param gapRanges where those offsets are, in ascending order
+ * @param acceptedOffsets records below these may be missing
+ * @param keyOrderOffsets where the first sink that needs key order has started; empty if it got
+ *     earlier rows
+ * @param configuredLossCount the option {@code accept_loss}
+ * @param recreationLossCount the value of {@code accept_loss} that accepted the topic's id, or 0
+ */
+public record TopicBaseline(
+    TombstoneHorizon horizon,
+    List<Long> endOffsets,
+    List<Long> missingCounts,
+    ListMultimap<Integer, GapRange> gapRanges,
+    List<Long> acceptedOffsets,
+    List<Long> keyOrderOffsets,
+    int configuredLossCount,
+    int recreationLossCount) {
+  public static final String ACCEPT_LOSS = "accept_loss";
+  public static final String KEY_ORDER_OFFSETS = "baseline.key_order_offsets";
+  public static final String RECREATION_LOSS_COUNT = "baseline.recreation_loss_count";
+
+  /** The partition is compacted, and was not counted to its end. */
+  static final long UNKNOWN_COUNT = -1;
+
+  private static final String TIME = "baseline.time_ms";
+  private static final String RETENTION = "baseline.delete_retention_ms";
+  private static final String END_OFFSETS = "baseline.end_offsets";
+  private static final String MISSING_COUNTS = "baseline.missing_counts";
+  static final String GAP_RANGES = "baseline.gap_ranges";
+  private static final String ACCEPTED_OFFSETS = "baseline.accepted_offsets";
+
+  public static final List<String> RESOLVED_KEYS =
+      List.of(
+          TIME,
+          RETENTION,
+          END_OFFSETS,
+          MISSING_COUNTS,
+          GAP_RANGES,
+          ACCEPTED_OFFSETS,
+          KEY_ORDER_OFFSETS,
+          RECREATION_LOSS_COUNT);
+
+  public static TopicBaseline parse(ConnectorOptions options) {
+    return new TopicBaseline(
+        new TombstoneHorizon(
+            options.getLong(TIME, 0), options.getLong(RETENTION, CleanupConfig.UNKNOWN_RETENTION)),
+        KafkaOptions.parseResolvedNumbers(options, END_OFFSETS),
+        KafkaOptions.parseResolvedNumbers(options, MISSING_COUNTS),
+        Multimaps.index(
+            Lists.transform(options.getList(GAP_RANGES), text -> GapRange.parse(GAP_RANGES, text)),
+            GapRange::partition),
+        KafkaOptions.parseResolvedNumbers(options, ACCEPTED_OFFSETS),
+        KafkaOptions.parseResolvedNumbers(options, KEY_ORDER_OFFSETS),
+        parseLossCount(options),
+        (int) options.getLong(RECREATION_LOSS_COUNT, 0, 0, Integer.MAX_VALUE));
+  }
+
+  public static int parseLossCount(ConnectorOptions options) {
+    return (int) options.getLong(ACCEPT_LOSS, 0, 0, Integer.MAX_VALUE - 1);
+  }
+
+  /** Adds the baseline of a submission to {@code resolved}, which has the start offsets. */
+  public static ConnectorOptions measureTopic(ConnectorOptions resolved, TopicAdmin admin)
+      throws IOException {
+    KafkaOptions options = KafkaOptions.parse(resolved);
+    CleanupConfig cleanup = admin.fetchCleanupConfig();
+    ConnectorOptions measured = startHorizon(resolved, admin, cleanup);
+    List<Long> ends = admin.fetchOffsets(options.startOffsets().size(), OffsetSpec.latest());
+    List<InitialGaps> gaps =
+        IntStream.range(0, ends.size())
+            .mapToObj(
+                partition ->
+                    new InitialGaps(
+                        partition,
+                        ends.size(),
+                        options.startOffsets().get(partition),
+                        options.getEndOffset(partition)))
+            .toList();
+    TopicScan.RecordVisitor visitor =
+        (partition, chunk, index) -> {
+          RecordChunk.Entry entry = chunk.getEntry(index);
+          gaps.get(partition).addOffset(entry.offset(), entry.missingCount());
+          return true;
+        };
+    List<PartitionPosition> reached =
+        TopicScan.sampleRecords(options, options.startOffsets(), ends, visitor);
+    boolean compacted =
+        cleanup.compacted() || reached.stream().anyMatch(position -> position.missingCount() > 0);
+    if (compacted && options.checksHistory()) {
+      reached = TopicScan.scanInParallel(options, reached, ends, () -> visitor);
+    }
+    List<Long> counts = new ArrayList<>();
+    for (PartitionPosition position : reached) {
+      long end = ends.get(counts.size());
+      gaps.get(counts.size()).addOffset(Math.min(position.offset(), end), position.missingCount());
+      boolean counted = position.offset() >= end;
+      counts.add(counted || !compacted ? position.missingCount() : UNKNOWN_COUNT);
+    }
+    return measureEnds(measured, admin, ends.size())
+        .withOption(MISSING_COUNTS, KafkaOptions.formatNumbers(counts))
+        .withOption(
+            GAP_RANGES,
+            gaps.stream()
+                .flatMap(partition -> partition.getRanges().stream())
+                .map(GapRange::formatRange)
+                .toArray(String[]::new));
+  }
+
+  /** Sets {@code endOffsets}. A record behind an open transaction precedes the job too. */
+  public static ConnectorOptions measureEnds(
+      ConnectorOptions resolved, TopicAdmin admin, int partitionCount) {
+    return resolved
+        .withOption(KEY_ORDER_OFFSETS)
+        .withOption(
+            END_OFFSETS, KafkaOptions.formatNumbers(admin.fetchHighWatermarks(partitionCount)));
+  }
+
+  /**
+   * Accepts the absence of any record below the present ends of the partitions. The gaps of the
+   * submission are discarded, because a truncated or new log reuses the offsets above those ends.
+   */
+  public static ConnectorOptions acceptLoss(
+      ConnectorOptions resolved, TopicAdmin admin, int partitionCount) {
+    return startHorizon(resolved, admin, admin.fetchCleanupConfig())
+        .withOption(MISSING_COUNTS)
+        .withOption(GAP_RANGES)
+        .withOption(
+            ACCEPTED_OFFSETS,
+            KafkaOptions.formatNumbers(admin.fetchOffsets(partitionCount, OffsetSpec.latest())));
+  }
+
+  /** Returns 0 until an update accepts a loss, which the value in a submitted file does not. */
+  public int getLossCount() {
+    return acceptedOffsets.isEmpty() ? 0 : configuredLossCount;
+  }
+
+  public long getEndOffset(int partition) {
+    return KafkaOptions.getOrZero(endOffsets, partition);
+  }
+
+  long getMissingCount(int partition) {
+    return KafkaOptions.getOrZero(missingCounts, partition);
+  }
+
+  /**
+   * Returns whether the offsets from {@code position} to {@code gapEnd} had no record at the
+   * submission.
+   */
+  boolean coversGap(int partition, PartitionPosition position, long gapEnd, long jobEndOffset) {
+    List<GapRange> ranges = getGapRanges(partition);
+    int index = Collections.binarySearch(Lists.transform(ranges, GapRange::endOffset), gapEnd);
+    int rangeIndex = index >= 0 ? index : -index - 1;
+    return rangeIndex < ranges.size()
+        && ranges.get(rangeIndex).coversGap(position, gapEnd, jobEndOffset);
+  }
+
+  /** Returns whether the submission did not read the partition as far as {@code gapEnd}. */
+  boolean isUncounted(int partition, long gapEnd) {
+    return getLossCount() == 0
+        && gapEnd <= getEndOffset(partition)
+        && getMissingCount(partition) == UNKNOWN_COUNT;
+  }
+
+  /**
+   * Returns an upper bound of the offsets below {@code offset} that were missing at the submission.
+   */
+  public long getMissingCountBefore(int partition, long offset) {
+    long count = gapRanges.containsKey(partition) ? 0 : Long.MAX_VALUE;
+    for (GapRange range : gapRanges.get(partition)) {
+      if (range.startOffset() < offset) {
+        count += Math.min(range.endOffset(), offset) - range.startOffset();
+        count =
+            range.missingCount() == GapRange.NO_RECORDS
+                ? count
+                : Math.min(count, range.missingCount());
+      }
+    }
+    return Math.min(count, getMissingCount(partition));
+  }
+
+  /** A job of format version 2 has only a count, which an earlier acceptance has not discarded. */
+  List<GapRange> getGapRanges(int partition) {
+    return gapRanges.containsKey(partition) || getLossCount() > 0 || getMissingCount(partition) <= 0
+        ? gapRanges.get(partition)
+        : List.of(new GapRange(partition, 0, getEndOffset(partition), getMissingCount(partition)));
+  }
+
+  public long getAcceptedOffset(int partition) {
+    return KafkaOptions.getOrZero(acceptedOffsets, partition);
+  }
+
+  private static ConnectorOptions startHorizon(
+      ConnectorOptions options, TopicAdmin admin, CleanupConfig cleanup) {
+    MonotonicClock clock = new MonotonicClock();
+    if (cleanup.compacted()) {
+      admin.fetchClusterMillis().ifPresent(clock::setClusterMillis);
+    }
+    return options
+        .withOption(TIME, Long.toString(clock.getEarliestMillis()))
+        .withOption(RETENTION, Long.toString(cleanup.retentionMillis()));
+  }
+}

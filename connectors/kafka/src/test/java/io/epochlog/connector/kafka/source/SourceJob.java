@@ -1,0 +1,154 @@
+package io.epochlog.connector.kafka.source;
+
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.Source;
+import io.epochlog.client.connector.SourceFactory;
+import io.epochlog.client.connector.SourceState;
+import io.epochlog.client.connector.SourceUpdate;
+import io.epochlog.client.connector.Split;
+import io.epochlog.client.connector.SplitProgress;
+import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.ColumnType;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.SourceDriver;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A submitted source with its saved offsets, which can be paused and updated like a job's. */
+final class SourceJob implements AutoCloseable {
+  static final Schema SCHEMA =
+      new Schema(
+          List.of(new Column("id", ColumnType.INT64), new Column("v", ColumnType.INT64)),
+          List.of("id"));
+
+  private final KafkaSourceFactory factory = new KafkaSourceFactory();
+  private Set<InputRequirement> requirements;
+  private final Map<String, ByteString> offsets = new LinkedHashMap<>();
+  private ConnectorOptions stored;
+  private @Nullable SourceDriver driver;
+
+  SourceJob(ConnectorOptions resolved, InputRequirement... requirements) throws IOException {
+    this.requirements = Set.of(requirements);
+    stored = resolved;
+    Source source = createSource();
+    source.checkInput();
+    source.discoverSplits().forEach(id -> offsets.put(id, ByteString.EMPTY));
+  }
+
+  static String formatRow(long id, long version) {
+    return "{\"id\": %d, \"v\": %d}".formatted(id, version);
+  }
+
+  Source createSource() {
+    return factory.createSource(stored, SCHEMA, 16, requirements);
+  }
+
+  /** Starts a new source at the saved offsets. */
+  SourceDriver resumeJob() {
+    close();
+    driver = new SourceDriver(createSource(), SCHEMA, List.copyOf(offsets.keySet()), offsets);
+    return driver;
+  }
+
+  /** Starts a new source that reads one partition, as on another worker. */
+  SourceDriver resumeSplit(int partition) {
+    close();
+    driver =
+        new SourceDriver(createSource(), SCHEMA, List.of(Integer.toString(partition)), offsets);
+    return driver;
+  }
+
+  SourceState getState(boolean active, boolean drained) {
+    close();
+    List<Split> splits = new ArrayList<>();
+    offsets.forEach((id, offset) -> splits.add(new Split(id, SourceDriver.VNODES, offset)));
+    return new SourceState(stored, splits, active, SCHEMA, drained);
+  }
+
+  SourceUpdate updateJob(SourceSetup setup) throws IOException {
+    return updateJob(setup, /* drained= */ true);
+  }
+
+  SourceUpdate updateJob(SourceSetup setup, boolean drained) throws IOException {
+    SourceUpdate update =
+        factory.resolveUpdate(getState(/* active= */ true, drained), setup.getOptions());
+    stored = update.options();
+    update.addedSplitIds().forEach(id -> offsets.putIfAbsent(id, ByteString.EMPTY));
+    return update;
+  }
+
+  /** Adds a sink that has {@code requirement} and starts at the saved offsets. */
+  void addSinkAtLatest(InputRequirement requirement) {
+    Set<InputRequirement> previous = requirements;
+    addSinkAtBacklog(requirement);
+    createSource()
+        .createRequirementOptions(
+            previous, getState(/* active= */ true, /* drained= */ true).splits())
+        .forEach((key, values) -> stored = stored.withOption(key, values.toArray(String[]::new)));
+  }
+
+  /** Adds a sink that has {@code requirement} and gets saved rows, so that no option changes. */
+  void addSinkAtBacklog(InputRequirement requirement) {
+    requirements = Sets.union(requirements, Set.of(requirement));
+  }
+
+  /** Lets the watch of the last update expire, and saves its end in each offset. */
+  void finishWatch() {
+    close();
+    long endMillis = System.currentTimeMillis() - 1;
+    stored = stored.withOption(KafkaOptions.Stage.WATCH_END_MILLIS, Long.toString(endMillis));
+    SourceDriver watched = resumeJob();
+    watched.pollUntil(
+        "the end of the watch",
+        1,
+        () ->
+            watched.getReader().getOffsets().values().stream()
+                .allMatch(offset -> new PartitionHistory(offset).getWatchEndMillis() == endMillis));
+  }
+
+  void skipRecords(String... records) throws IOException {
+    stored =
+        factory.skipRecords(getState(/* active= */ true, /* drained= */ true), List.of(records));
+  }
+
+  /** Saves the offsets, and gives them to a new monitor, which must have no warning. */
+  List<SplitProgress> runMonitor() {
+    List<Split> splits = getState(/* active= */ true, /* drained= */ true).splits();
+    return createSource()
+        .getMonitor()
+        .orElseThrow()
+        .handleCheckpoint(
+            splits,
+            warning -> {
+              throw new AssertionError(warning);
+            });
+  }
+
+  /** Closes the reader and discards its offsets, as a recovery does. */
+  void crashReader() {
+    Objects.requireNonNull(driver).close();
+    driver = null;
+  }
+
+  /** Saves the offsets and closes the reader. */
+  @Override
+  public void close() {
+    if (driver != null) {
+      offsets.putAll(driver.getReader().getOffsets());
+      if (driver.getReader().getUnfinishedSplitCount() == 0) {
+        stored = stored.withOption(SourceFactory.ORDER_BARRIER_KEY);
+      }
+      driver.close();
+      driver = null;
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package io.epochlog.coordinator.consensus.ratis;
+
+import io.epochlog.coordinator.consensus.Membership;
+import io.epochlog.coordinator.consensus.election.VoteGuard;
+import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.rpc.NodeRuntime;
+
+/**
+ * What the parts of one run of a member share.
+ *
+ * @param bootId random, and new at every start
+ * @param loop the loop of the coordinator's server
+ */
+public record MemberContext(
+    Membership membership, long bootId, EventLoop loop, VoteGuard voteGuard) {
+  /** Creates the context of a new run. */
+  public static MemberContext create(Membership membership, NodeRuntime runtime, EventLoop loop) {
+    return new MemberContext(
+        membership, runtime.createRandom().nextLong(), loop, new VoteGuard(runtime.createRandom()));
+  }
+}

@@ -1,0 +1,97 @@
+package io.epochlog.coordinator.state.external;
+
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.blob.BlobTable;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Discards the attempts of an outside engine whose cuts no stored checkpoint needs. */
+final class AttemptReclaimer {
+  /**
+   * An unused attempt is kept for this many restarts, because its application may still create a
+   * checkpoint from the cuts of a closed writer.
+   */
+  private static final int MAX_SUCCESSOR_COUNT = 8;
+
+  /** An unused attempt with more counts than this for each vnode goes at the next restart. */
+  private static final int MAX_ENTRIES_PER_VNODE = 256;
+
+  private final LogState log;
+  private final BlobTable blobs;
+  private final AttemptTable attempts;
+
+  AttemptReclaimer(LogState log, BlobTable blobs) {
+    this.log = log;
+    this.blobs = blobs;
+    attempts = log.getAttempts();
+  }
+
+  /** An attempt that opened after those of the commit may belong to the engine's next run. */
+  void discardAfterCommit(List<Attempt> committing) {
+    Set<Attempt> kept = new HashSet<>(committing);
+    for (Attempt attempt : attempts.listAttempts()) {
+      if (!kept.contains(attempt)
+          && committing.stream()
+              .anyMatch(
+                  later ->
+                      later.getNumber() > attempt.getNumber()
+                          && later.getVnodes().overlaps(attempt.getVnodes()))) {
+        discardAttempt(attempt);
+      }
+    }
+  }
+
+  /**
+   * Discards the unused attempts that opened and closed while one of {@code preparing} was open.
+   */
+  void discardAfterPrepare(List<Attempt> preparing) {
+    for (Attempt attempt : attempts.listAttempts()) {
+      if (isUnused(attempt)
+          && preparing.stream()
+              .anyMatch(
+                  earlier ->
+                      !earlier.isClosed()
+                          && earlier.getNumber() < attempt.getNumber()
+                          && earlier.getVnodes().overlaps(attempt.getVnodes()))) {
+        discardAttempt(attempt);
+      }
+    }
+  }
+
+  /** Bounds the attempts of an engine that restarts again and again without a commit. */
+  void discardAfterOpen(Attempt opened) {
+    List<Attempt> all = attempts.listAttempts();
+    for (Attempt attempt : all) {
+      int vnode = attempt.getVnodes().start();
+      if (opened.getVnodes().contains(vnode) && isUnused(attempt)) {
+        long successorCount =
+            all.stream()
+                .filter(later -> later.getNumber() > attempt.getNumber())
+                .filter(later -> later.getVnodes().contains(vnode))
+                .count();
+        if (successorCount >= MAX_SUCCESSOR_COUNT
+            || attempt.getStagedCuts().getEntryCount()
+                > (long) MAX_ENTRIES_PER_VNODE * attempt.getVnodes().getSize()) {
+          discardAttempt(attempt);
+        }
+      }
+    }
+  }
+
+  void discardAttempt(Attempt attempt) {
+    attempt
+        .takeCuts(Long.MAX_VALUE)
+        .forEach(cut -> cut.getExtentsList().forEach(blobs::releaseExtent));
+    blobs.closeBlobs(log, attempt.getNumber());
+    attempts.removeAttempt(attempt);
+  }
+
+  /** An attempt with a committed cut is kept, because a savepoint may name its later cuts. */
+  private boolean isUnused(Attempt attempt) {
+    return attempt.isClosed()
+        && attempt.preparesCheckpoints()
+        && attempt.getLastCommittedCut() == 0
+        && !log.getChains().isPrepared(attempt);
+  }
+}

@@ -1,0 +1,175 @@
+package io.epochlog.coordinator.state.external;
+
+import static io.epochlog.coordinator.state.Refusals.require;
+
+import io.epochlog.coordinator.proto.ChainsRecord;
+import io.epochlog.coordinator.proto.PreparedCheckpoints;
+import io.epochlog.coordinator.proto.RunRecord;
+import io.epochlog.coordinator.state.StateMachineOnly;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.ExternalCheckpoint;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records which checkpoints an outside engine may have stored, and what its runs have committed.
+ *
+ * <p>An engine prepares a checkpoint before it stores it. Until its epoch is committed, no other
+ * chain may prepare or commit. Within one chain, the candidate of the latest writers wins, so that
+ * an instance that resumes after a pause cannot commit in its successor's stead.
+ */
+public final class CheckpointChains {
+  private static final int MAX_RUN_COUNT = 1000;
+
+  /** Of one chain, in ascending order of epochs. Each ends after the last committed epoch. */
+  private final List<PreparedCheckpoints> prepared;
+
+  /** In the order of their last commits. */
+  private final SequencedMap<Long, RunRecord> runsById = new LinkedHashMap<>();
+
+  @StateMachineOnly
+  public CheckpointChains(ChainsRecord stored) {
+    prepared = new ArrayList<>(stored.getPreparedList());
+    stored.getRunsList().forEach(run -> runsById.put(run.getRunId(), run));
+  }
+
+  @StateMachineOnly
+  public ChainsRecord toRecord() {
+    return ChainsRecord.newBuilder().addAllPrepared(prepared).addAllRuns(runsById.values()).build();
+  }
+
+  /** Refuses {@code checkpoint} while another chain has a prepared one. */
+  void checkChain(ExternalCheckpoint checkpoint, String jobName) {
+    if (prepared.isEmpty() || checkpoint.getSender().getDiscardsPending()) {
+      return;
+    }
+    PreparedCheckpoints last = prepared.getLast();
+    require(
+        last.getChainId() == checkpoint.getChainId(),
+        ErrorCode.ALREADY_EXISTS,
+        "job %s is already being written by %s, whose checkpoint for epoch %d may be stored and is not committed; let it restart, or restore its newest checkpoint or savepoint. If it has none, give up these rows with withDiscardPendingCheckpoint() in Flink, or LogClient.discardPendingCheckpoint",
+        jobName,
+        last.getOwner().isEmpty() ? "another application" : last.getOwner(),
+        last.getLastEpoch());
+  }
+
+  /** Refuses {@code checkpoint} if later writers have prepared its epoch or an earlier one. */
+  void checkNotReplaced(ExternalCheckpoint checkpoint, String jobName) {
+    require(
+        checkpoint.getSender().getIsStored()
+            || prepared.stream().noneMatch(entry -> isReplacedBy(checkpoint, entry)),
+        ErrorCode.FENCED,
+        "later writers of job %s have created another checkpoint for epoch %d; stop this instance, or restore the last stored checkpoint and open new writers",
+        jobName,
+        checkpoint.getId().getEpoch());
+  }
+
+  /** Adds an uncommitted checkpoint, and removes the candidates that contradict it. */
+  void recordPrepared(ExternalCheckpoint checkpoint) {
+    long epoch = checkpoint.getId().getEpoch();
+    List<Long> attempts = listAttempts(checkpoint);
+    discardOtherChain(checkpoint);
+    prepared.removeIf(entry -> isReplacedBy(checkpoint, entry));
+    PreparedCheckpoints candidate = findPrepared(epoch);
+    if (candidate != null && candidate.getAttemptsList().equals(attempts)) {
+      return;
+    }
+    prepared.removeIf(entry -> entry.getFirstEpoch() >= epoch);
+    long firstEpoch = epoch;
+    if (!prepared.isEmpty()) {
+      PreparedCheckpoints last = prepared.removeLast();
+      if (last.getAttemptsList().equals(attempts)) {
+        firstEpoch = last.getFirstEpoch();
+      } else {
+        prepared.add(
+            last.toBuilder().setLastEpoch(Math.min(last.getLastEpoch(), epoch - 1)).build());
+      }
+    }
+    prepared.add(
+        PreparedCheckpoints.newBuilder()
+            .setChainId(checkpoint.getChainId())
+            .setOwner(checkpoint.getSender().getOwner())
+            .setRunId(checkpoint.getRunId())
+            .setFirstEpoch(firstEpoch)
+            .setLastEpoch(epoch)
+            .addAllAttempts(attempts)
+            .build());
+  }
+
+  void discardOtherChain(ExternalCheckpoint checkpoint) {
+    prepared.removeIf(entry -> entry.getChainId() != checkpoint.getChainId());
+  }
+
+  void recordCommit(ExternalCheckpoint checkpoint, long writtenRowCount) {
+    long epoch = checkpoint.getId().getEpoch();
+    discardOtherChain(checkpoint);
+    PreparedCheckpoints candidate = findPrepared(epoch);
+    if (candidate != null && !candidate.getAttemptsList().equals(listAttempts(checkpoint))) {
+      prepared.clear();
+    }
+    prepared.removeIf(entry -> entry.getLastEpoch() <= epoch);
+    prepared.replaceAll(
+        entry ->
+            entry.toBuilder().setFirstEpoch(Math.max(entry.getFirstEpoch(), epoch + 1)).build());
+    if (checkpoint.getRunId() != 0) {
+      runsById.putLast(
+          checkpoint.getRunId(),
+          RunRecord.newBuilder()
+              .setRunId(checkpoint.getRunId())
+              .setChainId(checkpoint.getChainId())
+              .setLastEpoch(epoch)
+              .setRowCount(writtenRowCount)
+              .setEnded(checkpoint.getEndsRun())
+              .build());
+      if (runsById.size() > MAX_RUN_COUNT) {
+        runsById.pollFirstEntry();
+      }
+    }
+  }
+
+  /** Returns whether a prepared checkpoint names a cut of {@code attempt}. */
+  boolean isPrepared(Attempt attempt) {
+    return prepared.stream()
+        .anyMatch(entry -> entry.getAttemptsList().contains(attempt.getNumber()));
+  }
+
+  boolean hasPreparedOfOtherRun(long runId) {
+    return prepared.stream().anyMatch(entry -> entry.getRunId() != runId);
+  }
+
+  /** Returns the default instance for a run that has committed nothing. */
+  RunRecord getRun(long runId) {
+    return runsById.getOrDefault(runId, RunRecord.getDefaultInstance());
+  }
+
+  /** Returns the last epoch of the run's chain, or the largest long if the run has no commit. */
+  long findLastChainEpoch(long runId) {
+    RunRecord own = runsById.get(runId);
+    return runsById.values().stream()
+        .filter(run -> own != null && run.getChainId() == own.getChainId())
+        .mapToLong(RunRecord::getLastEpoch)
+        .max()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private @Nullable PreparedCheckpoints findPrepared(long epoch) {
+    return prepared.stream()
+        .filter(entry -> entry.getFirstEpoch() <= epoch && epoch <= entry.getLastEpoch())
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static boolean isReplacedBy(ExternalCheckpoint checkpoint, PreparedCheckpoints entry) {
+    return entry.getChainId() == checkpoint.getChainId()
+        && entry.getFirstEpoch() <= checkpoint.getId().getEpoch()
+        && Collections.max(entry.getAttemptsList()) > Collections.max(listAttempts(checkpoint));
+  }
+
+  private static List<Long> listAttempts(ExternalCheckpoint checkpoint) {
+    return checkpoint.getCutsList().stream().map(cut -> cut.getWriter().getGeneration()).toList();
+  }
+}

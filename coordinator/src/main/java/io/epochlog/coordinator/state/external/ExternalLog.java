@@ -1,0 +1,450 @@
+package io.epochlog.coordinator.state.external;
+
+import static io.epochlog.coordinator.state.Refusals.createError;
+import static io.epochlog.coordinator.state.Refusals.require;
+
+import io.epochlog.coordinator.phase.PhasePlan;
+import io.epochlog.coordinator.phase.PhaseTracker;
+import io.epochlog.coordinator.proto.AttemptRecord;
+import io.epochlog.coordinator.proto.CommitCuts;
+import io.epochlog.coordinator.proto.Plan;
+import io.epochlog.coordinator.state.CutValidator;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.OrderBarriers;
+import io.epochlog.coordinator.state.PendingEpoch;
+import io.epochlog.coordinator.state.StateMachineOnly;
+import io.epochlog.coordinator.state.blob.BlobTable;
+import io.epochlog.coordinator.state.sink.SinkState;
+import io.epochlog.core.id.Epoch;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.Actor;
+import io.epochlog.rpc.proto.CheckpointId;
+import io.epochlog.rpc.proto.CheckpointRecord;
+import io.epochlog.rpc.proto.CutReport;
+import io.epochlog.rpc.proto.DescribeLogResponse;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.ExternalCheckpoint;
+import io.epochlog.rpc.proto.OpenWriterRequest;
+import io.epochlog.rpc.proto.PhaseId;
+import io.epochlog.rpc.proto.PhaseKind;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.StagedCutMessage;
+import io.epochlog.rpc.proto.VnodeRangeMessage;
+import io.epochlog.rpc.proto.WriterId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SequencedCollection;
+
+/**
+ * The commands and queries of a log whose checkpoints belong to an outside engine. Each command
+ * validates before it writes.
+ *
+ * <p>The log never aborts on its own. A prepared checkpoint stays until its chain commits that
+ * epoch; see {@link CheckpointChains} and {@link AttemptReclaimer}.
+ */
+public final class ExternalLog {
+  private static final String RESTORE_ADVICE =
+      "restore the newest checkpoint or savepoint, or submit a new job with new tables, because the sinks would get rows twice or miss some";
+
+  private final LogState log;
+  private final BlobTable blobs;
+  private final AttemptTable attempts;
+  private final CheckpointChains chains;
+  private final AttemptReclaimer reclaimer;
+
+  /** Refuses a log that has a source. */
+  public ExternalLog(LogState log, BlobTable blobs) {
+    require(
+        !log.getSpec().hasSource(),
+        ErrorCode.FAILED_PRECONDITION,
+        "job %s reads its own source; an outside writer needs a job with source type external",
+        log.getSpec().getName());
+    this.log = log;
+    this.blobs = blobs;
+    attempts = log.getAttempts();
+    chains = log.getChains();
+    reclaimer = new AttemptReclaimer(log, blobs);
+  }
+
+  /** Returns the log's identity, settings and last checkpoint, and the state of a run if any. */
+  public DescribeLogResponse describeLog(long runId) {
+    List<SinkSpec> sinks = log.getSinks().stream().map(SinkState::getSpec).toList();
+    return DescribeLogResponse.newBuilder()
+        .setLogId(log.getId().toString())
+        .setJob(log.getSpec())
+        .setHead(getHead())
+        .setRequiresKeyOrder(sinks.stream().anyMatch(ExternalLog::hasKeyOrderRequirement))
+        .setRequiresPairedUpdates(sinks.stream().anyMatch(sink -> hasMode(sink, "upsert")))
+        .setRunEnded(chains.getRun(runId).getEnded())
+        .setRunCommitted(chains.getRun(runId).getLastEpoch() > 0)
+        .setMinContinuableEpoch(findMinContinuableEpoch(runId))
+        .build();
+  }
+
+  /** Refuses a checkpoint unless it is the last one, or its commit is still possible. */
+  public void verifyRestore(ExternalCheckpoint checkpoint) {
+    CheckpointId head = getHead();
+    long epoch = checkpoint.getId().getEpoch();
+    require(
+        epoch >= head.getEpoch(),
+        ErrorCode.FAILED_PRECONDITION,
+        "the restored state is at epoch %d, but job %s has already committed epoch %d; %s",
+        epoch,
+        log.getSpec().getName(),
+        head.getEpoch(),
+        RESTORE_ADVICE);
+    if (!isCommitted(checkpoint)) {
+      if (epoch == head.getEpoch() + 1) {
+        checkPredecessor(checkpoint);
+      }
+      checkpoint.getCutsList().forEach(this::getStagingAttempt);
+    }
+    chains.checkChain(checkpoint, log.getSpec().getName());
+  }
+
+  /** Records that the engine is about to store a checkpoint, whose cuts may still be in staging. */
+  @StateMachineOnly
+  public void prepareCheckpoint(ExternalCheckpoint checkpoint) {
+    if (isCommitted(checkpoint) || checkpoint.getCutsCount() == 0) {
+      if (checkpoint.getSender().getDiscardsPending()) {
+        verifyRestore(checkpoint);
+        chains.discardOtherChain(checkpoint);
+      }
+      return;
+    }
+    if (checkpoint.getId().getEpoch() == log.getCommittedEpoch().value() + 1) {
+      checkPredecessor(checkpoint);
+    }
+    List<Attempt> preparing = checkpoint.getCutsList().stream().map(this::getAttempt).toList();
+    checkOwnership(checkpoint);
+    chains.recordPrepared(checkpoint);
+    if (!checkpoint.getSender().getIsStored()) {
+      reclaimer.discardAfterPrepare(preparing);
+    }
+  }
+
+  @StateMachineOnly
+  public long openWriter(OpenWriterRequest request) {
+    VnodeRangeMessage vnodes = request.getVnodes();
+    require(
+        vnodes.getStart() >= 0
+            && vnodes.getStart() < vnodes.getEnd()
+            && vnodes.getEnd() <= log.getSpec().getVnodeCount(),
+        ErrorCode.INVALID_ARGUMENT,
+        "a writer has vnodes [%d, %d); expected a range within %s that is not empty",
+        vnodes.getStart(),
+        vnodes.getEnd(),
+        log.getAllVnodes());
+    for (Attempt attempt : attempts.listAttempts()) {
+      if (attempt.getWriter().getWorker().equals(request.getWorker())) {
+        return attempt.getNumber();
+      }
+    }
+    // The writers' generation counts the attempts, and has no plan of its own.
+    log.getWriters().endGeneration();
+    long number = log.getWriters().getGeneration().value();
+    List<Long> zeros = Collections.nCopies(vnodes.getEnd() - vnodes.getStart(), 0L);
+    Attempt opened =
+        attempts.addAttempt(
+            AttemptRecord.newBuilder()
+                .setWriter(
+                    WriterId.newBuilder()
+                        .setLogId(request.getLogId())
+                        .setGeneration(number)
+                        .setWorker(request.getWorker()))
+                .setVnodes(vnodes)
+                .addAllNextSequences(zeros)
+                .addAllStoredBytes(zeros)
+                .setPreparesCheckpoints(request.getPreparesCheckpoints())
+                .setOwner(request.getPreparesCheckpoints() ? request.getOwner() : "")
+                .build());
+    reclaimer.discardAfterOpen(opened);
+    return number;
+  }
+
+  @StateMachineOnly
+  public void stageCut(ReportPhaseRequest report) {
+    long number = report.getPhase().getGeneration();
+    CutReport cut = report.getCut();
+    Attempt known = attempts.findAttempt(number);
+    require(
+        known == null || known.getWriter().getWorker().equals(report.getWorker()),
+        ErrorCode.FENCED,
+        "attempt %d does not belong to %s",
+        number,
+        report.getWorker().getNodeId());
+    if (known != null && cut.getCutNumber() <= known.getLastStagedCut()) {
+      return;
+    }
+    Attempt attempt = attempts.getOpenAttempt(number);
+    require(
+        cut.getCutNumber() == attempt.getLastStagedCut() + 1,
+        ErrorCode.FAILED_PRECONDITION,
+        "cut %d of attempt %d does not follow cut %d",
+        cut.getCutNumber(),
+        number,
+        attempt.getLastStagedCut());
+    new CutValidator(log, blobs, report, attempt.getVnodes(), attempt::getNextSequence).checkCut();
+    attempt.stageCut(cut);
+    cut.getExtentsList().forEach(blobs::stageExtent);
+    cut.getClosedBlobIdsList().forEach(blobs::closeBlob);
+  }
+
+  @StateMachineOnly
+  public void closeWriter(WriterId writer) {
+    Attempt attempt = attempts.findAttempt(writer.getGeneration());
+    if (attempt != null && attempt.getWriter().equals(writer)) {
+      attempt.markClosed();
+      blobs.closeBlobs(log, attempt.getNumber());
+      if (attempt.getLastStagedCut() == 0) {
+        attempts.removeAttempt(attempt);
+      }
+    }
+  }
+
+  @StateMachineOnly
+  public void commitCuts(CommitCuts command) {
+    ExternalCheckpoint checkpoint = command.getCheckpoint();
+    if (checkpoint.getEndsRun() && chains.getRun(checkpoint.getRunId()).getEnded()) {
+      discardRepeatedOutput(checkpoint);
+      return;
+    }
+    if (isEvictedCommit(checkpoint) || isCommitted(checkpoint)) {
+      return;
+    }
+    checkPredecessor(checkpoint);
+    List<Attempt> committing =
+        checkpoint.getCutsList().stream().map(this::getStagingAttempt).toList();
+    checkCoverage(checkpoint, committing);
+    checkOwnership(checkpoint);
+
+    if (checkpoint.getMayMoveKeys()
+        && committing.stream().anyMatch(attempt -> attempt.getLastCommittedCut() == 0)) {
+      OrderBarriers.addExternalBarrier(log);
+    }
+    CheckpointRecord.Builder header =
+        CheckpointRecord.newBuilder()
+            .setEpoch(checkpoint.getId().getEpoch())
+            .setDigest(checkpoint.getId().getDigest())
+            .setGeneration(committing.stream().mapToLong(Attempt::getNumber).max().orElseThrow())
+            .setDueAtMs(command.getReceivedAtMs())
+            .setCompletedAtMs(command.getReceivedAtMs());
+    List<CutReport> cuts = new ArrayList<>();
+    for (int i = 0; i < committing.size(); i++) {
+      cuts.addAll(committing.get(i).takeCuts(checkpoint.getCuts(i).getCutNumber()));
+    }
+    new PendingEpoch(log, blobs, header, cuts).commitEpoch(0, false);
+    cuts.forEach(cut -> cut.getExtentsList().forEach(blobs::releaseExtent));
+    chains.recordCommit(checkpoint, countWrittenRows(committing));
+    reclaimer.discardAfterCommit(committing);
+  }
+
+  private void checkOwnership(ExternalCheckpoint checkpoint) {
+    require(
+        !chains.getRun(checkpoint.getRunId()).getEnded(),
+        ErrorCode.FAILED_PRECONDITION,
+        "this run has committed its output to job %s and has then failed over, so its rows would be doubled; write any new input with another submission",
+        log.getSpec().getName());
+    chains.checkChain(checkpoint, log.getSpec().getName());
+    chains.checkNotReplaced(checkpoint, log.getSpec().getName());
+  }
+
+  /**
+   * A failover has repeated the writers of a run whose whole output is committed. If a drain had
+   * ended its input, it has since written new rows too, whose commit must not succeed in silence.
+   */
+  private void discardRepeatedOutput(ExternalCheckpoint checkpoint) {
+    List<Attempt> repeated = new ArrayList<>();
+    for (StagedCutMessage cut : checkpoint.getCutsList()) {
+      Attempt attempt = attempts.findAttempt(cut.getWriter().getGeneration());
+      if (attempt != null && attempt.getWriter().equals(cut.getWriter())) {
+        repeated.add(attempt);
+      }
+    }
+    long committedRowCount = chains.getRun(checkpoint.getRunId()).getRowCount();
+    require(
+        repeated.size() < checkpoint.getCutsCount()
+            || countWrittenRows(repeated) == committedRowCount,
+        ErrorCode.FAILED_PRECONDITION,
+        "this run has committed its output to job %s, with %d rows, and has written %d after a failover; those are not committed, so write any new input with another submission",
+        log.getSpec().getName(),
+        committedRowCount,
+        countWrittenRows(repeated));
+    repeated.stream()
+        .filter(attempt -> attempt.getLastCommittedCut() == 0)
+        .forEach(reclaimer::discardAttempt);
+  }
+
+  private static long countWrittenRows(List<Attempt> writers) {
+    return writers.stream().mapToLong(Attempt::getWrittenRows).sum();
+  }
+
+  /** A restore repeats every commit of its checkpoint, which may be more than the history holds. */
+  private boolean isEvictedCommit(ExternalCheckpoint checkpoint) {
+    long epoch = checkpoint.getId().getEpoch();
+    return checkpoint.getSender().getIsStored()
+        && epoch > 0
+        && epoch <= chains.getRun(checkpoint.getRunId()).getLastEpoch()
+        && log.getHistory().isEvictedAfter(new Epoch(epoch - 1));
+  }
+
+  /** Empty epochs are no evidence while another run may have stored a checkpoint with rows. */
+  private long findMinContinuableEpoch(long runId) {
+    return Math.min(
+        chains.findLastChainEpoch(runId),
+        runId == 0 || chains.hasPreparedOfOtherRun(runId)
+            ? log.getCommittedEpoch().value()
+            : findLastEpochWithRows());
+  }
+
+  /** Returns the epoch before the oldest of the history if none of those has rows. */
+  private long findLastEpochWithRows() {
+    long epoch = log.getCommittedEpoch().value();
+    for (CheckpointRecord record : log.getHistory().getRecordsAfter(new Epoch(0)).reversed()) {
+      if (record.getRowCount() > 0) {
+        break;
+      }
+      epoch = record.getEpoch() - 1;
+    }
+    return epoch;
+  }
+
+  /** A sink that release 0.1.0 stored has no list of requirements. */
+  private static boolean hasKeyOrderRequirement(SinkSpec sink) {
+    return sink.getInputRequirementsCount() > 0
+        ? sink.getInputRequirementsList().contains("KEY_ORDER")
+        : hasMode(sink, "upsert") || (hasMode(sink, "increment") && sink.getShardCount() > 1);
+  }
+
+  private static boolean hasMode(SinkSpec sink, String mode) {
+    return sink.getConnector().getOptionsList().stream()
+        .filter(option -> option.getKey().equals("mode"))
+        .flatMap(option -> option.getValuesList().stream())
+        .anyMatch(value -> value.strip().equalsIgnoreCase(mode));
+  }
+
+  private CheckpointId getHead() {
+    SequencedCollection<CheckpointRecord> history = log.getHistory().getRecordsAfter(new Epoch(0));
+    return history.isEmpty()
+        ? CheckpointId.getDefaultInstance()
+        : CheckpointId.newBuilder()
+            .setEpoch(history.getLast().getEpoch())
+            .setDigest(history.getLast().getDigest())
+            .build();
+  }
+
+  /** Refuses a checkpoint whose epoch went to another, so that no commit is skipped in silence. */
+  private boolean isCommitted(ExternalCheckpoint checkpoint) {
+    long epoch = checkpoint.getId().getEpoch();
+    if (epoch > log.getCommittedEpoch().value()) {
+      return false;
+    }
+    if (epoch > 0) {
+      CheckpointRecord stored = log.getHistory().getRecordsAfter(new Epoch(epoch - 1)).getFirst();
+      require(
+          stored.getEpoch() == epoch && stored.getDigest() == checkpoint.getId().getDigest(),
+          ErrorCode.FAILED_PRECONDITION,
+          "the checkpoint for epoch %d is not in the history of job %s, which is at epoch %s; %s",
+          epoch,
+          log.getSpec().getName(),
+          log.getCommittedEpoch(),
+          RESTORE_ADVICE);
+    }
+    return true;
+  }
+
+  private void checkPredecessor(ExternalCheckpoint checkpoint) {
+    CheckpointId head = getHead();
+    long epoch = checkpoint.getId().getEpoch();
+    require(
+        epoch == head.getEpoch() + 1,
+        ErrorCode.FAILED_PRECONDITION,
+        "epoch %d cannot be committed, because job %s is at epoch %d; commit the earlier checkpoints first",
+        epoch,
+        log.getSpec().getName(),
+        head.getEpoch());
+    require(
+        checkpoint.getPreviousDigest() == head.getDigest(),
+        ErrorCode.FAILED_PRECONDITION,
+        "the checkpoint for epoch %d follows another checkpoint than epoch %d of job %s; %s",
+        epoch,
+        head.getEpoch(),
+        log.getSpec().getName(),
+        RESTORE_ADVICE);
+  }
+
+  private Attempt getAttempt(StagedCutMessage cut) {
+    long number = cut.getWriter().getGeneration();
+    Attempt attempt = attempts.findAttempt(number);
+    if (attempt == null) {
+      throw createError(
+          ErrorCode.FAILED_PRECONDITION,
+          "the cuts of writer attempt %d were discarded, because later writers of job %s have replaced it; %s",
+          number,
+          log.getSpec().getName(),
+          RESTORE_ADVICE);
+    }
+    return attempt;
+  }
+
+  private Attempt getStagingAttempt(StagedCutMessage cut) {
+    Attempt attempt = getAttempt(cut);
+    long firstCut = Math.max(1, attempt.getLastCommittedCut());
+    require(
+        cut.getCutNumber() >= firstCut && cut.getCutNumber() <= attempt.getLastStagedCut(),
+        ErrorCode.FAILED_PRECONDITION,
+        "the checkpoint names cut %d of writer attempt %d; expected cut %d to %d",
+        cut.getCutNumber(),
+        attempt.getNumber(),
+        firstCut,
+        attempt.getLastStagedCut());
+    return attempt;
+  }
+
+  /** The plan comes from the stored attempts, and the reports from the engine's checkpoint. */
+  private void checkCoverage(ExternalCheckpoint checkpoint, List<Attempt> committing) {
+    Plan.Builder plan = Plan.newBuilder();
+    for (int i = 0; i < committing.size(); i++) {
+      Attempt attempt = committing.get(i);
+      plan.addGroupsBuilder()
+          .setWorker(attempt.getWriter().getWorker())
+          .addActorsBuilder()
+          .setActorId(i)
+          .setVnodes(VnodeRanges.toMessage(attempt.getVnodes()));
+    }
+    PhaseId.Builder phase =
+        PhaseId.newBuilder()
+            .setLogId(log.getId().toString())
+            .setKind(PhaseKind.CHECKPOINT)
+            .setEpoch(checkpoint.getId().getEpoch());
+    PhaseTracker tracker;
+    try {
+      tracker =
+          new PhaseTracker(
+              phase.build(), new PhasePlan(plan.build(), log.getSpec().getVnodeCount()));
+    } catch (IllegalArgumentException invalid) {
+      throw createError(
+          ErrorCode.INVALID_ARGUMENT,
+          "epoch %d needs exactly one cut for each vnode: %s",
+          phase.getEpoch(),
+          String.valueOf(invalid.getMessage()));
+    }
+    for (int i = 0; i < committing.size(); i++) {
+      StagedCutMessage cut = checkpoint.getCuts(i);
+      tracker.recordReport(
+          ReportPhaseRequest.newBuilder()
+              .setPhase(phase.setLogId(cut.getWriter().getLogId()))
+              .setWorker(cut.getWriter().getWorker())
+              .addActors(Actor.newBuilder().setActorId(i).setVnodes(cut.getVnodes()))
+              .build());
+    }
+    require(
+        tracker.isComplete(),
+        ErrorCode.INVALID_ARGUMENT,
+        "cuts %s of epoch %d do not match the writers that staged them",
+        tracker.getMissingActors().keySet(),
+        phase.getEpoch());
+  }
+}

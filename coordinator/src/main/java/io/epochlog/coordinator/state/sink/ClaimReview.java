@@ -1,0 +1,354 @@
+package io.epochlog.coordinator.state.sink;
+
+import static io.epochlog.coordinator.state.Refusals.require;
+
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.OrderBarriers;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.ClaimReport;
+import io.epochlog.rpc.proto.ClaimVerdict;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.FormerSinkMessage;
+import io.epochlog.rpc.proto.RewindSinkRequest;
+import io.epochlog.rpc.proto.StoreIdentityMessage;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Compares what one lane found in a sink's store with the log, and decides whether the lane may
+ * write. A store that is behind its truncation points rewinds by itself only if rows and progress
+ * provably went back together, which a higher timeline of the same system shows.
+ */
+public final class ClaimReview {
+  /** The recorded timeline id once two servers have shown the same timeline. No server has it. */
+  private static final String AMBIGUOUS_TIMELINE_ID = "ambiguous";
+
+  private final LogState log;
+  private final SinkState sink;
+  private final SinkClaims claims;
+  private final VnodeRange vnodes;
+  private final ClaimReport claim;
+  private final StoreIdentityMessage recorded;
+  private final StoreIdentityMessage found;
+  private final RewindSinkRequest rewind;
+  private final ClaimVerdict verdict;
+
+  /** Reviews {@code claim} against the current state, which it does not change. */
+  public ClaimReview(LogState log, SinkState sink, VnodeRange vnodes, ClaimReport claim) {
+    require(
+        claim.getNextSequencesCount() == 0 || claim.getNextSequencesCount() == vnodes.getSize(),
+        ErrorCode.INVALID_ARGUMENT,
+        "the claim of vnodes %s has %d sequences",
+        vnodes,
+        claim.getNextSequencesCount());
+    this.log = log;
+    this.sink = sink;
+    this.vnodes = vnodes;
+    this.claim = claim;
+    claims = sink.getClaims();
+    recorded = claims.getStore(vnodes);
+    found = claim.getStore();
+    rewind = claims.getPendingRewind(vnodes);
+    verdict = computeVerdict();
+  }
+
+  public ClaimVerdict getVerdict() {
+    return verdict;
+  }
+
+  /** Returns whether the claim shows that a standby has replaced the shard's store. */
+  public boolean isFailover() {
+    return isSameSystem() && found.getTimeline() > recorded.getTimeline();
+  }
+
+  /** Returns whether the claim must be replicated before the lane gets a verdict. */
+  public boolean changesState() {
+    if (verdict.hasAccepted() && !hasProgress()) {
+      return !claims.isClaimed(vnodes);
+    }
+    if (verdict.hasAccepted()) {
+      return !claims.isAccepted(vnodes) || (isIdentified() && !found.equals(recorded));
+    }
+    return isFailover()
+        || (verdict.hasStopReason() && (!claims.isContradicted(vnodes) || revealsSibling()));
+  }
+
+  void applyClaim() {
+    if (isFailover()) {
+      // A standby with the sink's progress has the primary's table ids. Other ids show a restore,
+      // which the failover does not explain, so the recorded ones stay for the next claim.
+      boolean mayPrecedeTables = claim.getProgressMissing() || sink.getCommittedRowCount() == 0;
+      if (claim.getRowsWithoutProgress()) {
+        // The vnodes stay claimed, so their progress stays missing until --trust-target.
+        claims.setStore(vnodes, copyFoundTimeline());
+      } else if (!mayPrecedeTables
+          && hasOnlyInheritedProgress()
+          && !isReplaced(StoreIdentityMessage::getTableId)) {
+        // The standby may precede this sink's own progress table. If it precedes a restore too,
+        // both ids differ.
+        claims.recordFailover(
+            vnodes, copyFoundTimeline().toBuilder().setProgressId(found.getProgressId()).build());
+      } else {
+        claims.recordFailover(vnodes, mayPrecedeTables ? found : copyFoundTimeline());
+      }
+      // This fences the lanes that still write to the previous primary, and their reports.
+      sink.getReaders().endGeneration();
+    } else if (verdict.hasStopReason()) {
+      claims.recordContradiction(vnodes);
+      if (findReplacement().isPresent()) {
+        claims.cancelFailover(vnodes);
+      }
+      if (revealsSibling()) {
+        // Neither server shows which was promoted last, so the recorded one is refused too.
+        claims.setStore(vnodes, recorded.toBuilder().setTimelineId(AMBIGUOUS_TIMELINE_ID).build());
+        sink.getReaders().endGeneration();
+      }
+    } else if (verdict.hasAccepted()) {
+      acceptClaim();
+    }
+  }
+
+  private StoreIdentityMessage copyFoundTimeline() {
+    return recorded.toBuilder()
+        .setTimeline(found.getTimeline())
+        .setTimelineId(found.getTimelineId())
+        .build();
+  }
+
+  private boolean hasOnlyInheritedProgress() {
+    return claim.getNextSequencesCount() > 0
+        && IntStream.range(vnodes.start(), vnodes.end())
+            .allMatch(
+                vnode -> sink.isInherited(vnode, claim.getNextSequences(vnode - vnodes.start())));
+  }
+
+  private ClaimVerdict computeVerdict() {
+    ClaimVerdict.Builder result = ClaimVerdict.newBuilder().setRecordedStore(recorded);
+    if (isFailover()) {
+      return result
+          .setRetryReason("the target has failed over to timeline " + found.getTimeline())
+          .build();
+    }
+    if (isSameSystem()
+        && found.getTimeline() < recorded.getTimeline()
+        && !rewind.getTrustTarget()) {
+      return result
+          .setRetryReason(
+              ("the target is on timeline %d, but a standby has replaced it with timeline %d; connect"
+                      + " to that server, or to return to this one run: %s --trust-target")
+                  .formatted(found.getTimeline(), recorded.getTimeline(), formatCommand()))
+          .build();
+    }
+    Optional<String> contradiction =
+        findReplacement()
+            .or(this::findAmbiguousTimeline)
+            .or(this::findLostCommits)
+            .or(this::findUnorderedRewind);
+    if (contradiction.isPresent()) {
+      return result.setStopReason(contradiction.get()).build();
+    }
+    if (mayOvertakeLostRows()) {
+      return result
+          .setRetryReason(
+              "the sink has lost commits of other vnodes, which may have earlier rows of the same keys; if its rows and its progress were restored together, run: "
+                  + formatCommand())
+          .build();
+    }
+    return streamVnodesBehind(sink.getRetention().getReleased()).findAny().isPresent()
+        ? result.setSkipTo(sink.getReleasedPoints(vnodes)).build()
+        : result.setAccepted(sink.getTruncationPoints(vnodes)).build();
+  }
+
+  /** A rewind or a failover starts new lanes, and their polls end at the barrier instead. */
+  private boolean mayOvertakeLostRows() {
+    return claim.hasSequenceSum()
+        && claim.getSequenceSum() < OrderBarriers.computeMinSequenceSum(log, sink)
+        && IntStream.range(vnodes.start(), vnodes.end())
+            .noneMatch(vnode -> claims.isRewindRequested(vnode) || claims.hasFailedOver(vnode));
+  }
+
+  /** Finds evidence that the store's rows and its progress are from different times. */
+  private Optional<String> findReplacement() {
+    if (claim.getProgressMissing()) {
+      return Optional.of(
+          ("the sink's progress is missing: it was stored for vnodes %s, so rows could be written"
+                  + " twice; restore the progress together with the rows%s, or if the target has none of"
+                  + " this sink's rows%s, run: %s --trust-target")
+              .formatted(
+                  vnodes,
+                  inheritsProgress()
+                      ? " (after a backup from before sink add --replace, drop every progress table that it lacks)"
+                      : "",
+                  inheritsProgress() ? " and none of the sinks that it has replaced" : "",
+                  formatCommand()));
+    }
+    boolean hasNewTable = isReplaced(StoreIdentityMessage::getTableId);
+    if (hasNewTable == isReplaced(StoreIdentityMessage::getProgressId)
+        || rewind.getTrustTarget()
+        || (hasNewTable && sink.getCommittedRowCount() == 0)) {
+      return Optional.empty();
+    }
+    String problem =
+        hasNewTable
+            ? "table %s was replaced and its progress table was not, so committed rows could be missing"
+                .formatted(found.getTableName())
+            : "the progress table was replaced and table %s was not, so rows could be written twice"
+                .formatted(found.getTableName());
+    return Optional.of(
+        "%s; restore both from one backup%s and run: %s; if the rows match the progress, add --trust-target"
+            .formatted(
+                problem,
+                hasNewTable && inheritsProgress()
+                    ? " (if that is from before sink add --replace, drop the new progress table, or if other sinks use it, delete the rows of sink_id %s and add --trust-target)"
+                        .formatted(sink.getId())
+                    : "",
+                formatCommand()));
+  }
+
+  private boolean inheritsProgress() {
+    return sink.getReplacedSinks().stream().anyMatch(FormerSinkMessage::getProgressInherited);
+  }
+
+  private Optional<String> findAmbiguousTimeline() {
+    if (!isUnconfirmedSibling()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ("two servers were each promoted to timeline %d, and neither shows which is the primary; stop the"
+                + " former primary or remove it from the sink's url, and then run: %s")
+            .formatted(found.getTimeline(), formatCommand()));
+  }
+
+  private Optional<String> findLostCommits() {
+    OptionalInt unexplained =
+        streamVnodesBehind(sink.getCommitted())
+            .filter(
+                vnode ->
+                    !claims.isRewindRequested(vnode)
+                        && !(claims.hasFailedOver(vnode) && isSameSystem()))
+            .findFirst();
+    if (unexplained.isPresent()) {
+      return Optional.of(
+          ("the sink is behind the truncation point: %s were committed; if its rows and its"
+                  + " progress were restored together, run: %s")
+              .formatted(
+                  describeDistance(unexplained.getAsInt(), sink.getCommitted()), formatCommand()));
+    }
+    VnodePositions released = sink.getRetention().getReleased();
+    OptionalInt expired = streamVnodesBehind(released).findFirst();
+    if (expired.isEmpty() || rewind.getAcceptGap()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ("the sink is behind the retained rows: %s were released; restore a later state, or to"
+                + " continue without the missing rows run: %s --accept-gap")
+            .formatted(describeDistance(expired.getAsInt(), released), formatCommand()));
+  }
+
+  /** Nothing has kept the lanes without lost commits from writing a moved key's later rows. */
+  private Optional<String> findUnorderedRewind() {
+    if (!claim.getSequenceSumUnknown()
+        || rewind.getTrustTarget()
+        || streamVnodesBehind(sink.getCommitted()).allMatch(claims::hasFailedOver)
+        || OrderBarriers.computeMinSequenceSum(log, sink) == 0) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "keys have moved between splits, so a rewind could overwrite rows that were written since the restore; pause the sink, restore it while it is paused, and run: "
+            + formatCommand()
+            + " --trust-target");
+  }
+
+  private void acceptClaim() {
+    claims.recordClaim(vnodes);
+    if (!hasProgress()) {
+      return;
+    }
+    sink.getRetention()
+        .rewindVnodes(streamVnodesBehind(sink.getCommitted()).toArray(), this::isHeld);
+    claims.recordVerification(vnodes);
+    if (isIdentified()) {
+      claims.setStore(vnodes, found);
+      if (!recorded.getSystemId().isEmpty() && (!isSameTimeline() || isSibling())) {
+        // Other lanes may still be connected to the previous store.
+        sink.getReaders().endGeneration();
+      }
+    }
+  }
+
+  private IntStream streamVnodesBehind(VnodePositions positions) {
+    return IntStream.range(vnodes.start(), vnodes.end()).filter(vnode -> !isHeld(positions, vnode));
+  }
+
+  private boolean isHeld(VnodePositions positions, int vnode) {
+    if (claim.hasTableRowCount()) {
+      return claim.getTableRowCount() >= sink.countRows(positions);
+    }
+    return claim.getNextSequencesCount() == 0
+        || claim.getNextSequences(vnode - vnodes.start()) >= positions.getSequence(vnode);
+  }
+
+  private String describeDistance(int vnode, VnodePositions positions) {
+    return claim.hasTableRowCount()
+        ? "the table holds %d rows of this sink, but %d"
+            .formatted(claim.getTableRowCount(), sink.countRows(positions))
+        : "vnode %d is at sequence %d, but rows below %d"
+            .formatted(
+                vnode,
+                claim.getNextSequences(vnode - vnodes.start()),
+                positions.getSequence(vnode));
+  }
+
+  /**
+   * A lane of a coordinated sink has no progress of its own, nor has a claim of format version 1.
+   */
+  private boolean hasProgress() {
+    return claim.hasTableRowCount() || claim.getNextSequencesCount() > 0;
+  }
+
+  private boolean isIdentified() {
+    return !found.getSystemId().isEmpty();
+  }
+
+  private boolean isSameSystem() {
+    return isIdentified() && found.getSystemId().equals(recorded.getSystemId());
+  }
+
+  private boolean isSameTimeline() {
+    return isSameSystem() && found.getTimeline() == recorded.getTimeline();
+  }
+
+  /**
+   * Returns whether the found and the recorded store were promoted separately to one timeline. Each
+   * progress table has its own id for a timeline.
+   */
+  private boolean isSibling() {
+    return isSameTimeline()
+        && found.getProgressId().equals(recorded.getProgressId())
+        && !found.getTimelineId().isEmpty()
+        && !recorded.getTimelineId().isEmpty()
+        && !found.getTimelineId().equals(recorded.getTimelineId());
+  }
+
+  private boolean isUnconfirmedSibling() {
+    return isSibling()
+        && IntStream.range(vnodes.start(), vnodes.end()).noneMatch(claims::isRewindRequested);
+  }
+
+  private boolean revealsSibling() {
+    return isUnconfirmedSibling() && !recorded.getTimelineId().equals(AMBIGUOUS_TIMELINE_ID);
+  }
+
+  private boolean isReplaced(Function<StoreIdentityMessage, String> idGetter) {
+    return isSameSystem()
+        && found.getTableName().equals(recorded.getTableName())
+        && !idGetter.apply(recorded).isEmpty()
+        && !idGetter.apply(recorded).equals(idGetter.apply(found));
+  }
+
+  private String formatCommand() {
+    return "epochlog sink rewind " + log.getSpec().getName() + " " + sink.getSpec().getName();
+  }
+}

@@ -1,0 +1,293 @@
+package io.epochlog.coordinator.state.sink;
+
+import com.google.common.collect.Comparators;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.epochlog.coordinator.proto.AdvanceRetention;
+import io.epochlog.coordinator.proto.Confirmation;
+import io.epochlog.coordinator.proto.RetentionMark;
+import io.epochlog.coordinator.proto.RetentionRecord;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.StateMachineOnly;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.TruncationPoints;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * The rows that a sink has committed and that the log keeps, in case the sink loses its last
+ * commits. They lie between the released positions, which only rise, and the committed ones.
+ *
+ * <p>A mark holds the committed positions at one time. A vnode is released up to a mark once the
+ * sink was seen to hold its rows a full retention after that time, so an outage releases nothing.
+ * Times are those of a replicated clock that leaders advance by their monotonic time: a jump of a
+ * wall clock has no effect, and a change of leader only lengthens the retention.
+ */
+public final class Retention {
+  /** The retention of a job that sets none. */
+  public static final Duration DEFAULT_DURATION = Duration.ofSeconds(60);
+
+  private static final int MARKS_PER_DEFAULT_DURATION = 4;
+  private static final int MARKS_PER_LONGER_DURATION = 8;
+
+  private final VnodePositions committed;
+  private final VnodePositions released;
+  private final List<RetentionMark> marks;
+  private final long[] confirmedTimesMillis;
+  private long timeMillis;
+
+  /** Derived from the marks when the leader asks for it. */
+  private OptionalLong releasableEndBytes = OptionalLong.empty();
+
+  @StateMachineOnly
+  public Retention(RetentionRecord stored, VnodePositions committed) {
+    this.committed = committed;
+    VnodeRange vnodes = committed.getAllVnodes();
+    released =
+        new VnodePositions(
+            stored.hasReleased() ? stored.getReleased() : committed.copyPoints(vnodes));
+    marks = new ArrayList<>(stored.getMarksList());
+    confirmedTimesMillis =
+        Arrays.copyOf(Longs.toArray(stored.getConfirmedTimesMsList()), vnodes.getSize());
+    timeMillis = stored.getTimeMs();
+  }
+
+  /** Returns the retention of {@code job}. */
+  public static Duration getDuration(JobSpec job) {
+    return job.hasRetentionMs() ? Duration.ofMillis(job.getRetentionMs()) : DEFAULT_DURATION;
+  }
+
+  /** Returns the part of the retention of {@code job} that short disks never release. */
+  public static Duration getGuaranteedDuration(JobSpec job) {
+    return Comparators.min(getDuration(job), DEFAULT_DURATION);
+  }
+
+  /** Returns whether the retention of {@code job} has a part that yields to a shortage. */
+  public static boolean exceedsDefault(JobSpec job) {
+    return getDuration(job).compareTo(DEFAULT_DURATION) > 0;
+  }
+
+  RetentionRecord toRecord() {
+    return RetentionRecord.newBuilder()
+        .setTimeMs(timeMillis)
+        .setReleased(released.copyPoints(released.getAllVnodes()))
+        .addAllMarks(marks)
+        .addAllConfirmedTimesMs(Longs.asList(confirmedTimesMillis))
+        .build();
+  }
+
+  /** Returns the time of the retention clock. */
+  public long getTimeMillis() {
+    return timeMillis;
+  }
+
+  /** Returns the number of rows that are committed and not released. */
+  public long getRetainedRowCount() {
+    return committed.getCounters().getTotalRows() - released.getCounters().getTotalRows();
+  }
+
+  /** Returns the stored bytes from the start of the log to the released positions. */
+  public long getReleasedBytes() {
+    return released.getCounters().getTotalBytes();
+  }
+
+  /**
+   * Returns the stored bytes from the start of the log to the newest mark that every vnode has held
+   * for the default retention.
+   */
+  @StateMachineOnly
+  public long getReleasableEndBytes() {
+    if (releasableEndBytes.isEmpty()) {
+      long dueMillis = Longs.min(confirmedTimesMillis) - DEFAULT_DURATION.toMillis();
+      releasableEndBytes =
+          OptionalLong.of(
+              marks.reversed().stream()
+                  .filter(mark -> mark.getTimeMs() <= dueMillis)
+                  .findFirst()
+                  .map(mark -> decodeMark(mark).getCounters().getTotalBytes())
+                  .orElse(0L));
+    }
+    return Math.max(getReleasedBytes(), releasableEndBytes.getAsLong());
+  }
+
+  /**
+   * Returns whether each row of {@code log} through {@code epoch} is released, or the sink was seen
+   * to hold it for {@code duration}.
+   */
+  boolean isHeldThrough(long epoch, LogState log, Duration duration) {
+    PositionTest covers =
+        (positions, vnode) ->
+            positions.getEpoch(vnode) >= epoch
+                || positions.getSequence(vnode) == log.getSaved().getSequence(vnode);
+    int[] pending = streamVnodes().filter(vnode -> !covers.isHeld(released, vnode)).toArray();
+    for (RetentionMark mark : marks) {
+      VnodePositions marked = decodeMark(mark);
+      long dueMillis = mark.getTimeMs() + duration.toMillis();
+      pending =
+          Arrays.stream(pending)
+              .filter(
+                  vnode -> confirmedTimesMillis[vnode] < dueMillis || !covers.isHeld(marked, vnode))
+              .toArray();
+    }
+    return pending.length == 0;
+  }
+
+  @StateMachineOnly
+  public long getMarkBytes() {
+    return marks.stream().mapToLong(mark -> mark.getPoints().size()).sum();
+  }
+
+  @StateMachineOnly
+  public VnodePositions getReleased() {
+    return released;
+  }
+
+  /** Follows a rise of the committed position of {@code vnode}. Empty epochs are not retained. */
+  @StateMachineOnly
+  public void recordCommit(int vnode, boolean retainRows) {
+    if (!retainRows || released.getSequence(vnode) == committed.getSequence(vnode)) {
+      released.copyPosition(vnode, committed);
+    }
+  }
+
+  /** Applies {@code command}, and releases rows only of the vnodes that are {@code verified}. */
+  @StateMachineOnly
+  public void advanceTime(AdvanceRetention command, JobSpec job, IntPredicate verified) {
+    for (Confirmation confirmation : command.getConfirmationsList()) {
+      VnodeRange vnodes = VnodeRanges.fromMessage(confirmation.getVnodes());
+      for (int vnode = vnodes.start(); vnode < vnodes.end(); vnode++) {
+        confirmedTimesMillis[vnode] =
+            Math.max(confirmedTimesMillis[vnode], confirmation.getTimeMs());
+      }
+    }
+    timeMillis += command.getElapsedMs();
+    releasableEndBytes = OptionalLong.empty();
+    if (marks.isEmpty()
+        || decodeMark(marks.getLast()).getCounters().getTotalRows()
+            < committed.getCounters().getTotalRows()) {
+      marks.add(encodeMark(timeMillis, committed));
+    }
+
+    long retentionMillis = getDuration(job).toMillis();
+    long guaranteedMillis = getGuaranteedDuration(job).toMillis();
+    BitSet healthy = new BitSet();
+    command.getHealthyVnodesList().forEach(range -> healthy.set(range.getStart(), range.getEnd()));
+    for (RetentionMark mark : marks) {
+      boolean needsSpace = getReleasedBytes() < command.getTargetReleasedBytes();
+      long dueMillis = mark.getTimeMs() + (needsSpace ? guaranteedMillis : retentionMillis);
+      releaseMark(
+          mark,
+          command,
+          verified.and(
+              vnode ->
+                  confirmedTimesMillis[vnode] >= dueMillis || (needsSpace && healthy.get(vnode))));
+    }
+    while (!marks.isEmpty() && isReleased(decodeMark(marks.getFirst()), command)) {
+      marks.removeFirst();
+    }
+    thinMarks(
+        guaranteedMillis / MARKS_PER_DEFAULT_DURATION, retentionMillis / MARKS_PER_LONGER_DURATION);
+  }
+
+  /** Decides whether a sink holds all rows of a vnode up to a position. */
+  interface PositionTest {
+    boolean isHeld(VnodePositions positions, int vnode);
+  }
+
+  /**
+   * Lowers the committed position of each of {@code vnodes} to the newest mark that the sink holds,
+   * or else to the released position. Later marks are lowered too, because the retention of rows
+   * that are committed again starts again.
+   */
+  void rewindVnodes(int[] vnodes, PositionTest test) {
+    if (vnodes.length == 0) {
+      return;
+    }
+    Arrays.stream(vnodes).forEach(vnode -> committed.copyPosition(vnode, released));
+    for (int index = 0; index < marks.size(); index++) {
+      VnodePositions marked = decodeMark(marks.get(index));
+      int[] lostVnodes =
+          Arrays.stream(vnodes).filter(vnode -> !test.isHeld(marked, vnode)).toArray();
+      Arrays.stream(lostVnodes).forEach(vnode -> marked.copyPosition(vnode, committed));
+      for (int vnode : vnodes) {
+        if (marked.getSequence(vnode) > committed.getSequence(vnode)) {
+          committed.copyPosition(vnode, marked);
+        }
+      }
+      marks.set(index, encodeMark(marks.get(index).getTimeMs(), marked));
+    }
+  }
+
+  private void releaseMark(RetentionMark mark, AdvanceRetention command, IntPredicate isDue) {
+    int[] vnodes = streamVnodes().filter(isDue).toArray();
+    if (vnodes.length == 0) {
+      return;
+    }
+    VnodePositions marked = decodeMark(mark);
+    for (int vnode : vnodes) {
+      if (isAfterRelease(marked, vnode, command)) {
+        released.copyPosition(vnode, marked);
+        recordCommit(vnode, /* retainRows= */ true);
+      }
+    }
+  }
+
+  private boolean isReleased(VnodePositions marked, AdvanceRetention command) {
+    return streamVnodes().noneMatch(vnode -> isAfterRelease(marked, vnode, command));
+  }
+
+  /**
+   * A blob is kept for the lowest released epoch of its vnodes, so epochs without a row count too.
+   * After a rewind, a mark's epoch can exceed the committed one.
+   */
+  private boolean isAfterRelease(VnodePositions marked, int vnode, AdvanceRetention command) {
+    return marked.getSequence(vnode) == released.getSequence(vnode)
+        ? command.getReleaseEmptyEpochs()
+            && marked.getEpoch(vnode) > released.getEpoch(vnode)
+            && marked.getEpoch(vnode) <= committed.getEpoch(vnode)
+        : marked.getSequence(vnode) > released.getSequence(vnode);
+  }
+
+  /** Lets the time between marks grow with their age, so that days need a few dozen. */
+  private void thinMarks(long minGapMillis, long maxGapMillis) {
+    for (int index = marks.size() - 2; index > 0; index--) {
+      long nextMillis = marks.get(index + 1).getTimeMs();
+      long ageMillis = timeMillis - nextMillis;
+      // A mark beyond the retention waits for a shard in an outage, and has no upper bound.
+      boolean isOverdue = ageMillis > 2 * MARKS_PER_LONGER_DURATION * maxGapMillis;
+      long gapMillis =
+          Math.max(minGapMillis, isOverdue ? ageMillis : Math.min(ageMillis / 2, maxGapMillis));
+      if (nextMillis - marks.get(index - 1).getTimeMs() <= gapMillis) {
+        marks.remove(index);
+      }
+    }
+  }
+
+  private IntStream streamVnodes() {
+    return IntStream.range(0, confirmedTimesMillis.length);
+  }
+
+  private static RetentionMark encodeMark(long markTimeMillis, VnodePositions positions) {
+    return RetentionMark.newBuilder()
+        .setTimeMs(markTimeMillis)
+        .setPoints(positions.copyPoints(positions.getAllVnodes()).toByteString())
+        .build();
+  }
+
+  private static VnodePositions decodeMark(RetentionMark mark) {
+    try {
+      return new VnodePositions(TruncationPoints.parseFrom(mark.getPoints()));
+    } catch (InvalidProtocolBufferException malformed) {
+      throw new IllegalStateException(
+          "the retention mark at " + mark.getTimeMs() + " ms is malformed", malformed);
+    }
+  }
+}

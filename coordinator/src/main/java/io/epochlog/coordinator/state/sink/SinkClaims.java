@@ -1,0 +1,233 @@
+package io.epochlog.coordinator.state.sink;
+
+import com.google.protobuf.ByteString;
+import io.epochlog.coordinator.proto.SinkRecord;
+import io.epochlog.coordinator.state.StateMachineOnly;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.RewindSinkRequest;
+import io.epochlog.rpc.proto.StoreIdentityMessage;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** What the claims of a sink's lanes have shown of its stores, and which vnodes may rewind. */
+public final class SinkClaims {
+  /** The store has had progress for these vnodes, so missing progress means lost progress. */
+  private final BitSet claimed;
+
+  /** The store has contradicted the log, or may, and no later claim has been accepted. */
+  private final BitSet unverified;
+
+  /** The next claim may be behind, because the store's timeline has risen. */
+  private final BitSet failedOver;
+
+  /** The next claim may be behind, because of {@link #lastRewind}. */
+  private final BitSet rewinding;
+
+  /** The sink's options have changed, and no claim with the new ones has been accepted. */
+  private final BitSet unchecked;
+
+  /** These vnodes count as unclaimed only until {@link #lastRewind} is replaced. */
+  private final BitSet trusted;
+
+  private final VnodeRange allVnodes;
+  private final List<StoreIdentityMessage> stores;
+  private RewindSinkRequest lastRewind;
+
+  SinkClaims(SinkRecord stored) {
+    claimed = BitSet.valueOf(stored.getClaimedVnodes().toByteArray());
+    unverified = BitSet.valueOf(stored.getUnverifiedVnodes().toByteArray());
+    failedOver = BitSet.valueOf(stored.getFailedOverVnodes().toByteArray());
+    rewinding = BitSet.valueOf(stored.getRewindingVnodes().toByteArray());
+    unchecked = BitSet.valueOf(stored.getUncheckedVnodes().toByteArray());
+    trusted = BitSet.valueOf(stored.getTrustedVnodes().toByteArray());
+    allVnodes = new VnodeRange(0, stored.getTruncation().getEpochsCount());
+    stores = new ArrayList<>(stored.getStoresList());
+    while (stores.size() < stored.getSpec().getShardCount()) {
+      stores.add(StoreIdentityMessage.getDefaultInstance());
+    }
+    lastRewind = stored.getLastRewind();
+  }
+
+  void writeTo(SinkRecord.Builder record) {
+    record
+        .setClaimedVnodes(encodeClaimedVnodes(allVnodes))
+        .setUnverifiedVnodes(ByteString.copyFrom(unverified.toByteArray()))
+        .setFailedOverVnodes(ByteString.copyFrom(failedOver.toByteArray()))
+        .setRewindingVnodes(ByteString.copyFrom(rewinding.toByteArray()))
+        .setUncheckedVnodes(ByteString.copyFrom(unchecked.toByteArray()))
+        .setTrustedVnodes(ByteString.copyFrom(trusted.toByteArray()))
+        .addAllStores(stores)
+        .setLastRewind(lastRewind);
+  }
+
+  /** The successor has the same servers, and identifies the tables in its own way. */
+  void writeToSuccessor(SinkRecord.Builder record) {
+    BitSet all = new BitSet();
+    all.set(0, allVnodes.end());
+    record
+        .setClaimedVnodes(encodeClaimedVnodes(allVnodes))
+        .setUncheckedVnodes(ByteString.copyFrom(all.toByteArray()));
+    stores.forEach(
+        store ->
+            record.addStores(store.toBuilder().clearTableName().clearTableId().clearProgressId()));
+  }
+
+  /** Returns whether the last claim of every vnode of {@code range} was accepted. */
+  public boolean isAccepted(VnodeRange range) {
+    return isClaimed(range) && isVerified(range);
+  }
+
+  @StateMachineOnly
+  public boolean isClaimed(VnodeRange range) {
+    return claimed.nextClearBit(range.start()) >= range.end();
+  }
+
+  /** Returns whether the present store is known to hold the committed rows of {@code range}. */
+  public boolean isVerified(VnodeRange range) {
+    return !mayLackRows(range) && !hasAny(unchecked, range);
+  }
+
+  /** Returns whether anything suggests that the store lacks committed rows of {@code range}. */
+  boolean mayLackRows(VnodeRange range) {
+    return hasContradiction(range) || hasAny(failedOver, range) || hasAny(rewinding, range);
+  }
+
+  /** Returns whether a claim of some vnode of {@code range} has stopped its lane. */
+  public boolean hasContradiction(VnodeRange range) {
+    return hasAny(unverified, range);
+  }
+
+  /** Follows a change of the sink's options, which may name another store. */
+  @StateMachineOnly
+  public void requireNewClaims() {
+    unchecked.set(0, allVnodes.end());
+  }
+
+  /** Returns the number of rewinds that an administrator has requested. */
+  public long getRewindCount() {
+    return lastRewind.getRewindNumber();
+  }
+
+  /** Returns the vnodes with a recorded claim, as a bit set that starts at {@code range}. */
+  public ByteString encodeClaimedVnodes(VnodeRange range) {
+    return ByteString.copyFrom(claimed.get(range.start(), range.end()).toByteArray());
+  }
+
+  @StateMachineOnly
+  public boolean isVerifiedVnode(int vnode) {
+    return !unverified.get(vnode) && !failedOver.get(vnode) && !rewinding.get(vnode);
+  }
+
+  boolean hasFailedOver(int vnode) {
+    return failedOver.get(vnode);
+  }
+
+  boolean isRewindRequested(int vnode) {
+    return rewinding.get(vnode);
+  }
+
+  /** Returns the request whose flags apply to a vnode of {@code range}, or an empty one. */
+  RewindSinkRequest getPendingRewind(VnodeRange range) {
+    return hasAny(rewinding, range) && isFlagged(findShardIndex(range))
+        ? lastRewind
+        : RewindSinkRequest.getDefaultInstance();
+  }
+
+  /** Returns the recorded store of the shard that holds {@code range}. */
+  public StoreIdentityMessage getStore(VnodeRange range) {
+    return stores.get(findShardIndex(range));
+  }
+
+  @StateMachineOnly
+  public List<String> listTableIds() {
+    return stores.stream()
+        .filter(store -> !store.getTableId().isEmpty())
+        .map(store -> store.getSystemId() + "/" + store.getTableId())
+        .toList();
+  }
+
+  VnodeRange getShardRange(VnodeRange range) {
+    return allVnodes.getPart(findShardIndex(range), stores.size());
+  }
+
+  /**
+   * Lets the next claim of each vnode be behind.
+   *
+   * @param replacesTrust whether the next request withdraws {@code trust_target} from the vnodes
+   *     that have not followed this one
+   */
+  void requestRewind(RewindSinkRequest request, boolean replacesTrust) {
+    lastRewind = request;
+    rewinding.set(0, allVnodes.end());
+    claimed.or(trusted);
+    trusted.clear();
+    for (int index = 0; index < stores.size(); index++) {
+      VnodeRange shard = allVnodes.getPart(index, stores.size());
+      trusted.set(shard.start(), shard.end(), request.getTrustTarget() && isFlagged(index));
+    }
+    trusted.and(claimed);
+    claimed.andNot(trusted);
+    if (!replacesTrust) {
+      trusted.clear();
+    }
+  }
+
+  private boolean isFlagged(int shardIndex) {
+    return !lastRewind.getUnflaggedShardIndexesList().contains(shardIndex);
+  }
+
+  /**
+   * Lets the shard of {@code range} rewind. The new primary may lack even the first claim. A vnode
+   * that was contradicted before is left out, because the failover does not explain its progress.
+   */
+  void recordFailover(VnodeRange range, StoreIdentityMessage store) {
+    stores.set(findShardIndex(range), store);
+    BitSet affected = new BitSet();
+    affected.set(getShardRange(range).start(), getShardRange(range).end());
+    affected.andNot(unverified);
+    failedOver.or(affected);
+    claimed.andNot(affected);
+  }
+
+  /** Makes {@code range} need a requested rewind, because a restore has changed its store too. */
+  void cancelFailover(VnodeRange range) {
+    failedOver.clear(range.start(), range.end());
+  }
+
+  boolean isContradicted(VnodeRange range) {
+    return unverified.nextClearBit(range.start()) >= range.end();
+  }
+
+  void recordContradiction(VnodeRange range) {
+    unverified.set(range.start(), range.end());
+  }
+
+  @StateMachineOnly
+  public void recordClaim(VnodeRange range) {
+    claimed.set(range.start(), range.end());
+  }
+
+  void recordVerification(VnodeRange range) {
+    for (BitSet pending : List.of(unverified, failedOver, rewinding, unchecked, trusted)) {
+      pending.clear(range.start(), range.end());
+    }
+  }
+
+  void setStore(VnodeRange range, StoreIdentityMessage store) {
+    stores.set(findShardIndex(range), store);
+  }
+
+  private int findShardIndex(VnodeRange range) {
+    int index = 0;
+    while (!allVnodes.getPart(index, stores.size()).contains(range.start())) {
+      index++;
+    }
+    return index;
+  }
+
+  private static boolean hasAny(BitSet vnodes, VnodeRange range) {
+    int first = vnodes.nextSetBit(range.start());
+    return first >= 0 && first < range.end();
+  }
+}

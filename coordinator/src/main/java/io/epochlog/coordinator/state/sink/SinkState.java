@@ -1,0 +1,319 @@
+package io.epochlog.coordinator.state.sink;
+
+import static io.epochlog.coordinator.state.Refusals.createError;
+import static io.epochlog.coordinator.state.Refusals.require;
+
+import com.google.common.primitives.Longs;
+import io.epochlog.coordinator.proto.RecordClaim;
+import io.epochlog.coordinator.proto.SinkRecord;
+import io.epochlog.coordinator.proto.Truncate;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.PlanState;
+import io.epochlog.coordinator.state.StateMachineOnly;
+import io.epochlog.coordinator.state.VnodeCounters;
+import io.epochlog.core.id.Epoch;
+import io.epochlog.core.id.SinkId;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.FormerSinkMessage;
+import io.epochlog.rpc.proto.RewindSinkRequest;
+import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.TableProgressMessage;
+import io.epochlog.rpc.proto.TruncationPoints;
+import io.epochlog.rpc.proto.UpdateSinkRequest;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A sink's settings, reader generation, truncation points, retention and claims. */
+public final class SinkState {
+  private final SinkId id;
+  private final PlanState readers;
+  private final VnodePositions committed;
+  private final Retention retention;
+  private final SinkClaims claims;
+  private final long[] startingSequences;
+  private final long startingRowCount;
+  private final List<FormerSinkMessage> replacedSinks;
+  private final long[] inheritedSequences;
+
+  private SinkSpec spec;
+  private int parallelism;
+  private boolean paused;
+
+  @StateMachineOnly
+  public SinkState(SinkRecord stored) {
+    TruncationPoints points = stored.getTruncation();
+    id = SinkId.parse(stored.getSinkId());
+    readers = new PlanState(points.getEpochsCount(), stored.getGeneration(), stored.getPlan());
+    committed = new VnodePositions(points);
+    retention = new Retention(stored.getRetention(), committed);
+    claims = new SinkClaims(stored);
+    startingSequences = Longs.toArray(stored.getStartingSequencesList());
+    startingRowCount = Arrays.stream(startingSequences).sum();
+    replacedSinks = stored.getReplacedSinksList();
+    inheritedSequences = Longs.toArray(stored.getInheritedSequencesList());
+
+    spec = stored.getSpec();
+    parallelism = stored.getParallelism();
+    paused = stored.getPaused();
+  }
+
+  @StateMachineOnly
+  public SinkRecord toRecord() {
+    VnodeRange allVnodes = committed.getAllVnodes();
+    SinkRecord.Builder record = SinkRecord.newBuilder();
+    claims.writeTo(record);
+    return record
+        .setSinkId(id.toString())
+        .setSpec(spec)
+        .setParallelism(parallelism)
+        .setPaused(paused)
+        .setGeneration(readers.getGeneration().value())
+        .setPlan(readers.getPlan())
+        .setTruncation(getTruncationPoints(allVnodes))
+        .addAllStartingSequences(getStartingSequences(allVnodes))
+        .setRetention(retention.toRecord())
+        .addAllReplacedSinks(replacedSinks)
+        .addAllInheritedSequences(Longs.asList(inheritedSequences))
+        .build();
+  }
+
+  /** Returns the state of a sink that continues from this one's progress in the same tables. */
+  @StateMachineOnly
+  public SinkRecord.Builder createSuccessorRecord() {
+    VnodeRange allVnodes = committed.getAllVnodes();
+    SinkRecord.Builder record =
+        SinkRecord.newBuilder()
+            .setTruncation(getTruncationPoints(allVnodes))
+            .addAllStartingSequences(getStartingSequences(allVnodes))
+            .setRetention(retention.toRecord())
+            .addAllInheritedSequences(getTruncated().getSequences(allVnodes));
+    claims.writeToSuccessor(record);
+    return record;
+  }
+
+  /** Returns the replaced sinks of this one's successor. */
+  @StateMachineOnly
+  public List<FormerSinkMessage> listAsReplaced(boolean isInherited) {
+    FormerSinkMessage self =
+        FormerSinkMessage.newBuilder()
+            .setSinkId(id.toString())
+            .setConnector(spec.getConnector())
+            .setReplaced(true)
+            .setProgressInherited(true)
+            .build();
+    return Stream.concat(Stream.of(self), replacedSinks.stream())
+        .map(sink -> isInherited ? sink : sink.toBuilder().clearProgressInherited().build())
+        .toList();
+  }
+
+  /** Returns the sinks that this one has replaced, newest first. */
+  @StateMachineOnly
+  public List<FormerSinkMessage> getReplacedSinks() {
+    return replacedSinks;
+  }
+
+  /** Returns whether a store at {@code sequence} has only rows that a predecessor has written. */
+  boolean isInherited(int vnode, long sequence) {
+    return inheritedSequences.length > 0 && sequence <= inheritedSequences[vnode];
+  }
+
+  public SinkId getId() {
+    return id;
+  }
+
+  public SinkSpec getSpec() {
+    return spec;
+  }
+
+  public PlanState getReaders() {
+    return readers;
+  }
+
+  public int getParallelism() {
+    return parallelism;
+  }
+
+  public boolean isPaused() {
+    return paused;
+  }
+
+  /** Returns the position of the truncation points. */
+  public VnodeCounters getTruncated() {
+    return committed.getCounters();
+  }
+
+  VnodePositions getCommitted() {
+    return committed;
+  }
+
+  public Retention getRetention() {
+    return retention;
+  }
+
+  public SinkClaims getClaims() {
+    return claims;
+  }
+
+  /** Returns the rows that this sink has committed since it was added, with accepted gaps. */
+  public long getCommittedRowCount() {
+    return countRows(committed);
+  }
+
+  /** Returns the rows that this sink has passed when it is at {@code positions}. */
+  long countRows(VnodePositions positions) {
+    return positions.getCounters().getTotalRows() - startingRowCount;
+  }
+
+  /** Returns the progress of a table that is at {@code points}, which cover all vnodes. */
+  public TableProgressMessage computeTableProgress(long epoch, TruncationPoints points) {
+    return TableProgressMessage.newBuilder()
+        .setEpoch(epoch)
+        .setRowCount(countRows(new VnodePositions(points)))
+        .build();
+  }
+
+  /** Returns the last epoch that the sink has committed for all of {@code range}. */
+  public Epoch getTruncatedEpoch(VnodeRange range) {
+    return committed.getLowestEpoch(range);
+  }
+
+  /** Returns the sum of the truncation epochs of {@code range}, which rises with any of them. */
+  public long sumTruncatedEpochs(VnodeRange range) {
+    return IntStream.range(range.start(), range.end()).mapToLong(committed::getEpoch).sum();
+  }
+
+  /** Returns the last epoch that the sink can no longer rewind to in any vnode of {@code range}. */
+  public Epoch getReleasedEpoch(VnodeRange range) {
+    return retention.getReleased().getLowestEpoch(range);
+  }
+
+  /** Returns the last epoch that the sink has released for any vnode. */
+  @StateMachineOnly
+  public Epoch getHighestReleasedEpoch() {
+    return retention.getReleased().getHighestEpoch();
+  }
+
+  /** Returns a view of the sequences at which the sink was added. */
+  public List<Long> getStartingSequences(VnodeRange range) {
+    return Longs.asList(startingSequences).subList(range.start(), range.end());
+  }
+
+  /** Returns a copy of the truncation points of {@code range}. */
+  public TruncationPoints getTruncationPoints(VnodeRange range) {
+    return committed.copyPoints(range);
+  }
+
+  /**
+   * Returns a copy of the points of {@code range} after which the log is certain to hold all rows.
+   */
+  public TruncationPoints getReleasedPoints(VnodeRange range) {
+    return retention.getReleased().copyPoints(range);
+  }
+
+  @StateMachineOnly
+  public void applyUpdate(UpdateSinkRequest update) {
+    if (update.hasParallelism()) {
+      parallelism = update.getParallelism();
+    }
+    if (update.hasPaused()) {
+      paused = update.getPaused();
+    }
+    if (update.hasSpec() && !update.getSpec().equals(spec)) {
+      spec = update.getSpec();
+      readers.endGeneration();
+    }
+    if (update.hasRowsPerSecond()) {
+      spec = spec.toBuilder().setRowsPerSecond(update.getRowsPerSecond()).build();
+    }
+  }
+
+  /** A claim of an ended generation may have gone to a target that the sink no longer names. */
+  @StateMachineOnly
+  public void recordClaim(RecordClaim command, LogState log) {
+    VnodeRange vnodes = VnodeRanges.fromMessage(command.getVnodes());
+    readers.requireOwner(command.getGeneration(), vnodes);
+    new ClaimReview(log, this, vnodes, command.getClaim()).applyClaim();
+  }
+
+  /**
+   * The new generation fences reports from before the rewind, and readers whose generation and
+   * commit count match the restored progress.
+   */
+  @StateMachineOnly
+  public void requestRewind(RewindSinkRequest request, boolean replacesTrust) {
+    if (request.getRewindNumber() > claims.getRewindCount()) {
+      claims.requestRewind(request, replacesTrust);
+      readers.endGeneration();
+    }
+  }
+
+  /** Advances the points that are ahead of the stored ones, after checking all against the log. */
+  @StateMachineOnly
+  public void applyTruncation(Truncate command, LogState log) {
+
+    TruncationPoints points = command.getPoints();
+    int start = points.getVnodes().getStart();
+    int size = points.getVnodes().getEnd() - start;
+    require(
+        start >= 0
+            && size <= committed.getAllVnodes().end() - start
+            && points.getEpochsCount() == size
+            && points.getNextSequencesCount() == size
+            && points.getStoredBytesCount() == size,
+        ErrorCode.INVALID_ARGUMENT,
+        "the truncation lists do not match %d vnodes from vnode %d",
+        size,
+        start);
+    readers.requireOwner(command.getGeneration(), new VnodeRange(start, start + size));
+    for (int i = 0; i < size; i++) {
+      if (points.getEpochs(i) > committed.getEpoch(start + i)) {
+        checkPoint(
+            start + i,
+            points.getEpochs(i),
+            points.getNextSequences(i),
+            points.getStoredBytes(i),
+            log);
+      }
+    }
+    boolean retainRows = command.getRetainRows() && !Retention.getDuration(log.getSpec()).isZero();
+    for (int i = 0; i < size; i++) {
+      if (points.getEpochs(i) > committed.getEpoch(start + i)) {
+        committed.setPosition(
+            start + i, points.getEpochs(i), points.getNextSequences(i), points.getStoredBytes(i));
+        retention.recordCommit(start + i, retainRows);
+      }
+    }
+  }
+
+  /** A point at the head must account for every saved row, so a missed last block is an error. */
+  private void checkPoint(int vnode, long epoch, long sequence, long bytes, LogState log) {
+    VnodeCounters truncated = committed.getCounters();
+    long headEpoch = log.getCommittedEpoch().value();
+    long headSequence = log.getSaved().getSequence(vnode);
+    long headBytes = log.getSaved().getStoredBytes(vnode);
+    boolean isHead = epoch == headEpoch && sequence == headSequence && bytes == headBytes;
+    boolean isBeforeHead =
+        epoch < headEpoch
+            && sequence >= truncated.getSequence(vnode)
+            && sequence <= headSequence
+            && bytes >= truncated.getStoredBytes(vnode)
+            && bytes <= headBytes;
+    if (!isHead && !isBeforeHead) {
+      throw createError(
+          ErrorCode.INVALID_ARGUMENT,
+          "vnode %d: truncation at epoch %d, sequence %d, %d bytes contradicts the log, which is truncated at sequence %d and ends at epoch %d, sequence %d, %d bytes",
+          vnode,
+          epoch,
+          sequence,
+          bytes,
+          truncated.getSequence(vnode),
+          headEpoch,
+          headSequence,
+          headBytes);
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Schedules barriers, and records the times of checkpoints. */
+@NullMarked
+package io.epochlog.coordinator.write.checkpoint;
+
+import org.jspecify.annotations.NullMarked;

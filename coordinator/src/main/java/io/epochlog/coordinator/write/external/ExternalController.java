@@ -1,0 +1,331 @@
+package io.epochlog.coordinator.write.external;
+
+import static io.epochlog.coordinator.state.Refusals.require;
+import static java.util.Objects.requireNonNull;
+
+import io.epochlog.coordinator.blobs.BlobNodeRegistry;
+import io.epochlog.coordinator.blobs.BlobService;
+import io.epochlog.coordinator.blobs.ExtentVerifier;
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.CommandResult;
+import io.epochlog.coordinator.proto.CommitCuts;
+import io.epochlog.coordinator.proto.OpenWriter;
+import io.epochlog.coordinator.proto.ReplicaSet;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.external.Attempt;
+import io.epochlog.coordinator.term.CommandQueue;
+import io.epochlog.coordinator.term.PollTimeouts;
+import io.epochlog.coordinator.term.Term;
+import io.epochlog.coordinator.write.WriterOwners;
+import io.epochlog.coordinator.write.WriterPolls;
+import io.epochlog.coordinator.write.WriterSession;
+import io.epochlog.core.id.Generation;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.BlobConstraint;
+import io.epochlog.rpc.proto.Empty;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.ExternalCheckpoint;
+import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.OpenWriterRequest;
+import io.epochlog.rpc.proto.OpenWriterResponse;
+import io.epochlog.rpc.proto.PollWriterRequest;
+import io.epochlog.rpc.proto.PollWriterResponse;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.VnodeRangeMessage;
+import io.epochlog.rpc.proto.WriterId;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Serves the writers of an outside engine for one log. All that matters for safety is replicated,
+ * so these writers go on under a new leader. It has nothing to do for a log with a source.
+ */
+public final class ExternalController {
+  /** A writer is closed after this many phase timeouts without a poll, which is 30 s by default. */
+  private static final int SILENCE_TIMEOUT_FACTOR = 3;
+
+  /** Each caller waits for its own command, so no command depends on another that is in flight. */
+  private static final int MAX_IN_FLIGHT_ENTRIES = 4;
+
+  /** For the open attempts of a log, and for all if its writers do not prepare checkpoints. */
+  private static final long MAX_ATTEMPT_HEAP_BYTES = 64L << 20;
+
+  /** What the leader knows of an open attempt. */
+  private static final class OpenAttempt {
+    final Attempt attempt;
+    final WriterSession session;
+    long lastUploadingActiveNanos;
+    boolean closing;
+
+    OpenAttempt(Attempt attempt, long activeNanos) {
+      this.attempt = attempt;
+      session = new WriterSession(attempt.getWriter(), 0, activeNanos);
+      lastUploadingActiveNanos = activeNanos;
+    }
+  }
+
+  private final Term term;
+  private final LogState log;
+  private final BlobNodeRegistry blobNodes;
+
+  private final Runnable onCheckpoint;
+  private final CommandQueue commands;
+  private final WriterOwners owners;
+  private final WriterPolls polls;
+  private final StagingSpace space;
+  private final SortedMap<Long, OpenAttempt> openAttempts = new TreeMap<>();
+  private long announcedEpoch;
+
+  /** Creates a controller that runs {@code onCheckpoint} after each new epoch. */
+  public ExternalController(Term term, LogState log, BlobService blobs, Runnable onCheckpoint) {
+    this.term = term;
+    this.log = log;
+    blobNodes = blobs.getNodes();
+
+    this.onCheckpoint = onCheckpoint;
+    announcedEpoch = log.getCommittedEpoch().value();
+    commands = new CommandQueue(term, MAX_IN_FLIGHT_ENTRIES);
+    owners = new WriterOwners(term, log);
+    space = new StagingSpace(log, blobs.getDisks());
+    polls = new WriterPolls(term, log, blobs, _ -> PollTimeouts.SHORT_TIMEOUT, new PollDriver());
+  }
+
+  /**
+   * Closes silent writers, because only closed blobs are repaired and deleted. Called on each tick.
+   */
+  public void advanceState() {
+    if (log.getSpec().hasSource()) {
+      return;
+    }
+    updateSessions();
+    space.advanceClock(term.getActiveNanos());
+    polls.releaseDuePolls();
+    Duration timeout = term.getOptions().phaseTimeout().multipliedBy(SILENCE_TIMEOUT_FACTOR);
+    for (OpenAttempt open : List.copyOf(openAttempts.values())) {
+      if (!isUploadDeadlocked(open)) {
+        open.lastUploadingActiveNanos = term.getActiveNanos();
+      }
+      if (term.hasElapsed(open.session.getLastPollActiveNanos(), timeout)) {
+        closeSession(open, "after %d s without a poll".formatted(timeout.toSeconds()));
+      } else if (term.hasElapsed(open.lastUploadingActiveNanos, timeout)) {
+        closeSession(open, "to free its blobs, because the disks of the blob nodes are full");
+      }
+    }
+  }
+
+  /** Only a durable cut closes a writer's blobs, and they may hold the space that it waits for. */
+  private boolean isUploadDeadlocked(OpenAttempt open) {
+    return !open.session.getLastPoll().getError().isEmpty()
+        && blobNodes.areDisksFull()
+        && term.getState().getBlobs().listOpenBlobs(log).stream()
+            .anyMatch(blob -> blob.getGeneration() == open.attempt.getNumber());
+  }
+
+  private void closeSession(OpenAttempt open, String cause) {
+    if (!open.closing) {
+      open.closing = true;
+      term.recordEvent(
+          "job %s: closing writer attempt %d %s; its staged cuts remain"
+              .formatted(log.getSpec().getName(), open.attempt.getNumber(), cause));
+      closeWriter(open.attempt.getWriter()).whenComplete((_, _) -> open.closing = false);
+    }
+  }
+
+  /** Fails the waiting polls. */
+  public void stop() {
+    polls.failAll();
+  }
+
+  /** Starts an attempt. The same entry records its first blob, which saves the writer a commit. */
+  public CompletableFuture<OpenWriterResponse> openWriter(
+      OpenWriterRequest request, BlobService blobs) {
+    require(
+        request.getPreparesCheckpoints()
+            || log.getAttempts().estimateHeapBytes() < MAX_ATTEMPT_HEAP_BYTES,
+        ErrorCode.FAILED_PRECONDITION,
+        "the uncommitted writer attempts of job %s fill %d MiB of the coordinator's heap; upgrade the Flink sink or the client library, whose failed attempts are then discarded",
+        log.getSpec().getName(),
+        MAX_ATTEMPT_HEAP_BYTES >> 20);
+    owners.acquireLease(request);
+    List<ReplicaSet> replicaSets =
+        blobs.reserveReplicas(List.of(BlobConstraint.getDefaultInstance()));
+    CompletableFuture<CommandResult> opened =
+        commands.submitCommand(
+            Command.newBuilder()
+                .setOpenWriter(
+                    OpenWriter.newBuilder().setRequest(request).addAllReplicaSets(replicaSets)));
+    return blobs
+        .awaitBlobs(replicaSets, opened)
+        .thenCombine(
+            opened,
+            (placements, result) ->
+                OpenWriterResponse.newBuilder()
+                    .setAttempt(result.getAttempt())
+                    .addAllBlobs(placements)
+                    .build());
+  }
+
+  /** Replicates a durable cut. */
+  public CompletableFuture<Empty> stageCut(ReportPhaseRequest report) {
+    checkStagedHeap(report.getPhase().getGeneration());
+    Command.Builder stage =
+        Command.newBuilder().setStageCut(report.toBuilder().clearUploadMicros());
+    return new ExtentVerifier(term, blobNodes)
+        .verifyExtents(report.getCut().getExtentsList())
+        .thenCompose(_ -> runCommand(stage));
+  }
+
+  /** Ends an attempt and keeps its staged cuts. */
+  public CompletableFuture<Empty> closeWriter(WriterId writer) {
+    return runCommand(Command.newBuilder().setCloseWriter(writer))
+        .whenComplete((_, _) -> owners.releaseLease(writer.getWorker()));
+  }
+
+  /** Keeps other applications from discarding {@code checkpoint}, which is about to be stored. */
+  public CompletableFuture<Empty> prepareCheckpoint(ExternalCheckpoint checkpoint) {
+    owners.checkSender(checkpoint);
+    return runCommand(Command.newBuilder().setPrepareCheckpoint(checkpoint));
+  }
+
+  /** Makes the cuts of {@code checkpoint} the log's next epoch. */
+  public CompletableFuture<Empty> commitCuts(ExternalCheckpoint checkpoint) {
+    owners.checkSender(checkpoint);
+    CommitCuts.Builder commit =
+        CommitCuts.newBuilder()
+            .setCheckpoint(checkpoint)
+            .setReceivedAtMs(term.getLoop().getWallTimeMillis());
+    return runCommand(Command.newBuilder().setCommitCuts(commit))
+        .whenComplete((_, _) -> announceEpoch());
+  }
+
+  /** Returns the range of an open attempt, and refuses any other caller. */
+  public VnodeRangeMessage getVnodes(WriterId writer) {
+    return VnodeRanges.toMessage(getOpenAttempt(writer).attempt.getVnodes());
+  }
+
+  /** Answers a writer's poll with its credit. */
+  public CompletableFuture<PollWriterResponse> pollWriter(PollWriterRequest poll) {
+    WriterSession session = getOpenAttempt(poll.getWriter()).session;
+    owners.renewLease(poll.getWriter().getWorker(), poll.getOwner());
+    polls.recordPoll(session, poll);
+    if (poll.getPollNumber() <= 1 || !session.getCredit().isHolder()) {
+      updateSessions();
+    }
+    space.checkNotStalled(session);
+    return polls.answerPoll(session, poll, false);
+  }
+
+  /** Adds the attempts and their staged cuts to {@code status}. */
+  public void describeWriters(JobStatus.Builder status) {
+    updateSessions();
+    if (!log.isPaused()) {
+      status.setState(openAttempts.isEmpty() ? "idle" : "running");
+    }
+    polls.getCreditHolders().forEach(session -> session.describeWriter(status));
+    space.describeStagedRows(status, !openAttempts.isEmpty());
+  }
+
+  /**
+   * At the limit, fails each writer with at least the average heap. Withholding credit would make
+   * the barrier of the checkpoint that commits their cuts wait behind a blocked row.
+   */
+  private void checkStagedHeap(long attemptNumber) {
+    List<Attempt> open =
+        log.getAttempts().listAttempts().stream().filter(attempt -> !attempt.isClosed()).toList();
+    long heapBytes = open.stream().mapToLong(Attempt::estimateHeapBytes).sum();
+    require(
+        heapBytes < MAX_ATTEMPT_HEAP_BYTES
+            || open.stream()
+                .filter(attempt -> attempt.getNumber() == attemptNumber)
+                .allMatch(attempt -> attempt.estimateHeapBytes() * open.size() < heapBytes),
+        ErrorCode.FAILED_PRECONDITION,
+        "the cuts that job %s has staged without a commit fill %d MiB of the coordinator's heap; make the engine's checkpoints complete, restore the last one and open a new writer",
+        log.getSpec().getName(),
+        MAX_ATTEMPT_HEAP_BYTES >> 20);
+  }
+
+  private void announceEpoch() {
+    if (log.getCommittedEpoch().value() > announcedEpoch && !term.isStopped()) {
+      announcedEpoch = log.getCommittedEpoch().value();
+      space.restartPacing();
+      onCheckpoint.run();
+    }
+  }
+
+  private CompletableFuture<Empty> runCommand(Command.Builder command) {
+    return commands.submitCommand(command).thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  private OpenAttempt getOpenAttempt(WriterId writer) {
+    Generation lastAttempt = log.getWriters().getGeneration();
+    if (writer.getGeneration() > lastAttempt.value()) {
+      throw Term.createStaleCallerError(writer.getGeneration(), lastAttempt);
+    }
+    Attempt attempt = log.getAttempts().getOpenAttempt(writer.getGeneration());
+    require(
+        attempt.getWriter().equals(writer),
+        ErrorCode.FENCED,
+        "attempt %d does not belong to %s",
+        writer.getGeneration(),
+        writer.getWorker().getNodeId());
+
+    if (!openAttempts.containsKey(attempt.getNumber())) {
+      updateSessions();
+    }
+    return requireNonNull(openAttempts.get(attempt.getNumber()));
+  }
+
+  /** Moves newly staged bytes from the writers' credit to the staging space, in one step. */
+  private void updateSessions() {
+    Set<Long> openNumbers = new HashSet<>();
+    for (Attempt attempt : log.getAttempts().listAttempts()) {
+      if (!attempt.isClosed()) {
+        openNumbers.add(attempt.getNumber());
+        openAttempts.computeIfAbsent(
+            attempt.getNumber(), _ -> new OpenAttempt(attempt, term.getActiveNanos()));
+      }
+    }
+    openAttempts.keySet().retainAll(openNumbers);
+    // A killed writer stays open for a long time, and its successor needs the credit now.
+    Map<WriterSession, Attempt> polling = new LinkedHashMap<>();
+    for (OpenAttempt open : openAttempts.values()) {
+      WriterSession session = open.session;
+      polls.recordStoredBytes(
+          session, open.attempt.getWrittenBytes() - session.getCredit().getStoredBytes());
+      if (!term.hasElapsed(session.getLastPollActiveNanos(), term.getOptions().workerTimeout())) {
+        polling.put(session, open.attempt);
+      }
+    }
+    polls.setCreditHolders(List.copyOf(polling.keySet()));
+    space.updateHolders(polling);
+  }
+
+  private final class PollDriver implements WriterPolls.Driver {
+    @Override
+    public WriterSession getSession(WriterId writer) {
+      return getOpenAttempt(writer).session;
+    }
+
+    @Override
+    public long getAvailableBytes() {
+      return space.computeAvailableBytes();
+    }
+
+    @Override
+    public long computeMinimumLimit(WriterSession session) {
+      return space.computeExtendedLimit(session);
+    }
+
+    @Override
+    public void completeResponse(WriterSession session, PollWriterResponse.Builder response) {
+      response.setStagingLimitError(space.recordGrant(session));
+    }
+  }
+}

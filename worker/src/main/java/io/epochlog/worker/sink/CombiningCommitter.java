@@ -1,0 +1,417 @@
+package io.epochlog.worker.sink;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Preconditions;
+import io.epochlog.client.connector.CombiningRule;
+import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.runtime.GuardedLoop;
+import io.epochlog.core.runtime.ScheduledTask;
+import io.epochlog.rpc.proto.LaneProgress;
+import io.epochlog.rpc.proto.LaneState;
+import io.epochlog.rpc.proto.TruncationPoints;
+import io.epochlog.worker.combine.ChangeReader;
+import io.epochlog.worker.sink.backlog.CombinedBacklog;
+import io.epochlog.worker.sink.backlog.Combiner;
+import io.epochlog.worker.sink.backlog.CombinerPool;
+import io.epochlog.worker.sink.stream.LaneFailure;
+import io.epochlog.worker.sink.stream.StreamRange;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commits one change for each key, for a sink with a {@link CombiningRule}. Its {@link Combiner}
+ * keeps reading while the sink is slow, failing or paused, and each transaction takes the tables of
+ * as many vnodes as the sink can apply in about a second.
+ *
+ * <p>A connection takes it from detached to idle. From there it goes through writing, or through
+ * the delivery of a gap by a {@link TransactionalCommitter}, back to idle. Any of those three may
+ * become stopped, and stopped becomes detached.
+ */
+final class CombiningCommitter implements Committer {
+  /** A lane whose oldest table is younger than this counts as caught up. */
+  private static final Duration MAX_CURRENT_TABLE_AGE = Duration.ofSeconds(2);
+
+  private sealed interface State {}
+
+  private record Detached() implements State {}
+
+  private sealed interface Active extends State {
+    SinkCaller sink();
+  }
+
+  /** {@code claim} is present until the combiner has reached a boundary at which to adopt it. */
+  private record Idle(SinkCaller sink, @Nullable StreamRange claim, boolean mayYield)
+      implements Active {}
+
+  private record Writing(SinkCaller sink, Transaction transaction) implements Active {}
+
+  private record DeliveringGap(SinkCaller sink, StreamRange gap) implements Active {}
+
+  private record Stopped() implements State {}
+
+  private record Transaction(
+      CombinedBacklog.Selection selection,
+      ChangeReader changes,
+      long startNanos,
+      boolean leavesTables) {}
+
+  private final Lane lane;
+  private final GuardedLoop loop;
+  private final CombiningRule rule;
+  private final CombinerPool pool;
+  private final RowRateLimiter rateLimiter;
+  private final Listener listener;
+  private final Duration commitInterval;
+  private final CombiningPolicy policy;
+  private final TransactionalCommitter gapCommitter;
+  private ProgressMeter meter;
+  private State state = new Detached();
+
+  /** Absent until the first connection has succeeded or failed, or the sink is paused. */
+  private @Nullable Combiner combiner;
+
+  private TruncationPoints publishedPoints;
+  private ScheduledTask timer = () -> {};
+  private boolean closed;
+
+  CombiningCommitter(
+      Lane lane,
+      CombiningRule rule,
+      CombinerPool pool,
+      RowRateLimiter rateLimiter,
+      Listener listener) {
+    this.lane = lane;
+    this.rule = rule;
+    this.pool = pool;
+    this.rateLimiter = rateLimiter;
+    this.listener = listener;
+    loop = lane.getLoop();
+    commitInterval = lane.getCommitInterval();
+    policy =
+        new CombiningPolicy(lane.getOptions(), rateLimiter, commitInterval, loop.getNanoTime());
+    gapCommitter = new TransactionalCommitter(lane, Duration.ZERO, rateLimiter, new GapListener());
+    meter = new ProgressMeter(loop);
+    publishedPoints = lane.assignment().getTruncation();
+  }
+
+  @Override
+  public void attachSink(
+      SinkCaller sink, TruncationPoints truncation, List<VnodeProgress> progress) {
+    Preconditions.checkState(
+        state instanceof Detached, "%s gets a connection in state %s", lane.name(), state);
+    StreamRange claim = new StreamRange(truncation, progress, Long.MAX_VALUE, false);
+    claim.checkHeldRows();
+    publishedPoints = truncation;
+    startCombiner().setConnected(true);
+    meter = new ProgressMeter(loop);
+    state = new Idle(sink, claim, false);
+  }
+
+  @Override
+  public void advanceState() {
+    timer.cancel();
+    if (combiner == null || closed) {
+      return;
+    }
+    if (state instanceof DeliveringGap delivering) {
+      continueGap(delivering);
+    }
+    updatePosition(combiner);
+    switch (state) {
+      case Active active when active.sink().isBusy() -> {}
+      case Idle idle when combiner.isAtBoundary() -> startDelivery(combiner, idle);
+      case Writing(SinkCaller sink, Transaction transaction) ->
+          continueTransaction(sink, transaction);
+      default -> {}
+    }
+    // The stream of a gap has the lane's shares of memory until it is detached.
+    if (!closed && !gapCommitter.hasStream()) {
+      combiner.resumeReading();
+    }
+  }
+
+  @Override
+  public void stopDelivery() {
+    gapCommitter.stopDelivery();
+    state = state instanceof Active ? new Stopped() : state;
+  }
+
+  @Override
+  public void detachSink() {
+    gapCommitter.detachSink();
+    state = new Detached();
+    if (!closed) {
+      startCombiner().setConnected(false);
+    }
+  }
+
+  @Override
+  public void closeCommitter() {
+    if (combiner != null && !closed) {
+      combiner.closeCombiner();
+    }
+    closed = true;
+  }
+
+  @Override
+  public long @Nullable [] findCommittedSequences() {
+    boolean isIdle =
+        (state instanceof Idle idle && idle.claim() == null)
+            || gapCommitter.findCommittedSequences() != null;
+    return isIdle ? getBacklog().getStoredSequences() : null;
+  }
+
+  @Override
+  public @Nullable LaneFailure getReadFailure() {
+    if (state instanceof DeliveringGap) {
+      return gapCommitter.getReadFailure();
+    }
+    return state instanceof Active ? requireNonNull(combiner).getReadFailure() : null;
+  }
+
+  @Override
+  public boolean canYield() {
+    return gapCommitter.canYield()
+        || (state instanceof Idle idle && idle.mayYield() && !idle.sink().isBusy());
+  }
+
+  /**
+   * Only a lane that is reading older rows has a speed, since a move cannot help it to write
+   * sooner.
+   */
+  @Override
+  public LaneProgress measureProgress() {
+    if (combiner == null) {
+      return LaneProgress.getDefaultInstance();
+    }
+    Duration tableAge = combiner.getTableAge();
+    boolean isReading = state instanceof Active && combiner.isCatchingUp();
+    boolean isCurrent = tableAge.compareTo(MAX_CURRENT_TABLE_AGE.plus(commitInterval)) < 0;
+    LaneProgress.Builder progress = meter.measureProgress();
+    return (isReading ? progress : progress.clearRowsPerSecond())
+        .setCaughtUp(
+            state instanceof Active
+                && !(state instanceof DeliveringGap)
+                && combiner.isOrderVerified()
+                && !isReading
+                && isCurrent)
+        .setPassedRows(getBacklog().sumScannedSequences())
+        .setUncommittedMs(tableAge.toMillis())
+        .build();
+  }
+
+  private Combiner startCombiner() {
+    if (combiner == null) {
+      combiner =
+          new Combiner(
+              pool,
+              lane.log(),
+              lane.schema(),
+              rule,
+              publishedPoints,
+              rowCount -> {
+                if (rowCount > 0) {
+                  meter.recordRows(rowCount);
+                }
+                advanceState();
+              });
+    }
+    return combiner;
+  }
+
+  private CombinedBacklog getBacklog() {
+    return requireNonNull(combiner).getBacklog();
+  }
+
+  private void updatePosition(Combiner current) {
+    current.updatePosition(
+        policy.getWindowChangeCount(), policy.getMaxTableChangeCount(state instanceof Active));
+  }
+
+  private void startDelivery(Combiner current, Idle idle) {
+    SinkCaller sink = idle.sink();
+    StreamRange claim = idle.claim();
+    if (claim != null) {
+      current.applyClaim(claim.start(), claim.held());
+      updatePosition(current);
+      state = new Idle(sink, null, false);
+    }
+    CombinedBacklog backlog = current.getBacklog();
+    backlog.skipDeliveredEpochs();
+    if (!current.isOrderVerified()) {
+      return;
+    }
+    if (backlog.hasCommittableTables()) {
+      startTransaction(current, sink);
+      return;
+    }
+    Optional<StreamRange> gap = current.takeGap();
+    if (gap.isPresent()) {
+      gapCommitter.attachSink(sink, gap.get());
+      state = new DeliveringGap(sink, gap.get());
+      gapCommitter.advanceState();
+    } else {
+      state = new Idle(sink, null, idle.mayYield() || !current.hasUnreadRows());
+      publishProgress();
+      LaneFailure scanFailure = current.takeScanFailure();
+      if (scanFailure != null) {
+        listener.handleFailure(scanFailure, false);
+      }
+    }
+  }
+
+  private void startTransaction(Combiner current, SinkCaller sink) {
+    long delayNanos = policy.computeStartDelayNanos(current.getUrgency(), loop.getNanoTime());
+    if (delayNanos > 0) {
+      state = new Idle(sink, null, true);
+      scheduleAdvance(delayNanos);
+      return;
+    }
+    int maxTableCount =
+        getBacklog().hasSealedTables() ? policy.getMaxRetriedTableCount() : Integer.MAX_VALUE;
+    CombinedBacklog.Selection selection =
+        current.selectTables(
+            policy.getMaxChangeCount(current.hasRepeatingKeys() || getBacklog().hasSealedTables()),
+            maxTableCount);
+    updatePosition(current);
+    if (selection.tables().isEmpty()) {
+      scheduleAdvance(0);
+      return;
+    }
+    Transaction transaction =
+        new Transaction(
+            selection,
+            new ChangeReader(lane.schema(), selection.tables()),
+            loop.getNanoTime(),
+            getBacklog().countTables() > selection.tables().size());
+    state = new Writing(sink, transaction);
+    continueTransaction(sink, transaction);
+  }
+
+  private void continueTransaction(SinkCaller sink, Transaction transaction) {
+    long delayNanos = rateLimiter.computeDelayNanos();
+    if (!transaction.changes().hasChanges()) {
+      handleCall(
+          sink,
+          transaction,
+          sink.commitRows(transaction.selection().updates()),
+          _ -> finishCommit(sink, transaction));
+    } else if (delayNanos > 0) {
+      scheduleAdvance(delayNanos);
+    } else {
+      ChangeReader changes = transaction.changes();
+      long previousCount = changes.getRemainingCount();
+      long maxChangeCount =
+          Math.min(
+              Math.max(policy.getMaxChangeCount(), transaction.selection().countChanges() / 8),
+              rateLimiter.getBurstRowCount());
+      handleCall(
+          sink,
+          transaction,
+          sink.writeChanges(maxBytes -> changes.readChanges(maxChangeCount, maxBytes)),
+          accepted -> {
+            rateLimiter.chargeRows(previousCount - changes.getRemainingCount());
+            if (!accepted) {
+              if (policy.recordRefusal(transaction.selection())) {
+                getBacklog().refuseTables(transaction.selection());
+              }
+              state = state instanceof Writing ? new Idle(sink, null, false) : state;
+            }
+          });
+    }
+  }
+
+  private void finishCommit(SinkCaller sink, Transaction transaction) {
+    getBacklog().commitTables(transaction.selection());
+    policy.recordCommit(
+        transaction.selection().countChanges(),
+        transaction.startNanos(),
+        loop.getNanoTime(),
+        transaction.leavesTables());
+    state = state instanceof Writing ? new Idle(sink, null, true) : state;
+    publishProgress();
+  }
+
+  /**
+   * After the lane has closed, its tables may belong to its successor, whose claim finds the
+   * outcome.
+   */
+  private <T> void handleCall(
+      SinkCaller sink, Transaction transaction, CompletableFuture<T> call, Consumer<T> onSuccess) {
+    loop.handleOutcome(
+        call,
+        result -> {
+          if (!closed) {
+            onSuccess.accept(result);
+          }
+          listener.handleIdleSink();
+        },
+        cause -> failTransaction(sink, transaction, cause));
+  }
+
+  private void failTransaction(SinkCaller sink, Transaction transaction, Throwable cause) {
+    CombinedBacklog.Selection selection = transaction.selection();
+    LaneFailure failure = sink.convertFailure(cause, "combined rows of vnodes " + lane.vnodes());
+    boolean isRejected = failure.getState() == LaneState.LANE_STOPPED;
+    boolean needsRows =
+        isRejected
+            ? policy.recordRefusal(selection)
+            : policy.recordFailure(selection, loop.getNanoTime() - transaction.startNanos());
+    if (needsRows && !closed) {
+      getBacklog().refuseTables(selection);
+    }
+    listener.handleFailure(failure, isRejected);
+  }
+
+  private void continueGap(DeliveringGap delivering) {
+    gapCommitter.advanceState();
+    if (state instanceof DeliveringGap && gapCommitter.isComplete()) {
+      gapCommitter.stopDelivery();
+      gapCommitter.detachSink();
+      state = new Idle(delivering.sink(), null, true);
+    }
+  }
+
+  private void publishProgress() {
+    TruncationPoints points = getBacklog().getCommittedPoints();
+    if (!points.equals(publishedPoints)) {
+      publishedPoints = points;
+      listener.handleProgress(points);
+    }
+  }
+
+  private void scheduleAdvance(long delayNanos) {
+    timer = loop.schedule(Duration.ofNanos(delayNanos), this::advanceState);
+  }
+
+  /** Merges the progress of a gap, which has only some of the vnodes, into that of the lane. */
+  private final class GapListener implements Listener {
+    @Override
+    public void handleProgress(TruncationPoints points) {
+      if (!closed) {
+        getBacklog().recordCommit(points);
+        publishProgress();
+      }
+    }
+
+    @Override
+    public void handleSuccess() {
+      listener.handleSuccess();
+    }
+
+    @Override
+    public void handleFailure(LaneFailure failure, boolean retrySoon) {
+      listener.handleFailure(failure, retrySoon);
+    }
+
+    @Override
+    public void handleIdleSink() {
+      listener.handleIdleSink();
+    }
+  }
+}

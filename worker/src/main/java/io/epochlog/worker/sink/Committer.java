@@ -1,0 +1,98 @@
+package io.epochlog.worker.sink;
+
+import io.epochlog.client.connector.ProgressUpdate;
+import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.id.Epoch;
+import io.epochlog.rpc.proto.LaneProgress;
+import io.epochlog.rpc.proto.TruncationPoints;
+import io.epochlog.worker.sink.stream.LaneFailure;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves a lane's rows from an {@link EpochStream} into its sink. It outlives connections, of each
+ * of which it gets {@link #attachSink}, {@link #stopDelivery} and {@link #detachSink}. Confined to
+ * the reader loop.
+ */
+sealed interface Committer
+    permits TransactionalCommitter, CombiningCommitter, CoordinatedCommitter {
+  /** Receives the outcome of a committer's calls. */
+  interface Listener {
+    /** The sink holds every row below {@code points}. */
+    void handleProgress(TruncationPoints points);
+
+    /** The sink works, so an earlier failure has ended. */
+    void handleSuccess();
+
+    /**
+     * The connection must be closed. With {@code retrySoon}, even a failure that needs an operator
+     * is retried at once.
+     */
+    void handleFailure(LaneFailure failure, boolean retrySoon);
+
+    /**
+     * A call has returned. The listener may use the connection, and then calls {@link
+     * Committer#advanceState}.
+     */
+    void handleIdleSink();
+  }
+
+  /**
+   * Returns the updates that advance the vnodes of {@code end} that are ahead of {@code sequences}.
+   */
+  static List<ProgressUpdate> listUpdates(long[] sequences, TruncationPoints end) {
+    List<ProgressUpdate> updates = new ArrayList<>();
+    for (int index = 0; index < sequences.length; index++) {
+      if (end.getNextSequences(index) > sequences[index]) {
+        int vnode = end.getVnodes().getStart() + index;
+        Epoch epoch = new Epoch(end.getEpochs(index));
+        updates.add(
+            new ProgressUpdate(
+                sequences[index], new VnodeProgress(vnode, epoch, end.getNextSequences(index))));
+      }
+    }
+    return updates;
+  }
+
+  /** Returns the rows that {@code updates} cover. */
+  static long countRows(List<ProgressUpdate> updates) {
+    return updates.stream()
+        .mapToLong(update -> update.progress().nextSequence() - update.expectedSequence())
+        .sum();
+  }
+
+  /**
+   * Starts to use a connection whose claim the coordinator has accepted.
+   *
+   * @throws LaneFailure if {@code progress} contradicts {@code truncation}
+   */
+  void attachSink(SinkCaller sink, TruncationPoints truncation, List<VnodeProgress> progress);
+
+  /** Does whatever the current state allows. Any event may call it, also without a connection. */
+  void advanceState();
+
+  /** Starts no further read or call. The outcome of a running call still reaches the listener. */
+  void stopDelivery();
+
+  /** Frees what was read for the connection, which is idle. */
+  void detachSink();
+
+  /** Frees what outlives connections. The lane gets no further one. */
+  default void closeCommitter() {}
+
+  /**
+   * Returns the sequences that the sink has committed, if they can be compared with its progress
+   * now.
+   */
+  long @Nullable [] findCommittedSequences();
+
+  /** Returns why reads of the log are failing, if they are. */
+  @Nullable LaneFailure getReadFailure();
+
+  /** Returns whether closing the connection now would discard no work that progress depends on. */
+  boolean canYield();
+
+  /** Returns what the coordinator needs to know before it moves the lane. */
+  LaneProgress measureProgress();
+}

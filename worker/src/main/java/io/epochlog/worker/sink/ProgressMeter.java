@@ -1,0 +1,87 @@
+package io.epochlog.worker.sink;
+
+import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.rpc.proto.LaneProgress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * Measures how fast a lane delivers rows, from which the coordinator balances a catch-up. Confined
+ * to the reader loop.
+ */
+final class ProgressMeter {
+  private static final long MIN_WINDOW_NANOS = Duration.ofMillis(1500).toNanos();
+  private static final long WINDOW_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** A lane that follows the head is behind it for a part of every epoch. */
+  private static final long MAX_LAG_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private record Sample(long timeNanos, long rowCount, long sinkNanos) {}
+
+  private final EventLoop loop;
+  private final LongSupplier sinkNanos;
+  private final List<Sample> samples = new ArrayList<>();
+  private long rowCount;
+  private boolean atHead;
+  private long headLeftNanos;
+
+  /** Creates the meter of rows that do not go to the sink one by one. */
+  ProgressMeter(EventLoop loop) {
+    this(loop, () -> 0);
+  }
+
+  /** {@code sinkNanos} returns the total time of the calls to the sink. */
+  ProgressMeter(EventLoop loop, LongSupplier sinkNanos) {
+    this.sinkNanos = sinkNanos;
+    this.loop = loop;
+    headLeftNanos = loop.getNanoTime() - MAX_LAG_NANOS;
+  }
+
+  /**
+   * Records finished work. Rates are measured between such calls, because a sink that buffers rows
+   * takes them at once and works on them later.
+   */
+  void recordRows(long count) {
+    rowCount += count;
+    samples.add(new Sample(loop.getNanoTime(), rowCount, sinkNanos.getAsLong()));
+    dropOldSamples();
+  }
+
+  /** Sets whether the lane has no rows that are due. */
+  void setAtHead(boolean isAtHead) {
+    headLeftNanos = atHead ? loop.getNanoTime() : headLeftNanos;
+    atHead = isAtHead;
+  }
+
+  /** Returns the rate and whether the lane has caught up. */
+  LaneProgress.Builder measureProgress() {
+    long nowNanos = loop.getNanoTime();
+    LaneProgress.Builder progress =
+        LaneProgress.newBuilder().setCaughtUp(atHead || nowNanos - headLeftNanos < MAX_LAG_NANOS);
+    dropOldSamples();
+    if (samples.size() < 2) {
+      return progress;
+    }
+    Sample first = samples.getFirst();
+    Sample last = samples.getLast();
+    long windowNanos = last.timeNanos() - first.timeNanos();
+    // A wait for the next call counts once it is longer than twice the usual one.
+    windowNanos +=
+        Math.max(0, nowNanos - last.timeNanos() - 2 * windowNanos / (samples.size() - 1));
+    if (windowNanos >= MIN_WINDOW_NANOS) {
+      progress
+          .setRowsPerSecond((last.rowCount() - first.rowCount()) * 1e9 / windowNanos)
+          .setSinkTimeShare(
+              Math.min(1, (double) (last.sinkNanos() - first.sinkNanos()) / windowNanos));
+    }
+    return progress;
+  }
+
+  private void dropOldSamples() {
+    while (samples.size() > 2 && loop.getNanoTime() - samples.get(1).timeNanos() >= WINDOW_NANOS) {
+      samples.removeFirst();
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package io.epochlog.worker.sink;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.epochlog.client.blob.BlobClient;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.connector.Sink;
+import io.epochlog.client.isolation.ConnectorThreads;
+import io.epochlog.core.runtime.GuardedLoop;
+import io.epochlog.rpc.CoordinatorClient;
+import io.epochlog.rpc.Endpoint;
+import io.epochlog.rpc.LaneMessages;
+import io.epochlog.rpc.NodeRuntime;
+import io.epochlog.rpc.proto.LaneId;
+import io.epochlog.rpc.proto.ReaderAssignment;
+import io.epochlog.rpc.proto.WorkerIdentity;
+import io.epochlog.worker.sink.backlog.CombinerPool;
+import io.epochlog.worker.sink.stream.CutSchedule;
+import io.epochlog.worker.sink.stream.LaneClient;
+import io.epochlog.worker.sink.stream.ReadMemory;
+import io.epochlog.worker.sink.stream.ReadThrottle;
+import io.epochlog.worker.sink.stream.ReaderContext;
+import io.epochlog.worker.sink.stream.ReaderOptions;
+import io.epochlog.worker.sink.stream.TailCache;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Keeps a worker's running lanes equal to the assigned ones, on a loop of its own. Thread-safe; no
+ * method blocks.
+ */
+public final class ReaderHost {
+  /**
+   * What the lanes of one sink share, so that the coordinator's load grows with workers and not
+   * with lanes.
+   */
+  private record SinkClients(LaneReporter reporter, LaneClient.SharedPolls polls) {}
+
+  private final NodeRuntime runtime;
+  private final WorkerIdentity worker;
+  private final ConnectorRegistry connectors;
+  private final ReaderContext context;
+  private final ConnectorThreads threads;
+  private final CombinerPool combiners;
+  private final Map<LaneId, LaneController> lanesById = new LinkedHashMap<>();
+  private final Map<String, SinkClients> clientsBySinkId = new HashMap<>();
+
+  /**
+   * Creates the read side's endpoint, which {@code runtime} closes, and its coordinator client with
+   * {@code clientFactory}.
+   *
+   * @param failureHandler receives a bug or an {@link OutOfMemoryError} on the reader loop, which
+   *     has stopped every lane
+   */
+  public ReaderHost(
+      NodeRuntime runtime,
+      Function<Endpoint, CoordinatorClient> clientFactory,
+      WorkerIdentity worker,
+      ReaderOptions options,
+      ConnectorRegistry connectors,
+      CutSchedule cuts,
+      Consumer<Throwable> failureHandler) {
+    this.runtime = runtime;
+    this.worker = worker;
+    this.connectors = connectors;
+    Endpoint endpoint = runtime.createEndpoint("reader");
+    GuardedLoop loop = new GuardedLoop(endpoint.getLoop(), failureHandler);
+    BlobClient blobClient = new BlobClient(endpoint);
+    ReadMemory memory = new ReadMemory(loop, options.memory());
+    context =
+        new ReaderContext(
+            loop,
+            clientFactory.apply(endpoint),
+            blobClient,
+            new TailCache(loop, blobClient),
+            memory,
+            new ReadThrottle(loop, cuts, memory, runtime.getProcessorCount()),
+            options,
+            runtime.createRandom());
+    threads = new ConnectorThreads(loop);
+    combiners = new CombinerPool(context, runtime);
+  }
+
+  /**
+   * Closes the lanes that are not in {@code assignments}, starts the new ones, and leaves the
+   * others alone.
+   */
+  public void applyAssignments(List<ReaderAssignment> assignments) {
+    context.loop().execute(() -> updateLanes(assignments));
+  }
+
+  /** Closes all lanes, and returns a future that completes once every sink connection is closed. */
+  public CompletableFuture<Void> stopReaders() {
+    return CompletableFuture.supplyAsync(() -> updateLanes(List.of()), context.loop())
+        .thenCompose(Function.identity());
+  }
+
+  ConnectorThreads getThreads() {
+    return threads;
+  }
+
+  /** Called on the reader loop. */
+  LaneController startLane(ReaderAssignment assignment, Function<Lane, Sink> sinkCreator) {
+    SinkClients clients =
+        clientsBySinkId.computeIfAbsent(
+            assignment.getStartPhase().getSinkId(),
+            _ -> new SinkClients(new LaneReporter(context), new LaneClient.SharedPolls()));
+    Lane lane = Lane.create(context, worker, assignment, clients.polls());
+    LaneController controller =
+        new LaneController(
+            lane,
+            new LaneSink(lane, () -> sinkCreator.apply(lane), runtime, threads),
+            clients.reporter(),
+            combiners);
+    controller.startLane();
+    return controller;
+  }
+
+  /** Returns the termination of the closed lanes. */
+  private CompletableFuture<Void> updateLanes(List<ReaderAssignment> assignments) {
+    Map<LaneId, ReaderAssignment> assignmentsById =
+        Maps.uniqueIndex(assignments, assignment -> LaneMessages.createLaneId(assignment, worker));
+    List<CompletableFuture<Void>> terminations = new ArrayList<>();
+    // Old lanes close first, because they hold the locks and connections that new ones need.
+    for (LaneId id : List.copyOf(Sets.difference(lanesById.keySet(), assignmentsById.keySet()))) {
+      LaneController lane = requireNonNull(lanesById.remove(id));
+      lane.closeLane();
+      terminations.add(lane.getTermination());
+    }
+    clientsBySinkId.values().removeIf(clients -> !clients.reporter().hasMembers());
+    assignmentsById.forEach(
+        (id, assignment) ->
+            lanesById.computeIfAbsent(id, _ -> startLane(assignment, this::createSink)));
+    return CompletableFuture.allOf(terminations.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private Sink createSink(Lane lane) {
+    ConnectorOptions options = new ConnectorOptions(lane.assignment().getSink().getConnector());
+    return connectors.getSinkFactory(options.getType()).createSink(options, lane.schema());
+  }
+}

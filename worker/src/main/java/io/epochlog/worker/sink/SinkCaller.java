@@ -1,0 +1,426 @@
+package io.epochlog.worker.sink;
+
+import io.epochlog.client.connector.ChangeBatch;
+import io.epochlog.client.connector.CoordinatedConnection;
+import io.epochlog.client.connector.MemoryDemand;
+import io.epochlog.client.connector.ProgressUpdate;
+import io.epochlog.client.connector.SinkConnection;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.isolation.ConnectorFailures;
+import io.epochlog.client.isolation.IsolatedExecutor;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.runtime.ScheduledTask;
+import io.epochlog.worker.sink.stream.DecodeStep;
+import io.epochlog.worker.sink.stream.LaneFailure;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the calls of one sink connection, one task at a time and within a memory lease. A call that
+ * exceeds its timeout is aborted, and abandoned if it still does not return. Confined to the reader
+ * loop.
+ */
+final class SinkCaller {
+  private static final int CHECKS_PER_TIMEOUT = 4;
+
+  /** A batch of changes takes the place of the sink's buffer, and leaves room for its encoding. */
+  private static final int LEASE_BYTES_PER_CHANGE_BYTE = 3;
+
+  /** A blocking call to a coordinated sink. */
+  interface CoordinatedCall<T> {
+    T callSink(CoordinatedConnection connection) throws SinkException;
+  }
+
+  /**
+   * Work on the connection's thread that produces rows. It may read memory that the loop frees
+   * afterwards.
+   */
+  interface RowProducer {
+    void produceRows(DecodeStep.RowConsumer sink) throws SinkException;
+  }
+
+  private final Lane lane;
+  private final LaneSink sink;
+  private final SinkTimeouts timeouts;
+  private final IsolatedExecutor executor;
+  private final LaneLease lease;
+  private volatile @Nullable SinkConnection connection;
+  private volatile long callStartNanos;
+  private volatile long batchBytes;
+  private final AtomicLong sinkNanos = new AtomicLong();
+  private final AtomicLong slowestCallNanos = new AtomicLong();
+  private volatile boolean closeStarted;
+  private volatile boolean closeFinished;
+
+  /** Confined to the executor. */
+  private long appliedLimitBytes;
+
+  private @Nullable ScheduledTask watchdog;
+  private String callName = "";
+  private long timeoutNanos;
+  private long errorDelayNanos;
+  private @Nullable LaneFailure timeoutFailure;
+  private boolean aborted;
+  private long abortNanos;
+
+  SinkCaller(Lane lane, LaneSink sink) {
+    this.lane = lane;
+    this.sink = sink;
+    this.timeouts = sink.getTimeouts();
+    this.executor =
+        new IsolatedExecutor(
+            lane.getLoop(), lane.name(), sink::createExecutor, LaneFailure::copySinkFailure);
+    this.lease = new LaneLease(lane, sink);
+  }
+
+  /** Creates the sink if necessary, and returns what a connection needs. */
+  CompletableFuture<MemoryDemand> createSink() {
+    Optional<String> refusal = sink.findRefusal();
+    if (refusal.isPresent()) {
+      return CompletableFuture.failedFuture(
+          LaneFailure.createRetrying("this worker does not call the sink: " + refusal.get()));
+    }
+    return runTask("request to start", timeouts.getCallTimeoutNanos(), this::readMemoryDemand);
+  }
+
+  /** Creates the sink if necessary, and calls {@link LaneSink#prepareForRestore}. */
+  CompletableFuture<?> prepareForRestore() {
+    return createSink()
+        .thenCompose(
+            _ ->
+                aborted
+                    ? CompletableFuture.failedFuture(describeSlowCall())
+                    : runTask(
+                        "request to pause",
+                        timeouts.getCallTimeoutNanos(),
+                        () -> {
+                          sink.prepareForRestore();
+                          return true;
+                        }));
+  }
+
+  /** Creates the sink if necessary, and completes once the connection has its memory. */
+  CompletableFuture<Void> reserveMemory() {
+    return createSink()
+        .thenCompose(
+            demand ->
+                aborted
+                    ? CompletableFuture.failedFuture(describeSlowCall())
+                    : lease.requestLease(demand));
+  }
+
+  CompletableFuture<StoreState> claimVnodes() {
+    return runTask("claim", timeouts.getClaimTimeoutNanos(), this::openConnection)
+        .whenComplete(
+            (progress, failure) -> {
+              if (failure == null) {
+                timeouts.recordClaimSuccess(getCallNanos());
+              } else if (timeoutFailure != null) {
+                timeouts.recordClaimTimeout();
+              }
+            });
+  }
+
+  /** Reads the store between transactions, with a new connection if the open one cannot. */
+  CompletableFuture<StoreState> readStore() {
+    return runTransactionTask(
+        "read of its progress",
+        () -> {
+          SinkConnection current = Objects.requireNonNull(connection);
+          Optional<StoreState> state = StoreState.readState(current);
+          if (state.isPresent()) {
+            return state.get();
+          }
+          closeOnce();
+          return openConnection();
+        });
+  }
+
+  /** Runs {@code producer}, and adds its rows to the open transaction. */
+  CompletableFuture<?> writeRows(RowProducer producer) {
+    lease.raiseLimit();
+    return runTransactionTask(
+        "write",
+        () -> {
+          if (lease.getLimitBytes() > appliedLimitBytes) {
+            applyMemoryLimit();
+          }
+          executor.setUsingSharedMemory(true);
+          try {
+            producer.produceRows(this::writeBatch);
+            return true;
+          } finally {
+            executor.setUsingSharedMemory(false);
+          }
+        });
+  }
+
+  /**
+   * Adds changes to the open transaction, and returns whether the sink has accepted them.
+   *
+   * @param producer runs on the connection's thread, and is given the most bytes to produce
+   */
+  CompletableFuture<Boolean> writeChanges(LongFunction<ChangeBatch> producer) {
+    lease.raiseLimit();
+    return runTransactionTask(
+        "write",
+        () ->
+            Objects.requireNonNull(connection)
+                .writeChanges(producer.apply(lease.getLimitBytes() / LEASE_BYTES_PER_CHANGE_BYTE)));
+  }
+
+  CompletableFuture<?> commitRows(List<ProgressUpdate> updates) {
+    return commitRows(updates, sink.getMinSequenceSum());
+  }
+
+  /** Moves the progress of a store that is known to be behind, and writes no row. */
+  CompletableFuture<?> commitGap(List<ProgressUpdate> updates) {
+    return commitRows(updates, 0);
+  }
+
+  private CompletableFuture<?> commitRows(List<ProgressUpdate> updates, long minSequenceSum) {
+    return runTransactionTask(
+            "commit",
+            () -> {
+              SinkConnection opened = Objects.requireNonNull(connection);
+              // A restore can keep the connection, and take no commit from this lane's own vnodes.
+              if (minSequenceSum > 0
+                  && opened.readSequenceSum().orElse(minSequenceSum) < minSequenceSum) {
+                throw new SinkException(
+                    SinkException.Kind.FENCED, "the sink has lost commits of other vnodes", null);
+              }
+              opened.commitRows(updates);
+              return true;
+            })
+        .thenRun(this::recordCommit);
+  }
+
+  <T> CompletableFuture<T> callCoordinated(String name, CoordinatedCall<T> call) {
+    return runTransactionTask(
+        name,
+        () ->
+            Objects.requireNonNull(
+                call.callSink((CoordinatedConnection) Objects.requireNonNull(connection))));
+  }
+
+  long getCallTimeoutNanos() {
+    return timeouts.getCallTimeoutNanos();
+  }
+
+  /** See {@link SinkTimeouts#raiseCallTimeout}. */
+  void raiseCallTimeout(long minTimeoutNanos) {
+    timeouts.raiseCallTimeout(minTimeoutNanos);
+  }
+
+  /**
+   * Ends a transaction or a stage. A coordinated commit or read must not call this, because it can
+   * succeed between the attempts of a stage that needs the longer timeout.
+   */
+  void decayTimeouts() {
+    timeouts.recordCommit(slowestCallNanos.getAndSet(0));
+  }
+
+  /** Rolls back an open transaction. No other task may be running. */
+  CompletableFuture<?> closeConnection() {
+    lease.cancelRequest();
+    CompletableFuture<?> closure =
+        executor.isAbandoned()
+            ? CompletableFuture.completedFuture(true)
+            : runTask("close", lane.getOptions().claimTimeout().toNanos(), this::closeOnce);
+    return closure.whenComplete(
+        (result, failure) -> {
+          executor.close();
+          if (executor.isAbandoned()) {
+            timeouts.recordAbandonedCall();
+            lease.markLeaked(batchBytes);
+          }
+          runAfterAbandonedCall(lease::close);
+        });
+  }
+
+  /** Runs {@code action} at once, or when an abandoned call has freed its rows. */
+  void runAfterAbandonedCall(Runnable action) {
+    executor.runAfterAbandonedCall(action);
+  }
+
+  /** Returns whether other lanes need this connection's memory, so that it must be closed. */
+  boolean tryYieldMemory() {
+    return lease.tryYield();
+  }
+
+  /** Returns the total time of the writes and commits that have returned. */
+  long getSinkNanos() {
+    return sinkNanos.get();
+  }
+
+  boolean isBusy() {
+    return watchdog != null;
+  }
+
+  /** Makes the running task fail soon. The watchdog repeats this until the task returns. */
+  void abortTask() {
+    abortNanos = aborted ? abortNanos : lane.getLoop().getNanoTime();
+    aborted = true;
+    if (connection != null) {
+      executor.requestAbort(
+          () -> {
+            // The task may have replaced the connection since the request.
+            SinkConnection current = connection;
+            if (current != null && !closeFinished) {
+              current.abort();
+            }
+          });
+    }
+  }
+
+  /** Describes the running call or the wait for memory, if it is slow enough for the status. */
+  @Nullable LaneFailure getSlowCallFailure() {
+    return isBusy() && getCallNanos() >= errorDelayNanos
+        ? describeSlowCall()
+        : lease.getWaitFailure();
+  }
+
+  /** See {@link LaneLease#getLeakFailure}. */
+  @Nullable LaneFailure getLeakFailure() {
+    return lease.getLeakFailure();
+  }
+
+  /** Classifies a task's failure. {@code position} says which rows the task was about. */
+  LaneFailure convertFailure(Throwable failure, String position) {
+    if (timeoutFailure != null) {
+      return timeoutFailure;
+    }
+    if (!(LaneFailure.unwrapFailure(failure) instanceof SinkException sinkFailure)) {
+      return LaneFailure.convertFailure(failure);
+    }
+    return sinkFailure.getKind() == SinkException.Kind.REJECTED
+        ? LaneFailure.createStopped(
+            "the sink rejected " + position + ": " + sinkFailure.getMessage())
+        : LaneFailure.createRetrying(String.valueOf(sinkFailure.getMessage()));
+  }
+
+  private void recordCommit() {
+    sinkNanos.addAndGet(getCallNanos());
+    decayTimeouts();
+  }
+
+  /** Called on the executor. */
+  private void writeBatch(RowBatch rows) throws SinkException {
+    callStartNanos = lane.getLoop().getNanoTime();
+    batchBytes = rows.getAllocatedBytes();
+    executor.setUsingSharedMemory(false);
+    Objects.requireNonNull(connection).writeRows(rows);
+    sinkNanos.addAndGet(getCallNanos());
+    executor.setUsingSharedMemory(true);
+  }
+
+  private MemoryDemand readMemoryDemand() {
+    try {
+      return Objects.requireNonNull(sink.getSink().getMemoryDemand());
+    } catch (Throwable failure) {
+      throw LaneFailure.createStopped(
+          "the sink cannot be created on this worker: "
+              + ConnectorFailures.describeWithMessages(failure));
+    }
+  }
+
+  private void applyMemoryLimit() {
+    appliedLimitBytes = lease.getLimitBytes();
+    Objects.requireNonNull(connection).setMemoryLimit(appliedLimitBytes);
+  }
+
+  private boolean closeOnce() {
+    SinkConnection current = connection;
+    if (current != null && !closeStarted) {
+      closeStarted = true;
+      current.close();
+      closeFinished = true;
+    }
+    return true;
+  }
+
+  private StoreState openConnection() throws SinkException {
+    SinkConnection created = sink.createConnection();
+    connection = created;
+    closeStarted = false;
+    closeFinished = false;
+    if (executor.isAbandoned()) {
+      // A late claim could end the session of this connection's successor.
+      throw new CancellationException();
+    }
+    applyMemoryLimit();
+    if (created instanceof CoordinatedConnection table) {
+      table.setProgressListener(this::restartTimeout);
+    }
+    return sink.claimVnodes(created);
+  }
+
+  /** Counts a step of the running call as a call of its own. Called on any thread. */
+  private void restartTimeout() {
+    slowestCallNanos.accumulateAndGet(getCallNanos(), Math::max);
+    callStartNanos = lane.getLoop().getNanoTime();
+  }
+
+  private <T> CompletableFuture<T> runTransactionTask(String name, Callable<T> task) {
+    return runTask(name, timeouts.getCallTimeoutNanos(), task)
+        .whenComplete(
+            (result, failure) -> {
+              slowestCallNanos.accumulateAndGet(getCallNanos(), Math::max);
+              if (failure != null && timeoutFailure != null) {
+                timeouts.recordCallTimeout();
+              }
+            });
+  }
+
+  private <T> CompletableFuture<T> runTask(String name, long taskTimeoutNanos, Callable<T> task) {
+    callName = name;
+    abortNanos = lane.getLoop().getNanoTime();
+    timeoutNanos = taskTimeoutNanos;
+    errorDelayNanos = timeouts.getErrorDelayNanos();
+    callStartNanos = lane.getLoop().getNanoTime();
+    scheduleCheck();
+    return executor
+        .submitCall(task)
+        .whenComplete(
+            (result, failure) -> {
+              Objects.requireNonNull(watchdog).cancel();
+              watchdog = null;
+            });
+  }
+
+  private void scheduleCheck() {
+    Duration interval = lane.getOptions().claimTimeout().dividedBy(CHECKS_PER_TIMEOUT);
+    watchdog = lane.getLoop().schedule(interval, this::checkCall);
+  }
+
+  private void checkCall() {
+    scheduleCheck();
+    if (timeoutFailure == null && getCallNanos() >= timeoutNanos) {
+      timeoutFailure = describeSlowCall();
+    }
+    if (aborted || timeoutFailure != null) {
+      abortTask();
+      if (lane.getLoop().getNanoTime() - abortNanos >= timeouts.getAbortTimeoutNanos()) {
+        executor.abandonCall(describeSlowCall(), this::closeOnce);
+      }
+    }
+  }
+
+  private LaneFailure describeSlowCall() {
+    return LaneFailure.createRetrying(
+        "the sink has not answered a %s for %d s"
+            .formatted(callName, Duration.ofNanos(getCallNanos()).toSeconds()));
+  }
+
+  private long getCallNanos() {
+    return lane.getLoop().getNanoTime() - callStartNanos;
+  }
+}

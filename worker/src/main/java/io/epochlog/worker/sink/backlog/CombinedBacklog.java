@@ -1,0 +1,221 @@
+package io.epochlog.worker.sink.backlog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import io.epochlog.client.connector.ProgressUpdate;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.TruncationPoints;
+import io.epochlog.worker.combine.ChangeTable;
+import io.epochlog.worker.sink.stream.StreamRange;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/**
+ * The {@link VnodeBacklog}s of one lane, from which transactions take their tables. Confined to the
+ * reader loop. A method that <i>needs a boundary</i> requires {@link Combiner#isAtBoundary}.
+ */
+public final class CombinedBacklog {
+  /** The sealed tables of one transaction, and the progress of their vnodes in ascending order. */
+  public record Selection(List<ChangeTable> tables, List<ProgressUpdate> updates) {
+    /** Returns the changes in all tables. */
+    public long countChanges() {
+      return tables.stream().mapToLong(table -> table.getSize().changeCount()).sum();
+    }
+  }
+
+  private final VnodeRange vnodes;
+  private final List<VnodeBacklog> backlogs;
+
+  /** The index from which the next transaction seals tables, so that all vnodes take turns. */
+  private int cursor;
+
+  CombinedBacklog(VnodeRange vnodes, List<VnodeBacklog> backlogs) {
+    this.vnodes = vnodes;
+    this.backlogs = backlogs;
+  }
+
+  /** Returns the points below which the sink holds every row. */
+  public TruncationPoints getCommittedPoints() {
+    return buildPoints(vnodes, VnodeBacklog::getCommitted);
+  }
+
+  /** Returns the sequences of the sink's own progress. */
+  public long[] getStoredSequences() {
+    return backlogs.stream().mapToLong(backlog -> backlog.getStored().nextSequence()).toArray();
+  }
+
+  /** Returns the sum of the sequences up to which the vnodes have been read. */
+  public long sumScannedSequences() {
+    return backlogs.stream().mapToLong(backlog -> backlog.getScanned().nextSequence()).sum();
+  }
+
+  /** Returns whether any table follows no gap. Needs a boundary. */
+  public boolean hasCommittableTables() {
+    return backlogs.stream().anyMatch(backlog -> backlog.hasTables() && !backlog.hasGap());
+  }
+
+  /** Needs a boundary. */
+  public long countTables() {
+    return summarizeValues(
+            vnodes,
+            backlog ->
+                (backlog.findOpenTable() == null ? 0 : 1)
+                    + (backlog.findSealedTable() == null ? 0 : 1))
+        .getSum();
+  }
+
+  /** Advances the committed points over epochs that need no transaction. Needs a boundary. */
+  public void skipDeliveredEpochs() {
+    backlogs.forEach(VnodeBacklog::skipDeliveredEpochs);
+  }
+
+  /**
+   * Returns rows that must be delivered one by one, in the widest range of vnodes whose gaps can
+   * end with one epoch. Needs a boundary.
+   */
+  Optional<StreamRange> findGap() {
+    backlogs.forEach(VnodeBacklog::extendRefusedGap);
+    int start = Iterables.indexOf(backlogs, VnodeBacklog::hasGap);
+    if (start < 0) {
+      return Optional.empty();
+    }
+    int end = start;
+    long lastEpoch = 0;
+    long maxEpoch = Long.MAX_VALUE;
+    for (int index = start; index < backlogs.size(); index++) {
+      VnodeBacklog backlog = backlogs.get(index);
+      maxEpoch = Math.min(maxEpoch, backlog.getMaxGapEpoch());
+      if (Math.max(lastEpoch, backlog.getMinGapEpoch()) > maxEpoch) {
+        break;
+      }
+      lastEpoch = Math.max(lastEpoch, backlog.getMinGapEpoch());
+      end = backlog.hasGap() ? index + 1 : end;
+    }
+    return Optional.of(
+        describeRows(
+            new VnodeRange(vnodes.start() + start, vnodes.start() + end),
+            VnodeBacklog::getCommitted,
+            lastEpoch));
+  }
+
+  /** Records that a transaction has committed {@code selection}. */
+  public void commitTables(Selection selection) {
+    selection
+        .updates()
+        .forEach(update -> getBacklog(update.progress().vnode()).commitSealedTable());
+  }
+
+  /** Makes the rows of {@code selection} a gap. */
+  public void refuseTables(Selection selection) {
+    selection
+        .updates()
+        .forEach(update -> getBacklog(update.progress().vnode()).refuseSealedTable());
+  }
+
+  /** Records that rows of a gap have been committed. */
+  public void recordCommit(TruncationPoints points) {
+    for (VnodeBacklog backlog : listBacklogs(VnodeRanges.fromMessage(points.getVnodes()))) {
+      backlog.recordCommit(VnodePosition.fromMessage(points, backlog.getVnode()));
+    }
+  }
+
+  /**
+   * Takes the tables that are sealed, or else seals open ones. It takes at least one if there is
+   * any, unless a table that is not exact has become a gap.
+   */
+  Selection selectTables(Predicate<VnodeBacklog> maySeal, long maxChangeCount, int maxTableCount) {
+    boolean seals = !hasSealedTables();
+    SortedMap<Integer, VnodeBacklog> selected = new TreeMap<>();
+    long changeCount = 0;
+    for (int step = 0, first = cursor;
+        step < backlogs.size() && selected.size() < maxTableCount;
+        step++) {
+      VnodeBacklog backlog = backlogs.get((first + step) % backlogs.size());
+      ChangeTable table = seals ? backlog.findOpenTable() : backlog.findSealedTable();
+      if (table == null || backlog.hasGap() || (seals && !maySeal.test(backlog))) {
+        continue;
+      }
+      changeCount += table.getSize().changeCount();
+      if (changeCount > maxChangeCount && !selected.isEmpty()) {
+        break;
+      }
+      if (seals) {
+        backlog.sealTable();
+        cursor = (first + step + 1) % backlogs.size();
+      }
+      if (table.isExact()) {
+        selected.put(backlog.getVnode(), backlog);
+      } else {
+        backlog.refuseSealedTable();
+      }
+    }
+    return new Selection(
+        selected.values().stream()
+            .map(backlog -> requireNonNull(backlog.findSealedTable()))
+            .toList(),
+        selected.values().stream().map(VnodeBacklog::createUpdate).toList());
+  }
+
+  /** Returns whether a transaction has left tables that can be committed now. */
+  public boolean hasSealedTables() {
+    return backlogs.stream()
+        .anyMatch(backlog -> backlog.findSealedTable() != null && !backlog.hasGap());
+  }
+
+  boolean hasGaps() {
+    return backlogs.stream().anyMatch(VnodeBacklog::hasGap);
+  }
+
+  VnodeRange getVnodes() {
+    return vnodes;
+  }
+
+  VnodeBacklog getBacklog(int vnode) {
+    return backlogs.get(vnode - vnodes.start());
+  }
+
+  List<VnodeBacklog> listBacklogs(VnodeRange range) {
+    return backlogs.subList(range.start() - vnodes.start(), range.end() - vnodes.start());
+  }
+
+  LongSummaryStatistics summarizeValues(VnodeRange range, ToLongFunction<VnodeBacklog> getter) {
+    return listBacklogs(range).stream().mapToLong(getter).summaryStatistics();
+  }
+
+  /**
+   * Returns the rows of {@code range} from its positions up to {@code lastEpoch} that the sink
+   * lacks.
+   */
+  StreamRange describeRows(
+      VnodeRange range, Function<VnodeBacklog, VnodePosition> positionGetter, long lastEpoch) {
+    return new StreamRange(
+        buildPoints(range, positionGetter),
+        listBacklogs(range).stream()
+            .map(backlog -> backlog.getHeldRows(positionGetter.apply(backlog)))
+            .toList(),
+        lastEpoch,
+        false);
+  }
+
+  private TruncationPoints buildPoints(
+      VnodeRange range, Function<VnodeBacklog, VnodePosition> positionGetter) {
+    TruncationPoints.Builder points =
+        TruncationPoints.newBuilder().setVnodes(VnodeRanges.toMessage(range));
+    for (VnodeBacklog backlog : listBacklogs(range)) {
+      VnodePosition position = positionGetter.apply(backlog);
+      points
+          .addEpochs(position.epoch())
+          .addNextSequences(position.nextSequence())
+          .addStoredBytes(position.storedBytes());
+    }
+    return points.build();
+  }
+}

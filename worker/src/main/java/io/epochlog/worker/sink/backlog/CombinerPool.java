@@ -1,0 +1,115 @@
+package io.epochlog.worker.sink.backlog;
+
+import com.google.common.base.Suppliers;
+import io.epochlog.client.connector.CombiningRule;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.runtime.ScheduledTask;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.NodeRuntime;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.TruncationPoints;
+import io.epochlog.worker.sink.stream.ReaderContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * The memory and the threads that the combiners of one worker share. Confined to the reader loop.
+ *
+ * <p>Tables use the heap that connections and large blocks leave idle, and give it back when those
+ * grow. The tables of a closed lane stay for a moment, because a failover of the sink replaces each
+ * lane with one of the same vnodes.
+ */
+public final class CombinerPool {
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(30);
+
+  /** What the tables of a vnode depend on, besides the log. */
+  record TableKind(String sinkId, Schema schema, CombiningRule rule) {}
+
+  private record ParkedVnode(TableKind kind, int vnode) {}
+
+  private final ReaderContext context;
+  private final Supplier<Executor> executor;
+  private final Map<ParkedVnode, VnodeBacklog> parked = new HashMap<>();
+  private final Set<Combiner> combiners = new LinkedHashSet<>();
+  private long parkedBytes;
+  private ScheduledTask expiry = () -> {};
+
+  /** Creates a pool whose threads start on demand. */
+  public CombinerPool(ReaderContext context, NodeRuntime runtime) {
+    this.context = context;
+    executor =
+        Suppliers.memoize(
+            () -> runtime.createBackgroundExecutor("combiner", runtime.getProcessorCount()));
+  }
+
+  ReaderContext getContext() {
+    return context;
+  }
+
+  Executor getExecutor() {
+    return executor.get();
+  }
+
+  /**
+   * Registers {@code combiner}, and returns its backlog with the tables that closed lanes have
+   * left.
+   */
+  CombinedBacklog addCombiner(Combiner combiner, TableKind kind, TruncationPoints start) {
+    combiners.add(combiner);
+    VnodeRange vnodes = VnodeRanges.fromMessage(start.getVnodes());
+    List<VnodeBacklog> backlogs = new ArrayList<>();
+    for (int vnode = vnodes.start(); vnode < vnodes.end(); vnode++) {
+      VnodeBacklog fresh = new VnodeBacklog(vnode, VnodePosition.fromMessage(start, vnode));
+      VnodeBacklog adopted = parked.remove(new ParkedVnode(kind, vnode));
+      if (adopted != null) {
+        adopted.applyClaim(fresh.getCommitted(), fresh.getStored());
+      }
+      backlogs.add(Objects.requireNonNullElse(adopted, fresh));
+    }
+    updateParkedBytes();
+    return new CombinedBacklog(vnodes, backlogs);
+  }
+
+  void removeCombiner(Combiner combiner, TableKind kind, List<VnodeBacklog> backlogs) {
+    combiners.remove(combiner);
+    for (VnodeBacklog backlog : backlogs) {
+      if (backlog.hasTables()) {
+        parked.put(new ParkedVnode(kind, backlog.getVnode()), backlog);
+      }
+    }
+    updateParkedBytes();
+    expiry.cancel();
+    expiry = context.loop().schedule(HANDOVER_TIMEOUT, this::discardParkedTables);
+  }
+
+  /**
+   * Returns the most heap that the tables of {@code combiner} may take: an equal share, or half of
+   * what the others leave.
+   */
+  long computeLimitBytes(Combiner combiner) {
+    long totalBytes = context.memory().getIdleHeapBytes();
+    long usedBytes = combiners.stream().mapToLong(Combiner::getAllocatedBytes).sum();
+    if (usedBytes + parkedBytes > totalBytes) {
+      discardParkedTables();
+    }
+    return Math.max(
+        totalBytes / combiners.size(), (totalBytes - usedBytes + combiner.getAllocatedBytes()) / 2);
+  }
+
+  private void discardParkedTables() {
+    parked.clear();
+    parkedBytes = 0;
+  }
+
+  private void updateParkedBytes() {
+    parkedBytes = parked.values().stream().mapToLong(VnodeBacklog::getAllocatedBytes).sum();
+  }
+}

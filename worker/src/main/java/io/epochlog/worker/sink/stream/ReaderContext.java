@@ -1,0 +1,41 @@
+package io.epochlog.worker.sink.stream;
+
+import io.epochlog.client.blob.BlobClient;
+import io.epochlog.core.runtime.GuardedLoop;
+import io.epochlog.rpc.Backoff;
+import io.epochlog.rpc.CoordinatorClient;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+
+/** What the lanes of one process share. The write side uses none of it. */
+public record ReaderContext(
+    GuardedLoop loop,
+    CoordinatorClient coordinator,
+    BlobClient blobClient,
+    TailCache tailCache,
+    ReadMemory memory,
+    ReadThrottle throttle,
+    ReaderOptions options,
+    RandomGenerator random) {
+  private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(40);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Sends a request to the coordinator. The caller retries it. */
+  public CompletableFuture<Response> sendRequest(Request.Builder request) {
+    return coordinator.call(request.build(), CALL_TIMEOUT);
+  }
+
+  /** Keeps a future from swallowing an exception of {@code callback}, which would hang a lane. */
+  public <T> BiConsumer<T, Throwable> guardCallback(BiConsumer<T, Throwable> callback) {
+    return (value, failure) -> loop.runGuarded(() -> callback.accept(value, failure));
+  }
+
+  /** Creates the delays between the attempts of one operation. */
+  public Backoff createBackoff() {
+    return new Backoff(FIRST_RETRY_DELAY, options.maxRetryDelay(), random);
+  }
+}

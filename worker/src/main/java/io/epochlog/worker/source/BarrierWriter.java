@@ -1,0 +1,269 @@
+package io.epochlog.worker.source;
+
+import io.epochlog.client.writer.CoordinatorSession;
+import io.epochlog.client.writer.CutWriter;
+import io.epochlog.client.writer.WriterContext;
+import io.epochlog.client.writer.WriterPlan;
+import io.epochlog.core.runtime.GuardedLoop;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.WriterPositionTracker;
+import io.epochlog.rpc.proto.AddSplitsRequest;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.PhaseId;
+import io.epochlog.rpc.proto.PollWriterRequest;
+import io.epochlog.rpc.proto.PollWriterResponse;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.WriterAssignment;
+import io.epochlog.worker.sink.stream.CutSchedule;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes one assignment's vnodes of a log, with barriers from the coordinator: it starts each
+ * barrier when it is due, and reports each durable cut for its checkpoint. Confined to the writers'
+ * loop.
+ */
+final class BarrierWriter implements AutoCloseable {
+  /** Runs the writer's actors. Called on the loop, so no method may block. */
+  interface Listener {
+    /**
+     * Every actor must call {@link ActorWriter#endCut} until it has ended cut {@code epoch}.
+     *
+     * @return whether this worker could not keep up with its sources during the cut
+     */
+    boolean handleBarrier(long epoch);
+
+    /**
+     * A barrier is close. Actors should call {@link ActorWriter#flushRows}, and the last of them
+     * {@code onFlushed}, from any thread. Ignoring this only makes the checkpoint slower.
+     */
+    void prepareForBarrier(Runnable onFlushed);
+
+    /** Actors that had no capacity may have some now. */
+    void handleCapacity();
+
+    /** Sets this writer's share of the job's {@code rows_per_second}, if the job has that limit. */
+    void setRowRate(double rowsPerSecond);
+
+    /** Returns whether an actor would take rows if it had capacity. */
+    boolean isWaitingForCapacity();
+
+    InputStatus getInputStatus();
+
+    /** The generation is over, and the writer has closed itself. */
+    void handleFenced();
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(BarrierWriter.class);
+
+  /** Lets the changes of many actors share one poll. */
+  private static final Duration STATUS_DELAY = Duration.ofMillis(10);
+
+  private final CoordinatorSession session;
+  private final WriterAssignment assignment;
+  private final Listener listener;
+  private final GuardedLoop loop;
+  private final CutWriter cuts;
+  private final WriterPositionTracker position;
+  private final EarlyFlushTimer earlyFlush;
+  private final CutSchedule.Entry schedule;
+  private final AtomicBoolean statusCheckScheduled = new AtomicBoolean();
+  private @Nullable InputStatus sentStatus;
+  private long announcedEpoch;
+  private long barrierEpoch;
+  private boolean saturated;
+
+  /** Creates a writer that calls {@code listener} only from later tasks of the loop. */
+  BarrierWriter(
+      WriterContext context,
+      WriterAssignment assignment,
+      CutSchedule.Entry schedule,
+      Listener listener) {
+    this.schedule = schedule;
+
+    this.assignment = assignment;
+    this.listener = listener;
+    position = new WriterPositionTracker(assignment);
+    PhaseId phase = assignment.getStartPhase();
+    session =
+        new CoordinatorSession(context, WriterPlan.fromAssignment(assignment), new SessionDriver());
+    cuts = session.getCuts();
+    loop = session.getLoop();
+    Duration interval = Duration.ofMillis(assignment.getJob().getCheckpointIntervalMs());
+    earlyFlush = new EarlyFlushTimer(loop, interval, this::startEarlyFlush);
+    loop.execute(
+        () ->
+            sendReport(
+                ReportPhaseRequest.newBuilder()
+                    .setPhase(phase)
+                    .setWorker(cuts.getWriterId().getWorker())));
+  }
+
+  CutWriter getCuts() {
+    return cuts;
+  }
+
+  /**
+   * Replaces the held poll if an error has appeared or cleared, or the input has ended.
+   * Thread-safe.
+   */
+  void reportInputStatus() {
+    if (statusCheckScheduled.compareAndSet(false, true)) {
+      loop.schedule(STATUS_DELAY, this::checkInputStatus);
+    }
+  }
+
+  /** Tells the coordinator of the source's splits, and runs {@code onAccepted} once it has them. */
+  void addSplits(List<String> splitIds, Runnable onAccepted) {
+    AddSplitsRequest.Builder request =
+        AddSplitsRequest.newBuilder().setWriter(cuts.getWriterId()).addAllSplitIds(splitIds);
+    session.tryCallCoordinator(
+        Request.newBuilder().setAddSplits(request).build(), _ -> onAccepted.run());
+  }
+
+  /** Drops every row that is not part of a reported checkpoint. */
+  @Override
+  public void close() {
+    session.close();
+    schedule.close();
+  }
+
+  private void checkInputStatus() {
+    statusCheckScheduled.set(false);
+    InputStatus status = listener.getInputStatus();
+    if (sentStatus != null
+        && (status.error().isEmpty() != sentStatus.error().isEmpty()
+            || (status.unfinishedSplitCount() == 0 && sentStatus.unfinishedSplitCount() > 0))) {
+      session.pollCoordinator();
+    }
+  }
+
+  /** The next reply may come with the next barrier, which is too late for its early flush. */
+  private void scheduleBarrier(PollWriterResponse response) {
+    Duration delay = Duration.ofNanos(response.getBarrierDelayUs() * 1_000);
+    long nextBarrierNanos =
+        loop.getNanoTime() + Duration.ofMillis(response.getNextBarrierInMs()).toNanos();
+    loop.schedule(
+        delay,
+        () -> {
+          startBarrier();
+          announceBarrier(Duration.ofNanos(nextBarrierNanos - loop.getNanoTime()));
+        });
+  }
+
+  private void announceBarrier(Duration delay) {
+    earlyFlush.announceBarrier(delay);
+    if (delay.isPositive()) {
+      schedule.announceBarrier(loop.getNanoTime() + delay.toNanos());
+    }
+  }
+
+  private void startBarrier() {
+    schedule.startCut(loop.getNanoTime());
+    barrierEpoch = announcedEpoch;
+    earlyFlush.recordBarrier();
+    saturated = listener.handleBarrier(barrierEpoch);
+  }
+
+  private void startEarlyFlush() {
+    long previousEpoch = barrierEpoch;
+    Runnable onDurable =
+        () -> {
+          if (barrierEpoch == previousEpoch) {
+            earlyFlush.finishFlush();
+          }
+        };
+    listener.prepareForBarrier(() -> loop.execute(() -> cuts.flushBlocks(onDurable)));
+  }
+
+  private void sendReport(ReportPhaseRequest.Builder report) {
+    session.callCoordinator(
+        Request.newBuilder()
+            .setReportPhase(report.addAllActors(assignment.getActorsList()))
+            .build(),
+        response -> {
+          if (report.getPhase().getEpoch() == barrierEpoch && report.hasCut()) {
+            schedule.finishCut();
+          }
+          String reason = response.getReportPhase().getRejectionReason();
+          if (!reason.isEmpty()) {
+            PhaseId phase = report.getPhase();
+            LOG.info("{}: {} report was rejected: {}", describeWriter(), phase.getKind(), reason);
+          }
+        });
+  }
+
+  private String describeWriter() {
+    return "Writer of job %s, generation %d"
+        .formatted(assignment.getJob().getName(), assignment.getStartPhase().getGeneration());
+  }
+
+  private final class SessionDriver implements CoordinatorSession.Driver {
+    @Override
+    public boolean isWaitingForCapacity() {
+      return listener.isWaitingForCapacity();
+    }
+
+    @Override
+    public void completePoll(PollWriterRequest.Builder poll) {
+      InputStatus input = listener.getInputStatus();
+      sentStatus = input;
+      String separator = poll.getError().isEmpty() || input.error().isEmpty() ? "" : "; ";
+      poll.setBarrierEpoch(announcedEpoch)
+          .setError(input.error() + separator + poll.getError())
+          .setInputRejected(input.inputRejected())
+          .setUnfinishedSplitCount(input.unfinishedSplitCount());
+    }
+
+    @Override
+    public void handlePollResponse(PollWriterResponse response) {
+      if (response.getBarrierEpoch() > announcedEpoch) {
+        announcedEpoch = response.getBarrierEpoch();
+        if (response.getBarrierDelayUs() == 0) {
+          startBarrier();
+        } else {
+          scheduleBarrier(response);
+        }
+      }
+      listener.setRowRate(response.getRowsPerSecond());
+      if (barrierEpoch == announcedEpoch) {
+        announceBarrier(Duration.ofMillis(response.getNextBarrierInMs()));
+      }
+    }
+
+    @Override
+    public void handleDurableCut(ReportPhaseRequest.Builder report) {
+      sendReport(
+          report
+              .setSaturated(saturated)
+              .setStartPosition(position.advancePosition(report.getCut())));
+    }
+
+    @Override
+    public void handleCapacity() {
+      listener.handleCapacity();
+    }
+
+    @Override
+    public void handleRetry(RpcException failure) {
+      LOG.debug("{}: a request failed and is repeated", describeWriter(), failure);
+    }
+
+    @Override
+    public void handleRefusal(RpcException refusal) {
+      if (refusal.getCode() == ErrorCode.FENCED) {
+        LOG.info("{}: the generation is over", describeWriter());
+      } else {
+        LOG.warn(
+            "{}: the coordinator refused a request: {}", describeWriter(), refusal.getMessage());
+      }
+      schedule.close();
+      listener.handleFenced();
+    }
+  }
+}

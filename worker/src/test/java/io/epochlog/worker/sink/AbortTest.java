@@ -1,0 +1,24 @@
+package io.epochlog.worker.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class AbortTest extends LaneFixture {
+  @Test
+  void abortsTheConnectionThatATaskHasOpenedSinceTheRequest() {
+    sink.canReadProgress = false;
+    LaneController reader = startLane();
+    sink.onProgressRead =
+        () -> {
+          reader.closeLane();
+          sink.hanging = true;
+        };
+    assertThat(cluster.runUntil(() -> sink.hanging, Duration.ofMinutes(1))).isTrue();
+
+    cluster.runFor(Duration.ofMillis(100));
+
+    assertThat(sink.openConnectionCount).isZero();
+  }
+}

@@ -1,0 +1,209 @@
+package io.epochlog.worker.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.core.id.VnodeRange;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A lane whose sink sums the rows' sequences by key. */
+class CombiningTest extends LaneFixture {
+  private static final int KEY_COUNT = 50;
+
+  @Override
+  int getVnodeCount() {
+    return 16;
+  }
+
+  @BeforeEach
+  void enableCombining() {
+    sink.combining = true;
+    log.keyCount = KEY_COUNT;
+    log.paddingBytes = 16;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"refusing", "hanging", "paused"})
+  void needsNoReadAfterAnOutageThatPrecedesTheLane(String outage) {
+    sink.refusing = outage.equals("refusing");
+    sink.hanging = outage.equals("hanging");
+    server.laneResponse.setPaused(outage.equals("paused"));
+    startLane();
+    ingestForSeconds(40);
+
+    sink.refusing = false;
+    sink.hanging = false;
+    server.laneResponse.setPaused(false);
+
+    assertDeliveredFromMemory();
+    assertThat(sink.writtenChangeCount).isEqualTo(16L * KEY_COUNT);
+  }
+
+  @Test
+  void keepsTheRowsAfterACommitWhoseReplyWasLost() {
+    options = createOptions(1 << 24, 1 << 30);
+    sink.lostCommitReplyCount = 1;
+    log.commitEpochs(1, 30);
+    startLane();
+    cluster.runUntil(() -> sink.commitCount == 1, Duration.ofSeconds(5));
+    sink.refusing = true;
+    ingestForSeconds(20);
+
+    sink.refusing = false;
+
+    assertDeliveredFromMemory();
+  }
+
+  @Test
+  void readsOnlyTheLostCommitsAfterAFailover() {
+    LaneController lane = commitTwoEpochsAndCombineMore();
+    long outageBytes = server.readBytes;
+
+    replaceLaneAndLoseCommits(lane);
+
+    assertDeliveredWithin(10);
+    assertThat(sink.committedRowCount).isEqualTo(2 * 16 * 30);
+    assertThat(server.readBytes - outageBytes).isLessThan(outageBytes / 4);
+  }
+
+  @Test
+  void commitsNoTableBeyondAnOrderBarrierThatARewindHasBroughtBack() {
+    LaneController lane = commitTwoEpochsAndCombineMore();
+    server.orderBarrierEpoch = 2;
+
+    replaceLaneAndLoseCommits(lane);
+    runForSeconds(10);
+
+    assertThat(server.truncation).isEqualTo(log.getPoints(log.vnodes, 2));
+    server.orderBarrierEpoch = Long.MAX_VALUE;
+    assertDeliveredWithin(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void combinesFewerVnodesIfTheKeysExceedTheMemory(int outageSeconds) {
+    options = createOptions(12_000, 1 << 30);
+    log.commitEpochs(100, 10);
+    server.firstTailEpoch = 101;
+    sink.refusing = outageSeconds > 0;
+    startLane();
+    runForSeconds(outageSeconds);
+    sink.refusing = false;
+
+    assertDeliveredWithin(120);
+
+    assertThat(sink.commitCount).isGreaterThan(2);
+    assertThat(sink.writtenChangeCount + sink.committedRowCount).isLessThan(3L * 16 * KEY_COUNT);
+  }
+
+  @Test
+  void bringsEveryVnodeToAnOrderBarrierThatLiesInsideTheGapOfSome() {
+    LaneController lane = startLane(sink, log.getPoints(new VnodeRange(0, 8), 0));
+    ingestForSeconds(2);
+    sink.refusing = true;
+    ingestForSeconds(30);
+    server.orderBarrierEpoch = 1;
+
+    replaceLaneAndLoseCommits(lane);
+    runForSeconds(10);
+
+    assertThat(server.truncation).isEqualTo(log.getPoints(log.vnodes, 1));
+  }
+
+  @Test
+  void stopsReadingInAnOutageIfKeysDoNotRepeat() {
+    options = options.withSizes(options.memory(), 1, 2, 1 << 20);
+    log.keyCount = 0;
+    sink.refusing = true;
+    startLane();
+    ingestForSeconds(20);
+    assertThat(server.lastReport.getProgress().getPassedRows()).isBetween(1024L, 2048L);
+
+    sink.refusing = false;
+
+    assertDeliveredWithin(10);
+  }
+
+  @Test
+  void leavesTheReadMemoryToOtherSinksOnceItStopsReadingInAnOutage() {
+    options = options.withSizes(options.memory(), 1, 2, 1 << 20);
+    log.keyCount = 0;
+    sink.refusing = true;
+    startLane();
+    ingestForSeconds(20);
+
+    assertThat(worker.getLiveBufferBytes()).isZero();
+  }
+
+  @Test
+  void deliversRefusedChangesAsRowsInOneFurtherRead() {
+    log.blockBytes = 1 << 20;
+    sink.refusing = true;
+    sink.refusingChanges = true;
+    startLane();
+    ingestForSeconds(20);
+
+    sink.refusing = false;
+
+    assertDeliveredWithin(10);
+    assertThat(sink.committedRowCount).isEqualTo(20 * 16 * 30);
+    assertThat(server.readBytes).isLessThan(3 * log.getTotalBytes());
+  }
+
+  @Test
+  void stopsCombiningOnceAClaimShowsThatTheTableNeedsEveryRow() {
+    sink.requiringEveryRow = true;
+    sink.refusing = true;
+    startLane();
+    ingestForSeconds(5);
+
+    sink.refusing = false;
+
+    assertDeliveredWithin(10);
+    assertThat(sink.writtenChangeCount).isZero();
+  }
+
+  @Test
+  void settlesAtALagIfTheSinkIsSlowerThanTheIngest() {
+    sink.changeDuration = Duration.ofMillis(10);
+    startLane();
+
+    ingestForSeconds(120);
+
+    // One round over all keys takes 8 s, and the sink takes a fifth of the rows.
+    assertThat(server.truncation.getEpochsList()).allMatch(epoch -> epoch >= 110);
+  }
+
+  private LaneController commitTwoEpochsAndCombineMore() {
+    LaneController lane = startLane();
+    ingestForSeconds(2);
+    assertDeliveredWithin(5);
+    sink.refusing = true;
+    ingestForSeconds(30);
+    return lane;
+  }
+
+  private void replaceLaneAndLoseCommits(LaneController lane) {
+    lane.closeLane();
+    setSinkProgress(log.vnodes, 0, 0);
+    sink.refusing = false;
+    server.laneResponse.clearTruncatedEpochSum();
+    startLane();
+  }
+
+  private void ingestForSeconds(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      log.commitEpochs(1, 30);
+      runForSeconds(1);
+    }
+  }
+
+  private void assertDeliveredFromMemory() {
+    int readCount = server.readCount;
+    assertDeliveredWithin(20);
+    assertThat(server.readCount).isEqualTo(readCount);
+  }
+}

@@ -1,0 +1,275 @@
+package io.epochlog.worker.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.IndexLocation;
+import io.epochlog.rpc.proto.LaneState;
+import io.epochlog.rpc.proto.TruncationPoints;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LogDeliveryTest extends LaneFixture {
+  @Test
+  void readsNoEarlierIndexThatTheLastOneCarries() {
+    log.copiesIndexes = true;
+    log.commitEpochs(20, 1);
+    long earlierIndexBytes =
+        log.blobs.get(0).indexes.subList(0, 19).stream().mapToLong(IndexLocation::getLength).sum();
+
+    startLane();
+
+    assertDeliveredWithin(5);
+    assertThat(server.readBytes).isEqualTo(log.getTotalBytes() - earlierIndexBytes);
+  }
+
+  @Test
+  void readsEachIndexIfTheCopiesExceedItsMemory() {
+    options = SMALL_MEMORY;
+    log.copiesIndexes = true;
+    log.commitEpochs(20, 1);
+
+    startLane();
+
+    assertDeliveredWithin(5);
+    assertThat(server.readBytes).isEqualTo(log.getTotalBytes());
+  }
+
+  @Test
+  void commitsEachEpochAtTheHead() {
+    startLane();
+    for (int epoch = 1; epoch <= 5; epoch++) {
+      log.commitEpochs(1, 3);
+      assertDeliveredWithin(1);
+    }
+    assertThat(sink.commitCount).isEqualTo(5);
+    assertThat(server.phaseReportCount).isOne();
+    assertThat(server.grantedBytes).isZero();
+    assertReported(LaneState.LANE_RUNNING);
+  }
+
+  @Test
+  void drainsBacklogInFewReadsAndTransactions() {
+    log.commitEpochs(300, 5);
+    startLane();
+    assertDeliveredWithin(1);
+    assertThat(server.readBytes).isEqualTo(log.getTotalBytes());
+    assertThat(server.readCount).isLessThan(10);
+    assertThat(sink.commitCount).isLessThan(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 7, 40})
+  void findsBlocksInEarlierBlobsThanTheirIndex(int framesPerBlob) {
+    log.framesPerBlob = framesPerBlob;
+    server.maxEpochsPerPoll = 17;
+    log.commitEpochs(40, 5);
+    startLane();
+    assertDeliveredWithin(2);
+  }
+
+  @Test
+  void deliversCutsOfOneEpochInCutOrder() {
+    log.absoluteSequences = false;
+    log.framesPerBlob = 5;
+    for (int epoch = 0; epoch < 4; epoch++) {
+      log.writeCut(2);
+      log.writeCut(1);
+      log.commitEpochs(1, 3);
+    }
+    startLane();
+    assertDeliveredWithin(1);
+  }
+
+  @Test
+  void truncatesEmptyEpochsWithoutTransaction() {
+    log.commitEpochs(20, 0);
+    startLane();
+    assertDeliveredWithin(2);
+    assertThat(sink.commitCount).isZero();
+  }
+
+  @Test
+  void fetchesOnlyBlocksOfItsRange() {
+    log.commitEpochs(10, 40);
+    startLane(sink, log.getPoints(new VnodeRange(2, 3), 0));
+    runForSeconds(1);
+    assertThat(sink.committedRowCount).isEqualTo(400);
+    assertThat(server.readBytes).isLessThan(log.getTotalBytes() / 4);
+  }
+
+  @Test
+  void readsOnlyIndexesOfEpochsThatTheSinkHolds() {
+    log.commitEpochs(10, 40);
+    setSinkProgress(log.vnodes, 10, 400);
+    startLane();
+    assertDeliveredWithin(1);
+    assertThat(sink.commitCount).isZero();
+    assertThat(server.readBytes).isLessThan(log.getTotalBytes() / 10);
+  }
+
+  @Test
+  void mergesVnodesThatStartAtDifferentEpochs() {
+    log.blockBytes = 10_000;
+    log.commitEpochs(10, 2);
+    setSinkProgress(new VnodeRange(0, 3), 7, 14);
+    setSinkProgress(new VnodeRange(3, 8), 2, 4);
+    TruncationPoints merged =
+        log.getPoints(new VnodeRange(0, 3), 5).toBuilder()
+            .mergeFrom(log.getPoints(new VnodeRange(3, 8), 1))
+            .setVnodes(VnodeRanges.toMessage(log.vnodes))
+            .build();
+    startLane(sink, merged);
+    assertDeliveredWithin(1);
+    assertThat(sink.committedRowCount).isEqualTo(3 * 6 + 5 * 16);
+  }
+
+  @Test
+  void streamsEpochLargerThanItsMemory() {
+    options = SMALL_MEMORY;
+    log.commitEpochs(2, 500);
+    startLane();
+    assertThat(cluster.runUntil(() -> worker.getLiveBufferBytes() > 16_000, Duration.ofSeconds(2)))
+        .isFalse();
+    assertDeliveredWithin(1);
+    assertThat(sink.commitCount).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 6, 20})
+  void hidesReadLatencyBehindTheSinkAtAnyEpochSize(int rowsPerVnode) {
+    options = SMALL_MEMORY;
+    sink.writeDuration = Duration.ofMillis(10);
+    cluster
+        .getNetwork()
+        .setInterceptor(message -> Duration.ofMillis(message.request().hasReadBlob() ? 15 : 0));
+    log.commitEpochs(600 / rowsPerVnode, rowsPerVnode);
+    startLane();
+    assertDeliveredWithin(60);
+    long writeNanos = sink.writeDuration.multipliedBy(sink.writeCount).toNanos();
+    assertThat((double) writeNanos / (double) cluster.getNanoTime()).isGreaterThan(0.95);
+  }
+
+  @Test
+  void keepsNoTransactionOpenDuringCommitInterval() {
+    commitIntervalMs = 5000;
+    startLane();
+    for (int second = 0; second < 20; second++) {
+      log.commitEpochs(1, 1);
+      cluster.runFor(Duration.ofMillis(1010));
+      assertThat(sink.openTransactionCount).isZero();
+    }
+    assertDeliveredWithin(5);
+    assertThat(sink.commitCount).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void keepsToACommitIntervalThatExceedsTheTail(int laterRowCount) {
+    commitIntervalMs = 60_000;
+    startLane();
+    for (int epoch = 1; epoch <= 50; epoch++) {
+      log.commitEpochs(1, epoch <= 2 ? 1 : laterRowCount);
+      server.firstTailEpoch = epoch - 10L;
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(sink.commitCount).isOne();
+    assertDeliveredWithin(15);
+  }
+
+  @Test
+  void shrinksBacklogWhenRestartedMoreOftenThanDrainTakes() {
+    sink.writeDuration = Duration.ofMillis(100);
+    options = SMALL_MEMORY;
+    log.commitEpochs(60, 1);
+    for (int restart = 0; restart < 20; restart++) {
+      LaneController reader = startLane();
+      runForSeconds(2);
+      reader.closeLane();
+    }
+    assertDeliveredWithin(0);
+  }
+
+  @Test
+  void takesBudgetForEveryHistoricalByte() {
+    log.framesPerBlob = 30;
+    log.commitEpochs(30, 5);
+    server.firstTailEpoch = 31;
+    server.maxGrantBytes = 1000;
+    startLane();
+    assertDeliveredWithin(5);
+    assertThat(server.historicalBytes).isEqualTo(log.getTotalBytes());
+    assertThat(server.grantedBytes).isEqualTo(log.getTotalBytes());
+  }
+
+  @Test
+  void rollsBackPartialEpochWhenBudgetEnds() {
+    options = SMALL_MEMORY;
+    log.commitEpochs(1, 100);
+    server.firstTailEpoch = 2;
+    server.remainingBudgetBytes = log.getTotalBytes() / 2;
+    startLane();
+    runForSeconds(1);
+    assertThat(sink.openTransactionCount).isOne();
+    runForSeconds(6);
+    assertThat(sink.openTransactionCount).isZero();
+    server.remainingBudgetBytes = Long.MAX_VALUE;
+    assertDeliveredWithin(2);
+  }
+
+  @Test
+  void needsBudgetForPlannedEpochsThatLeftTheTail() {
+    options = SMALL_MEMORY;
+    sink.writeDuration = Duration.ofMillis(100);
+    log.commitEpochs(2, 100);
+    startLane();
+    runForSeconds(1);
+    server.firstTailEpoch = 3;
+    assertDeliveredWithin(200);
+    assertThat(server.historicalBytes).isGreaterThan(log.getTotalBytes() * 3 / 4);
+  }
+
+  @Test
+  void obeysRateLimit() {
+    server.laneResponse.setRowsPerSecond(100);
+    log.commitEpochs(100, 5);
+    startLane();
+    runForSeconds(20);
+    assertThat(sink.committedRowCount).isBetween(1900L, 2050L);
+    server.laneResponse.setRowsPerSecond(0);
+    assertDeliveredWithin(1);
+  }
+
+  @Test
+  void losesNothingWhenPauseAndLimitChangeDuringDelivery() {
+    options = SMALL_MEMORY;
+    log.commitEpochs(50, 20);
+    startLane();
+    for (int round = 0; round < 40; round++) {
+      server.laneResponse.setPaused(round % 3 == 1).setRowsPerSecond(50 + 100 * (round % 4));
+      cluster.runFor(Duration.ofMillis(700));
+    }
+    server.laneResponse.setPaused(true);
+    runForSeconds(2);
+    assertReported(LaneState.LANE_PAUSED);
+    assertThat(sink.openConnectionCount).isZero();
+    assertThat(sink.committedRowCount).isBetween(1L, 7999L);
+    server.laneResponse.setPaused(false).setRowsPerSecond(0);
+    assertDeliveredWithin(2);
+  }
+
+  @Test
+  void waitsWhileCoordinatorFencesIt() {
+    startLane();
+    runForSeconds(1);
+    server.fencing = true;
+    log.commitEpochs(3, 1);
+    runForSeconds(2);
+    assertThat(sink.openConnectionCount).isZero();
+    server.fencing = false;
+    assertDeliveredWithin(2);
+  }
+}

@@ -1,0 +1,78 @@
+package io.epochlog.worker.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.fake.FakeNetwork;
+import io.epochlog.worker.sink.stream.CutSchedule;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Four lanes catch up through a link of 10 MB/s, beside a writer that cuts for 30 ms. */
+class ReadThrottleTest extends LaneFixture {
+  private static final long BYTES_PER_SECOND = 10_000_000;
+
+  private final CutSchedule.Entry writer = cuts.addWriter();
+  private final EventLoop workerClock = worker.createEndpoint("writer").getLoop();
+
+  @BeforeEach
+  void startCatchUp() {
+    cluster
+        .getNetwork()
+        .setConditions(
+            "worker", new FakeNetwork.LinkConditions(BYTES_PER_SECOND, Duration.ofMillis(1), 0));
+    log.paddingBytes = 10_000;
+    log.blockBytes = 100_000;
+    log.commitEpochs(100, 10);
+    server.firstTailEpoch = 101;
+    server.firstCurrentEpoch = 101;
+    server.laneResponse.clearMaxHistoricalReadBytes();
+    for (int part = 0; part < 4; part++) {
+      startLane(sink, log.getPoints(log.vnodes.getPart(part, 4), 0));
+    }
+  }
+
+  @Test
+  void leavesTheLinkEmptyAtEachBarrierAndBusyBetweenThem() {
+    for (int second = 0; second < 6; second++) {
+      assertThat(runEpoch(Duration.ofSeconds(1))).isLessThan(Duration.ofMillis(20));
+    }
+
+    assertThat(server.readBytes).isGreaterThan(5 * BYTES_PER_SECOND);
+    assertThat(server.grantedBytes).isZero();
+  }
+
+  @Test
+  void keepsReadingWithAShortQueueIfBarriersLeaveNoGap() {
+    for (int count = 0; count < 120; count++) {
+      assertThat(runEpoch(Duration.ofMillis(50))).isLessThan(Duration.ofMillis(300));
+    }
+
+    assertThat(server.readBytes).isGreaterThan(5 * BYTES_PER_SECOND / 2);
+  }
+
+  @Test
+  void holdsOneGrantForEachLaneWhileReadsArePaused() {
+    long maxReadBytes = 1 << 20;
+    server.laneResponse.setMaxHistoricalReadBytes(maxReadBytes);
+    runEpoch(Duration.ofSeconds(1));
+
+    writer.startCut(workerClock.getNanoTime());
+    cluster.runFor(Duration.ofMillis(200));
+
+    assertThat(server.grantedBytes - server.readBytes).isBetween(1L, 4 * maxReadBytes);
+  }
+
+  /** Returns for how long a barrier waits behind the reads. */
+  private Duration runEpoch(Duration interval) {
+    Duration untilBarrier = interval.minusMillis(30);
+    writer.announceBarrier(workerClock.getNanoTime() + untilBarrier.toNanos());
+    cluster.runFor(untilBarrier);
+    long delayNanos = cluster.getNetwork().computeTransferNanos("server", "worker", 1);
+    writer.startCut(workerClock.getNanoTime());
+    cluster.runFor(Duration.ofMillis(30));
+    writer.finishCut();
+    return Duration.ofNanos(delayNanos);
+  }
+}
