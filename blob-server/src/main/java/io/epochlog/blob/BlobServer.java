@@ -42,7 +42,7 @@ public final class BlobServer {
   private final ReadScheduler scheduler;
   private final ReadService reads;
   private final Verifier verifier;
-  private final CheckpointMarkStore marks;
+  private final CheckpointWatermarkStore watermarks;
   private final HeartbeatSender heartbeats;
   private boolean stopping;
 
@@ -79,7 +79,7 @@ public final class BlobServer {
             runtime.createAllocator(),
             scheduler);
     verifier = new Verifier(context, reads);
-    marks = new CheckpointMarkStore(context, runtime.createExecutor("blob-mark", 1));
+    watermarks = new CheckpointWatermarkStore(context, runtime.createExecutor("blob-mark", 1));
     heartbeats =
         new HeartbeatSender(
             context,
@@ -87,7 +87,7 @@ public final class BlobServer {
             statusExecutor,
             new ReplicaMaintainer(
                 context, runtime, appends, reads, monitor, new BlobClient(endpoint)),
-            marks,
+            watermarks,
             this::describeStatus);
   }
 
@@ -222,7 +222,7 @@ public final class BlobServer {
 
   private BlobHeartbeatRequest.Builder describeStatus() {
     return identity.toBuilder()
-        .setCheckpointMark(marks.getMark())
+        .setCheckpointWatermark(watermarks.getWatermark())
         .setHighestBlobId(Math.max(0, context.inventory().getLastId().value()))
         .setFreeBytes(monitor.getFreeBytes())
         .setUsedBytes(context.inventory().getUsedBytes())

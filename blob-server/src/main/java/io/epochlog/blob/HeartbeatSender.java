@@ -24,7 +24,7 @@ final class HeartbeatSender {
   private final CoordinatorClient coordinator;
   private final TaskExecutor executor;
   private final ReplicaMaintainer maintainer;
-  private final CheckpointMarkStore marks;
+  private final CheckpointWatermarkStore watermarks;
   private final Supplier<BlobHeartbeatRequest.Builder> statusSupplier;
   private String metadataId;
   private long heartbeatNumber;
@@ -39,14 +39,14 @@ final class HeartbeatSender {
       CoordinatorClient coordinator,
       TaskExecutor executor,
       ReplicaMaintainer maintainer,
-      CheckpointMarkStore marks,
+      CheckpointWatermarkStore watermarks,
       Supplier<BlobHeartbeatRequest.Builder> statusSupplier)
       throws IOException {
     this.context = context;
     this.coordinator = coordinator;
     this.executor = executor;
     this.maintainer = maintainer;
-    this.marks = marks;
+    this.watermarks = watermarks;
     this.statusSupplier = statusSupplier;
     this.metadataId = context.disk().loadMetadataId().orElse("");
   }
@@ -114,8 +114,8 @@ final class HeartbeatSender {
       if (response.getNextBarrierInMs() > 0) {
         maintainer.announceBarrier(Duration.ofMillis(response.getNextBarrierInMs()));
       }
-      if (response.hasCheckpointMark()) {
-        marks.setMark(response.getCheckpointMark());
+      if (response.hasCheckpointWatermark()) {
+        watermarks.setWatermark(response.getCheckpointWatermark());
       }
       maintainer.applyCommands(response.getDeleteBlobIdsList(), response.getRepairsList());
     } else {

@@ -3,7 +3,7 @@ package io.epochlog.blob;
 import com.google.common.primitives.Bytes;
 import io.epochlog.blob.disk.BlobDisk;
 import io.epochlog.core.id.BlobId;
-import io.epochlog.rpc.proto.CheckpointMark;
+import io.epochlog.rpc.proto.CheckpointWatermark;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -26,7 +26,7 @@ final class FakeBlobDisk implements BlobDisk {
   private final List<String> operations = new CopyOnWriteArrayList<>();
   private volatile Map<BlobId, FakeFile> durableBlobs = Map.of();
   private volatile Optional<String> metadataId = Optional.empty();
-  private volatile Optional<CheckpointMark> checkpointMark = Optional.empty();
+  private volatile Optional<CheckpointWatermark> checkpointWatermark = Optional.empty();
   private volatile long freeBytes = 1L << 40;
 
   /** Blocks {@code operation} until the returned future is completed. */
@@ -70,7 +70,7 @@ final class FakeBlobDisk implements BlobDisk {
     durableBlobs.forEach(
         (id, file) -> copy.putBlob(id.value(), Arrays.copyOf(file.content, file.durableLength)));
     copy.metadataId = metadataId;
-    copy.checkpointMark = checkpointMark;
+    copy.checkpointWatermark = checkpointWatermark;
     return copy;
   }
 
@@ -160,13 +160,13 @@ final class FakeBlobDisk implements BlobDisk {
   }
 
   @Override
-  public Optional<CheckpointMark> loadCheckpointMark() {
-    return checkpointMark;
+  public Optional<CheckpointWatermark> loadCheckpointWatermark() {
+    return checkpointWatermark;
   }
 
   @Override
-  public void storeCheckpointMark(CheckpointMark mark) {
-    checkpointMark = Optional.of(mark);
+  public void storeCheckpointWatermark(CheckpointWatermark watermark) {
+    checkpointWatermark = Optional.of(watermark);
   }
 
   @Override

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.proto.BlobHeartbeatResponse;
-import io.epochlog.rpc.proto.CheckpointMark;
+import io.epochlog.rpc.proto.CheckpointWatermark;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ProbeBlobNodeRequest;
 import io.epochlog.rpc.proto.ReadPriority;
@@ -68,17 +68,19 @@ class MaintenanceTest {
   }
 
   @Test
-  void reportsTheLastCheckpointMarkAfterRestart() {
-    CheckpointMark mark = CheckpointMark.newBuilder().setLogId("log").setEpoch(7).build();
+  void reportsTheLastCheckpointWatermarkAfterRestart() {
+    CheckpointWatermark watermark =
+        CheckpointWatermark.newBuilder().setLogId("log").setEpoch(7).build();
     coordinator.setCommands(
         cluster.startServer(disk, blob),
-        BlobHeartbeatResponse.newBuilder().setCheckpointMark(mark));
-    waitUntil(() -> disk.loadCheckpointMark().isPresent());
+        BlobHeartbeatResponse.newBuilder().setCheckpointWatermark(watermark));
+    waitUntil(() -> disk.loadCheckpointWatermark().isPresent());
 
     Replica restarted = cluster.startServer(disk.copyDurableState());
     cluster.waitForHeartbeats(restarted);
 
-    assertThat(coordinator.getLastHeartbeat(restarted).getCheckpointMark()).isEqualTo(mark);
+    assertThat(coordinator.getLastHeartbeat(restarted).getCheckpointWatermark())
+        .isEqualTo(watermark);
     assertThat(coordinator.getLastHeartbeat(restarted).getHighestBlobId()).isEqualTo(1);
   }
 

@@ -3,12 +3,12 @@ package io.epochlog.coordinator;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
-import io.epochlog.rpc.proto.LaneState;
-import io.epochlog.rpc.proto.ReportLaneResponse;
-import io.epochlog.rpc.proto.ReportLanesRequest;
-import io.epochlog.rpc.proto.ReportLanesResponse;
+import io.epochlog.rpc.proto.ReportSinkTaskResponse;
+import io.epochlog.rpc.proto.ReportSinkTasksRequest;
+import io.epochlog.rpc.proto.ReportSinkTasksResponse;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.SinkTaskState;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -53,17 +53,19 @@ final class AnswerGuard {
               request.getPollAssignments().getVersion());
       case REPORT_PHASE -> !response.getReportPhase().getRejectionReason().isEmpty();
       case REPORT_SPLITS -> !request.getReportSplits().hasMeasurement();
-      case REPORT_LANES -> fencesOrResumesLane(request.getReportLanes(), response.getReportLanes());
+      case REPORT_SINK_TASKS ->
+          fencesOrResumesSinkTask(request.getReportSinkTasks(), response.getReportSinkTasks());
       default -> false;
     };
   }
 
-  private static boolean fencesOrResumesLane(
-      ReportLanesRequest request, ReportLanesResponse response) {
-    for (int index = 0; index < response.getLanesCount(); index++) {
-      ReportLaneResponse lane = response.getLanes(index);
-      if (lane.getFenced()
-          || (request.getLanes(index).getState() == LaneState.LANE_PAUSED && !lane.getPaused())) {
+  private static boolean fencesOrResumesSinkTask(
+      ReportSinkTasksRequest request, ReportSinkTasksResponse response) {
+    for (int index = 0; index < response.getSinkTasksCount(); index++) {
+      ReportSinkTaskResponse sinkTask = response.getSinkTasks(index);
+      if (sinkTask.getFenced()
+          || (request.getSinkTasks(index).getState() == SinkTaskState.SINK_TASK_PAUSED
+              && !sinkTask.getPaused())) {
         return true;
       }
     }

@@ -9,11 +9,11 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Holds the lanes' requests while a new leader of many workers completes its first checkpoint,
+ * Holds the sink tasks' requests while a new leader of many workers completes its first checkpoint,
  * because every message takes processor time from the writers' recovery. Confined to the loop.
  */
 final class TakeoverGate {
-  /** Well below the session timeout of a lane. */
+  /** Well below the session timeout of a sink task. */
   private static final Duration MAX_HOLD = Duration.ofSeconds(2);
 
   private static final Duration RELEASE_INTERVAL = Duration.ofMillis(10);
@@ -36,7 +36,9 @@ final class TakeoverGate {
   /** Returns a future that completes when {@code request} may be handled, if that is not now. */
   Optional<CompletableFuture<Void>> holdRequest(Request request) {
     if (open
-        || !(request.hasPollLog() || request.hasReportLanes() || request.hasAcquireReadBudget())) {
+        || !(request.hasPollLog()
+            || request.hasReportSinkTasks()
+            || request.hasAcquireReadBudget())) {
       return Optional.empty();
     }
     CompletableFuture<Void> release = new CompletableFuture<>();

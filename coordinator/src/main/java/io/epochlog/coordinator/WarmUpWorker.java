@@ -1,34 +1,34 @@
 package io.epochlog.coordinator;
 
-import io.epochlog.rpc.LaneMessages;
+import io.epochlog.rpc.SinkTaskMessages;
 import io.epochlog.rpc.proto.AllocateBlobsRequest;
 import io.epochlog.rpc.proto.BlobConstraint;
-import io.epochlog.rpc.proto.CutReport;
-import io.epochlog.rpc.proto.LaneId;
-import io.epochlog.rpc.proto.LaneState;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.ReaderAssignment;
-import io.epochlog.rpc.proto.ReportLaneRequest;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.ReportSinkTaskRequest;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.SegmentReport;
+import io.epochlog.rpc.proto.SinkTaskId;
+import io.epochlog.rpc.proto.SinkTaskState;
 import io.epochlog.rpc.proto.SplitState;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.rpc.proto.WriterId;
 import java.util.Collections;
 
-/** Sends the requests of a worker with one writer and one lane to a {@link LeaderWarmUp}. */
+/** Sends the requests of a worker with one writer and one sink task to a {@link LeaderWarmUp}. */
 final class WarmUpWorker {
   private final WorkerIdentity identity;
   private final LeaderWarmUp leader;
   private long pollNumber;
   private long blobId;
   private long barrierEpoch;
-  private long cutCount;
+  private long segmentCount;
 
   WarmUpWorker(String nodeId, LeaderWarmUp leader) {
     identity = WorkerIdentity.newBuilder().setNodeId(nodeId).build();
@@ -75,29 +75,32 @@ final class WarmUpWorker {
             .setUnfinishedSplitCount(1);
     leader
         .sendRequest(Request.newBuilder().setPollWriter(poll))
-        .thenAccept(response -> reportCut(assignment, response.getPollWriter().getBarrierEpoch()));
+        .thenAccept(
+            response -> reportSegment(assignment, response.getPollWriter().getBarrierEpoch()));
   }
 
   /** Reports one row of one byte in each vnode. */
-  private void reportCut(WriterAssignment assignment, long epoch) {
+  private void reportSegment(WriterAssignment assignment, long epoch) {
     if (epoch <= barrierEpoch) {
       return;
     }
     barrierEpoch = epoch;
-    CutReport.Builder cut = CutReport.newBuilder().setCutNumber(epoch);
+    SegmentReport.Builder segment = SegmentReport.newBuilder().setSegmentNumber(epoch);
     for (SplitState split : assignment.getSplitsList()) {
-      cut.getCountsBuilder()
+      segment
+          .getCountsBuilder()
           .addVnodes(split.getVnodes().getStart())
-          .addFirstSequences(cutCount)
+          .addFirstSequences(segmentCount)
           .addRowCounts(1)
           .addStoredBytes(1);
-      cut.getOffsetsBuilder().addSplitIndexes(split.getSplitIndex()).addLengths(0);
+      segment.getOffsetsBuilder().addSplitIndexes(split.getSplitIndex()).addLengths(0);
     }
-    cut.addExtentsBuilder()
+    segment
+        .addExtentsBuilder()
         .setBlobId(blobId)
-        .setLength(++cutCount)
+        .setLength(++segmentCount)
         .getIndexBuilder()
-        .setCutNumber(epoch);
+        .setSegmentNumber(epoch);
     sendReport(
         ReportPhaseRequest.newBuilder()
             .setPhase(
@@ -105,18 +108,19 @@ final class WarmUpWorker {
                     .setKind(PhaseKind.CHECKPOINT)
                     .setEpoch(epoch))
             .addAllActors(assignment.getActorsList())
-            .setCut(cut));
+            .setSegment(segment));
   }
 
   private void pollLog(ReaderAssignment assignment) {
-    LaneId lane = LaneMessages.createLaneId(assignment, identity);
+    SinkTaskId sinkTask = SinkTaskMessages.createSinkTaskId(assignment, identity);
     leader.sendRequest(
-        LaneMessages.createReportRequest(
-            ReportLaneRequest.newBuilder()
-                .setLane(lane)
-                .setState(LaneState.LANE_RUNNING)
+        SinkTaskMessages.createReportRequest(
+            ReportSinkTaskRequest.newBuilder()
+                .setSinkTask(sinkTask)
+                .setState(SinkTaskState.SINK_TASK_RUNNING)
                 .setTruncation(assignment.getTruncation())));
-    leader.sendRequest(Request.newBuilder().setPollLog(PollLogRequest.newBuilder().setLane(lane)));
+    leader.sendRequest(
+        Request.newBuilder().setPollLog(PollLogRequest.newBuilder().setSinkTask(sinkTask)));
   }
 
   private void sendReport(ReportPhaseRequest.Builder report) {

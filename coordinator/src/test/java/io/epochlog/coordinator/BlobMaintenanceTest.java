@@ -191,7 +191,7 @@ class BlobMaintenanceTest {
   }
 
   @Test
-  void closesOpenBlobsWhenACutCannotFit() {
+  void closesOpenBlobsWhenASegmentCannotFit() {
     BlobPlacement open = coordinator.commitBlob(500, /* closed= */ false);
     coordinator.awaitBarrier("worker-0");
     holders.forEach(nodeId -> coordinator.getHeartbeat(nodeId).setFreeBytes(0).setUsedBytes(600));

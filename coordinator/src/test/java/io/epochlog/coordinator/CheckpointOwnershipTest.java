@@ -153,10 +153,10 @@ class CheckpointOwnershipTest {
   @Test
   void batchJobCommitsAfterAnotherHasEnteredBetweenItsStages() {
     ScriptedAttempt writer = openWriter(FIRST_RUN);
-    StagedCutMessage cut = writer.stageCut(3);
+    StagedCutMessage segment = writer.stageCut(3);
     writer.closeWriter();
     commitWholeOutput(SECOND_RUN, 4);
-    ExternalCheckpoint output = createNext(fetchStart(FIRST_RUN), cut);
+    ExternalCheckpoint output = createNext(fetchStart(FIRST_RUN), segment);
 
     ExpectedFailure.assertFailsWith("attempt 1 were discarded", () -> commit(output));
 
@@ -213,12 +213,12 @@ class CheckpointOwnershipTest {
 
   @Test
   void restoreRepeatsMoreCommitsThanTheHistoryHolds() {
-    StagedCutMessage cut = openWriter(FIRST_RUN).stageCut(1);
-    ExternalCheckpoint first = createNext(fetchStart(FIRST_RUN), cut);
+    StagedCutMessage segment = openWriter(FIRST_RUN).stageCut(1);
+    ExternalCheckpoint first = createNext(fetchStart(FIRST_RUN), segment);
     ExternalCheckpoint last = first;
     for (int index = 0; index <= CheckpointHistory.CAPACITY; index++) {
       commit(last);
-      last = createNext(last, cut);
+      last = createNext(last, segment);
     }
 
     commit(markStored(first, FIRST_RUN));
@@ -281,7 +281,7 @@ class CheckpointOwnershipTest {
   }
 
   @Test
-  void cutsOfFailedAttemptsLeaveTheCapToTheirSuccessor() {
+  void segmentsOfFailedAttemptsLeaveTheCapToTheirSuccessor() {
     ExternalCheckpoint first = prepareAndClose(FIRST_RUN, fetchStart(FIRST_RUN), 10);
     commit(first);
     ScriptedAttempt failed = openWriter(FIRST_RUN);
@@ -311,9 +311,9 @@ class CheckpointOwnershipTest {
 
   private void commitWholeOutput(long runId, int rowCount) {
     ScriptedAttempt writer = openWriter(runId);
-    StagedCutMessage cut = writer.stageCut(rowCount);
+    StagedCutMessage segment = writer.stageCut(rowCount);
     writer.closeWriter();
-    commit(createNext(fetchStart(runId), cut).toBuilder().setEndsRun(true).build());
+    commit(createNext(fetchStart(runId), segment).toBuilder().setEndsRun(true).build());
   }
 
   private ExternalCheckpoint fetchStart(long runId) {
@@ -327,16 +327,17 @@ class CheckpointOwnershipTest {
         .build();
   }
 
-  private static ExternalCheckpoint createNext(ExternalCheckpoint previous, StagedCutMessage cut) {
+  private static ExternalCheckpoint createNext(
+      ExternalCheckpoint previous, StagedCutMessage segment) {
     return previous.toBuilder()
         .setPreviousDigest(previous.getId().getDigest())
         .setId(
             CheckpointId.newBuilder()
                 .setEpoch(previous.getId().getEpoch() + 1)
-                .setDigest(Objects.hash(previous.getId(), cut)))
-        .setMayMoveKeys(previous.getCutsCount() == 0)
-        .clearCuts()
-        .addCuts(cut)
+                .setDigest(Objects.hash(previous.getId(), segment)))
+        .setMayMoveKeys(previous.getSegmentsCount() == 0)
+        .clearSegments()
+        .addSegments(segment)
         .build();
   }
 

@@ -3,9 +3,8 @@ package io.epochlog.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochlog.rpc.LaneMessages;
+import io.epochlog.rpc.SinkTaskMessages;
 import io.epochlog.rpc.proto.JobStatus;
-import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollLogRequest;
@@ -13,10 +12,11 @@ import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.PollWriterResponse;
 import io.epochlog.rpc.proto.ProbeLeaderRequest;
 import io.epochlog.rpc.proto.ReaderAssignment;
-import io.epochlog.rpc.proto.ReportLaneRequest;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.ReportSinkTaskRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.UpdateJobRequest;
 import java.time.Duration;
@@ -99,21 +99,21 @@ class CheckpointTest {
   }
 
   @Test
-  void replacesALaneThatKeepsAskingForTruncatedEpochs() {
+  void replacesASinkTaskThatKeepsAskingForTruncatedEpochs() {
     coordinator.sendReport(coordinator.awaitBarrier("worker-0"));
     coordinator.sendReport(coordinator.awaitBarrier("worker-1"));
     ReaderAssignment assignment = coordinator.getAssignments("worker-0").getReaders(0);
-    LaneId lane = ScriptedCoordinator.getLaneId("worker-0", assignment);
+    SinkTaskId sinkTask = ScriptedCoordinator.getSinkTaskId("worker-0", assignment);
     TruncationPoints.Builder points =
         assignment.getTruncation().toBuilder()
             .clearEpochs()
             .addAllEpochs(Collections.nCopies(assignment.getTruncation().getEpochsCount(), 1L));
     coordinator.call(
-        LaneMessages.createReportRequest(
-            ReportLaneRequest.newBuilder().setLane(lane).setTruncation(points)));
+        SinkTaskMessages.createReportRequest(
+            ReportSinkTaskRequest.newBuilder().setSinkTask(sinkTask).setTruncation(points)));
     coordinator.runFor(Duration.ofMillis(600));
     Request.Builder stalePoll =
-        Request.newBuilder().setPollLog(PollLogRequest.newBuilder().setLane(lane));
+        Request.newBuilder().setPollLog(PollLogRequest.newBuilder().setSinkTask(sinkTask));
 
     for (int i = 0; i < 6; i++) {
       assertThat(coordinator.getJob().getSinks(0).getGeneration()).isEqualTo(1);

@@ -53,7 +53,7 @@ class ExternalCheckpointTest {
   }
 
   @Test
-  void commitCoversSeveralCutsAfterADeclinedCheckpoint() {
+  void commitCoversSeveralSegmentsAfterADeclinedCheckpoint() {
     low.stageCut(1);
     ExternalCheckpoint first = createNext(INITIAL, low.stageCut(2), high.stageCut(4));
     low.stageCut(8);
@@ -61,11 +61,12 @@ class ExternalCheckpointTest {
     commit(first);
 
     assertRows(7, 8);
-    assertThat(low.findBlob().getCutRunsList())
+    assertThat(low.findBlob().getSegmentRunsList())
         .extracting(
-            run -> run.getFirstCut() + "-" + run.getLastCut() + " in " + run.getFirstEpoch())
+            run ->
+                run.getFirstSegment() + "-" + run.getLastSegment() + " in " + run.getFirstEpoch())
         .containsExactly("1-1 in 1", "2-2 in 1");
-    assertThat(low.findBlob().getLastIndex().getCutNumber()).isEqualTo(2);
+    assertThat(low.findBlob().getLastIndex().getSegmentNumber()).isEqualTo(2);
   }
 
   @Test
@@ -91,7 +92,7 @@ class ExternalCheckpointTest {
     coordinator.refuseNextEntry();
     CompletableFuture<Response> refused = coordinator.sendRequest(lowStage);
     CompletableFuture<Response> applied = coordinator.sendRequest(high.createStageRequest(2));
-    ExternalCheckpoint first = createNext(INITIAL, low.getLastCut(), high.getLastCut());
+    ExternalCheckpoint first = createNext(INITIAL, low.getLastSegment(), high.getLastSegment());
 
     assertRefused(() -> commit(first), "names cut 1 of writer attempt 1");
     coordinator.runFor(Duration.ofMillis(200));
@@ -110,9 +111,9 @@ class ExternalCheckpointTest {
     Request.Builder stage = low.createStageRequest(1);
     coordinator.call(stage);
     coordinator.call(stage);
-    ExternalCheckpoint first = createNext(INITIAL, low.getLastCut(), high.stageCut(1));
+    ExternalCheckpoint first = createNext(INITIAL, low.getLastSegment(), high.stageCut(1));
     commit(first);
-    ExternalCheckpoint second = createNext(first, low.stageCut(1), high.getLastCut());
+    ExternalCheckpoint second = createNext(first, low.stageCut(1), high.getLastSegment());
     commit(second);
 
     coordinator.call(stage);
@@ -148,7 +149,7 @@ class ExternalCheckpointTest {
         createNext(savepoint, openWriter("restored", 0, 8).stageCut(1));
     assertRefused(() -> commit(reusedEpoch), "not in the history");
     assertRefused(
-        () -> commit(createNext(reusedEpoch, reusedEpoch.getCuts(0))),
+        () -> commit(createNext(reusedEpoch, reusedEpoch.getSegments(0))),
         "follows another checkpoint");
     assertRows(4, 1);
   }
@@ -169,32 +170,37 @@ class ExternalCheckpointTest {
 
   @Test
   void commitMustMatchThePlanItWasStagedUnder() {
-    StagedCutMessage lowCut = low.stageCut(1);
-    StagedCutMessage highCut = high.stageCut(1);
-    StagedCutMessage wideCut = openWriter("wide", 0, 8).stageCut(1);
+    StagedCutMessage lowSegment = low.stageCut(1);
+    StagedCutMessage highSegment = high.stageCut(1);
+    StagedCutMessage wideSegment = openWriter("wide", 0, 8).stageCut(1);
 
-    assertRefused(() -> commit(createNext(INITIAL, lowCut)), "covers 4 of 8 vnodes");
-    assertRefused(() -> commit(createNext(INITIAL, lowCut, lowCut)), "exactly one cut");
-    assertRefused(() -> commit(createNext(INITIAL, lowCut, wideCut)), "exactly one cut");
+    assertRefused(() -> commit(createNext(INITIAL, lowSegment)), "covers 4 of 8 vnodes");
+    assertRefused(() -> commit(createNext(INITIAL, lowSegment, lowSegment)), "exactly one cut");
+    assertRefused(() -> commit(createNext(INITIAL, lowSegment, wideSegment)), "exactly one cut");
     assertRefused(
         () ->
-            commit(createNext(INITIAL, lowCut, highCut.toBuilder().setVnodes(low.vnodes).build())),
+            commit(
+                createNext(
+                    INITIAL, lowSegment, highSegment.toBuilder().setVnodes(low.vnodes).build())),
         "do not match");
     assertRefused(
-        () -> commit(createNext(INITIAL, lowCut, highCut.toBuilder().setCutNumber(2).build())),
+        () ->
+            commit(
+                createNext(
+                    INITIAL, lowSegment, highSegment.toBuilder().setSegmentNumber(2).build())),
         "expected cut 1 to 1");
     assertRows(0, 3);
 
-    commit(createNext(INITIAL, lowCut, highCut));
+    commit(createNext(INITIAL, lowSegment, highSegment));
     assertRows(2, 1);
   }
 
   @Test
-  void cutsAreStagedInOrderAndWithinTheirVnodes() {
+  void segmentsAreStagedInOrderAndWithinTheirVnodes() {
     Request.Builder first = low.createStageRequest(1);
     Request.Builder second = low.createStageRequest(1);
     assertRefused(() -> coordinator.call(second), "does not follow cut 0");
-    first.getStageCutBuilder().getCutBuilder().getCountsBuilder().setVnodes(0, 5);
+    first.getStageCutBuilder().getSegmentBuilder().getCountsBuilder().setVnodes(0, 5);
     assertRefused(() -> coordinator.call(first), "belongs to another actor");
     assertRows(0, 0);
   }
@@ -269,7 +275,7 @@ class ExternalCheckpointTest {
     assertThat(low.pollCredit(false)).isPositive();
     commit(first);
     commit(second);
-    commit(createNext(second, low.stageCut(4), high.getLastCut()));
+    commit(createNext(second, low.stageCut(4), high.getLastSegment()));
     assertRows(10, 0);
   }
 
@@ -365,14 +371,14 @@ class ExternalCheckpointTest {
   }
 
   private static ExternalCheckpoint createNext(
-      ExternalCheckpoint previous, StagedCutMessage... cuts) {
+      ExternalCheckpoint previous, StagedCutMessage... segments) {
     return INITIAL.toBuilder()
         .setPreviousDigest(previous.getId().getDigest())
         .setId(
             CheckpointId.newBuilder()
                 .setEpoch(previous.getId().getEpoch() + 1)
-                .setDigest(Objects.hash(previous, List.of(cuts))))
-        .addAllCuts(List.of(cuts))
+                .setDigest(Objects.hash(previous, List.of(segments))))
+        .addAllSegments(List.of(segments))
         .build();
   }
 

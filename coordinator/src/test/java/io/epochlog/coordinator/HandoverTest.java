@@ -75,7 +75,7 @@ class HandoverTest {
   }
 
   @Test
-  void holdsLaneRequestsOnlyForLimitedTimeAfterTakeoverOfManyWorkers() {
+  void holdsSinkTaskRequestsOnlyForLimitedTimeAfterTakeoverOfManyWorkers() {
     scripted.commitBlob(100);
     for (int index = 0; index < 40; index++) {
       scripted.sendRequest(

@@ -27,7 +27,7 @@ class LostReplicaTest {
     BlobPlacement blob = writeBlob();
     replaceDisk(blob, 0);
 
-    reportCut(blob);
+    reportSegment(blob);
 
     assertRollback("holds 0 of the 100 bytes of blob " + blob.getBlobId());
   }
@@ -37,7 +37,7 @@ class LostReplicaTest {
     BlobPlacement blob = writeBlob();
     coordinator.getHeartbeat(getNodeId(blob, 1)).getReplicasBuilder(0).setLength(40);
 
-    reportCut(blob);
+    reportSegment(blob);
 
     assertRollback("holds 40 of the 100 bytes");
   }
@@ -47,7 +47,7 @@ class LostReplicaTest {
     BlobPlacement blob = writeBlob();
     coordinator.getHeartbeat(getNodeId(blob, 0)).setIncarnation(2);
 
-    reportCut(blob);
+    reportSegment(blob);
 
     assertThat(coordinator.getJob().getSavedRows()).isEqualTo(1);
   }
@@ -59,7 +59,7 @@ class LostReplicaTest {
     coordinator.stopNode(getNodeId(blob, 1));
     coordinator.runFor(Duration.ofSeconds(2));
 
-    reportCut(blob);
+    reportSegment(blob);
 
     assertThat(coordinator.getJob().getSavedRows()).isEqualTo(1);
   }
@@ -72,7 +72,7 @@ class LostReplicaTest {
     coordinator.stopNode(getNodeId(blob, 1));
     pollWritersFor(Duration.ofSeconds(11));
 
-    reportCut(blob);
+    reportSegment(blob);
 
     assertRollback("cannot be confirmed");
   }
@@ -101,7 +101,7 @@ class LostReplicaTest {
     assertThat(coordinator.pollWriter("worker-0").getBarrierEpoch()).isZero();
 
     coordinator.stopNode(getNodeId(blob, 0));
-    reportCut(blob);
+    reportSegment(blob);
 
     assertThat(coordinator.getJob().getSavedRows()).isEqualTo(1);
     pollWritersFor(Duration.ofSeconds(3));
@@ -135,10 +135,10 @@ class LostReplicaTest {
     return blob;
   }
 
-  private void reportCut(BlobPlacement blob) {
+  private void reportSegment(BlobPlacement blob) {
     ReportPhaseRequest.Builder report = coordinator.awaitBarrier("worker-0");
     report
-        .getCutBuilder()
+        .getSegmentBuilder()
         .setCounts(
             VnodeCounts.newBuilder()
                 .addVnodes(report.getActors(0).getVnodes().getStart())

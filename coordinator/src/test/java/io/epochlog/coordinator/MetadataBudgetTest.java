@@ -40,7 +40,7 @@ class MetadataBudgetTest {
 
   /** A heap dump had 205 bytes for each vnode of a sink, while the counters were still small. */
   @Test
-  void reservesMemoryForTheTruncationsAndMarksOfEverySink() {
+  void reservesMemoryForTheTruncationsAndRetentionSnapshotsOfEverySink() {
     ScriptedCoordinator coordinator = createCoordinator(5 * 32_768 * 205);
     Request.Builder submission = createSubmission(coordinator, 1);
     for (int number = 3; number < 7; number++) {
@@ -105,7 +105,7 @@ class MetadataBudgetTest {
   }
 
   @Test
-  void reservesMemoryForTheMarksOfALongRetention() {
+  void reservesMemoryForTheRetentionSnapshotsOfALongRetention() {
     ScriptedCoordinator coordinator = createCoordinator(20 << 20);
     Request.Builder submission = createSubmission(coordinator, 1);
     submission
@@ -117,7 +117,7 @@ class MetadataBudgetTest {
   }
 
   @Test
-  void refusesALongerRetentionWhoseMarksDoNotFit() {
+  void refusesALongerRetentionWhoseRetentionSnapshotsDoNotFit() {
     ScriptedCoordinator coordinator = createCoordinator(20 << 20);
     coordinator.call(createSubmission(coordinator, 1));
     UpdateJobRequest.Builder update =

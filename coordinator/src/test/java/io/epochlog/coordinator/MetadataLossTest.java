@@ -8,7 +8,7 @@ import ch.qos.logback.core.AppenderBase;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.BlobPlacement;
-import io.epochlog.rpc.proto.CheckpointMark;
+import io.epochlog.rpc.proto.CheckpointWatermark;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
 import io.epochlog.rpc.proto.ReportBlobNodesRequest;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
@@ -73,9 +73,11 @@ class MetadataLossTest {
     assertThat(coordinator.allocateBlob().getBlobId()).isGreaterThan(999);
   }
 
-  /** A running lane may have read lost epochs, and the lost history has used later generations. */
+  /**
+   * A running sink task may have read lost epochs, and the lost history has used later generations.
+   */
   @Test
-  void replacesEveryLaneAndWriterWithAnUnusedGenerationOnceTheLossIsAccepted() {
+  void replacesEverySinkTaskAndWriterWithAnUnusedGenerationOnceTheLossIsAccepted() {
     coordinator.getHeartbeat(holderId).setHighestBlobId(999);
     coordinator.getLog().acceptLoss();
     coordinator.runFor(Duration.ofSeconds(1));
@@ -103,12 +105,12 @@ class MetadataLossTest {
     restored.commitBlob(100);
     restored
         .getHeartbeat(holderId)
-        .setCheckpointMark(coordinator.getBlobReply(holderId).getCheckpointMark());
+        .setCheckpointWatermark(coordinator.getBlobReply(holderId).getCheckpointWatermark());
 
     assertThat(acceptLoss(restored, 999)).isGreaterThan(firstGeneration + 100_000);
   }
 
-  /** Returns the generation of the lanes after the acceptance. */
+  /** Returns the generation of the sink tasks after the acceptance. */
   private long acceptLoss(ScriptedCoordinator leader, long highestBlobId) {
     leader.getHeartbeat(holderId).setHighestBlobId(highestBlobId);
     leader.getLog().acceptLoss();
@@ -131,7 +133,7 @@ class MetadataLossTest {
   }
 
   @Test
-  void runsNoLaneUntilTheLossIsAccepted() {
+  void runsNoSinkTaskUntilTheLossIsAccepted() {
     coordinator.getHeartbeat(holderId).setHighestBlobId(999);
     coordinator.runFor(Duration.ofSeconds(12));
     assertThat(coordinator.getAssignments("worker-0").getReadersList()).isEmpty();
@@ -139,7 +141,7 @@ class MetadataLossTest {
 
     coordinator.getLog().acceptLoss();
     coordinator.runFor(Duration.ofSeconds(1));
-    assertThat(coordinator.getJob().getSinks(0).getLaneCount()).isPositive();
+    assertThat(coordinator.getJob().getSinks(0).getSinkTaskCount()).isPositive();
   }
 
   @Test
@@ -159,12 +161,12 @@ class MetadataLossTest {
     BlobPlacement standby = coordinator.allocateBlob();
     String nodeId = standby.getReplicas(0).getNodeId();
     coordinator.runFor(Duration.ofMillis(200));
-    CheckpointMark mark = coordinator.getBlobReply(nodeId).getCheckpointMark();
-    assertThat(mark.getEpoch()).isEqualTo(1);
+    CheckpointWatermark watermark = coordinator.getBlobReply(nodeId).getCheckpointWatermark();
+    assertThat(watermark.getEpoch()).isEqualTo(1);
 
     BlobHeartbeatRequest.Builder heartbeat = coordinator.getHeartbeat(nodeId);
     heartbeat.addReplicasBuilder().setBlobId(standby.getBlobId()).setLength(100);
-    heartbeat.setCheckpointMark(mark.toBuilder().setEpoch(2));
+    heartbeat.setCheckpointWatermark(watermark.toBuilder().setEpoch(2));
     coordinator.restartLeadership();
     coordinator.runFor(Duration.ofSeconds(3));
 
@@ -176,19 +178,21 @@ class MetadataLossTest {
     assertThat(coordinator.getJob().getLastError()).isEmpty();
   }
 
-  /** A lost command may have started a generation that fences the lanes in their target. */
+  /** A lost command may have started a generation that fences the sink tasks in their target. */
   @Test
   void noticesLostCommandsThatWroteNoBlobAndNoCheckpoint() {
     coordinator.runFor(Duration.ofMillis(200));
-    CheckpointMark mark = coordinator.getBlobReply(holderId).getCheckpointMark();
-    coordinator.getHeartbeat(holderId).setCheckpointMark(mark);
+    CheckpointWatermark watermark = coordinator.getBlobReply(holderId).getCheckpointWatermark();
+    coordinator.getHeartbeat(holderId).setCheckpointWatermark(watermark);
     coordinator.getLog().startTerm();
     coordinator.restartLeadership();
     coordinator.runFor(Duration.ofSeconds(1));
     assertThat(coordinator.getState().getBlobs().getLossEvidence()).isEmpty();
 
     long lostIndex = coordinator.getLog().getAppliedIndex() + 1;
-    coordinator.getHeartbeat(holderId).setCheckpointMark(mark.toBuilder().setLogIndex(lostIndex));
+    coordinator
+        .getHeartbeat(holderId)
+        .setCheckpointWatermark(watermark.toBuilder().setLogIndex(lostIndex));
     coordinator.getLog().startTerm();
     coordinator.restartLeadership();
     coordinator.runFor(Duration.ofSeconds(1));

@@ -2,13 +2,13 @@ package io.epochlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.rpc.LaneMessages;
-import io.epochlog.rpc.proto.LaneId;
+import io.epochlog.rpc.SinkTaskMessages;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.ReaderAssignment;
-import io.epochlog.rpc.proto.ReportLaneRequest;
+import io.epochlog.rpc.proto.ReportSinkTaskRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.RewindSinkRequest;
+import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.rpc.proto.VnodeRangeMessage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,19 +20,19 @@ import org.junit.jupiter.api.Test;
 class OrderBarrierTest {
   private static final int ROW_BYTES = 100;
 
-  private record Lane(LaneId id, VnodeRangeMessage vnodes) {}
+  private record SinkTask(SinkTaskId id, VnodeRangeMessage vnodes) {}
 
   private ScriptedCoordinator coordinator;
 
   @Test
   void holdsAKeyedSinkUntilAllVnodesHaveCommittedTheBarrierAlsoAfterARewind() {
     saveRows("KEY_ORDER");
-    List<Lane> lanes = listLanes();
-    lanes.forEach(this::claimEmptyStore);
-    lanes.subList(1, lanes.size()).forEach(lane -> reportCommit(lane, 1));
-    assertThat(pollLog(lanes.getLast(), 1)).isEqualTo(1);
-    reportCommit(lanes.getFirst(), 1);
-    assertThat(pollLog(lanes.getLast(), 1)).isEqualTo(2);
+    List<SinkTask> sinkTasks = listSinkTasks();
+    sinkTasks.forEach(this::claimEmptyStore);
+    sinkTasks.subList(1, sinkTasks.size()).forEach(sinkTask -> reportCommit(sinkTask, 1));
+    assertThat(pollLog(sinkTasks.getLast(), 1)).isEqualTo(1);
+    reportCommit(sinkTasks.getFirst(), 1);
+    assertThat(pollLog(sinkTasks.getLast(), 1)).isEqualTo(2);
 
     coordinator.call(
         Request.newBuilder()
@@ -41,21 +41,23 @@ class OrderBarrierTest {
                     .setJobName("job")
                     .setSinkName("sink")
                     .setRewindNumber(1)));
-    lanes = listLanes();
-    lanes.subList(1, lanes.size()).forEach(this::claimEmptyStore);
-    assertThat(pollLog(lanes.getLast(), 1)).as("before the first lane has rewound").isEqualTo(1);
-    claimEmptyStore(lanes.getFirst());
-    assertThat(pollLog(lanes.getFirst(), 0)).isEqualTo(1);
-    assertThat(pollLog(lanes.getLast(), 1)).isEqualTo(1);
-    reportCommit(lanes.getFirst(), 1);
-    assertThat(pollLog(lanes.getLast(), 1)).isEqualTo(2);
+    sinkTasks = listSinkTasks();
+    sinkTasks.subList(1, sinkTasks.size()).forEach(this::claimEmptyStore);
+    assertThat(pollLog(sinkTasks.getLast(), 1))
+        .as("before the first sink task has rewound")
+        .isEqualTo(1);
+    claimEmptyStore(sinkTasks.getFirst());
+    assertThat(pollLog(sinkTasks.getFirst(), 0)).isEqualTo(1);
+    assertThat(pollLog(sinkTasks.getLast(), 1)).isEqualTo(1);
+    reportCommit(sinkTasks.getFirst(), 1);
+    assertThat(pollLog(sinkTasks.getLast(), 1)).isEqualTo(2);
   }
 
   @Test
   void holdsNoSinkThatAcceptsAnyOrder() {
     saveRows("EVERY_RECORD");
 
-    assertThat(pollLog(listLanes().getLast(), 0)).isEqualTo(2);
+    assertThat(pollLog(listSinkTasks().getLast(), 0)).isEqualTo(2);
   }
 
   private void saveRows(String requirement) {
@@ -77,47 +79,50 @@ class OrderBarrierTest {
     return coordinator.getState().getJob("job").getSaved().getSequence(vnode) > 0;
   }
 
-  /** Returns the lane with rows first. */
-  private List<Lane> listLanes() {
+  /** Returns the sink task with rows first. */
+  private List<SinkTask> listSinkTasks() {
     coordinator.runFor(Duration.ofMillis(300));
-    List<Lane> lanes = new ArrayList<>();
+    List<SinkTask> sinkTasks = new ArrayList<>();
     for (String nodeId : List.of("worker-0", "worker-1")) {
-      for (ReaderAssignment lane : coordinator.getAssignments(nodeId).getReadersList()) {
-        lanes.add(
-            new Lane(
-                ScriptedCoordinator.getLaneId(nodeId, lane), lane.getTruncation().getVnodes()));
+      for (ReaderAssignment sinkTask : coordinator.getAssignments(nodeId).getReadersList()) {
+        sinkTasks.add(
+            new SinkTask(
+                ScriptedCoordinator.getSinkTaskId(nodeId, sinkTask),
+                sinkTask.getTruncation().getVnodes()));
       }
     }
-    lanes.sort(Comparator.comparing(lane -> !hasRows(lane.vnodes().getStart())));
-    return lanes;
+    sinkTasks.sort(Comparator.comparing(sinkTask -> !hasRows(sinkTask.vnodes().getStart())));
+    return sinkTasks;
   }
 
-  private void claimEmptyStore(Lane lane) {
-    ReportLaneRequest.Builder report = ReportLaneRequest.newBuilder().setLane(lane.id());
-    for (int vnode = lane.vnodes().getStart(); vnode < lane.vnodes().getEnd(); vnode++) {
+  private void claimEmptyStore(SinkTask sinkTask) {
+    ReportSinkTaskRequest.Builder report =
+        ReportSinkTaskRequest.newBuilder().setSinkTask(sinkTask.id());
+    for (int vnode = sinkTask.vnodes().getStart(); vnode < sinkTask.vnodes().getEnd(); vnode++) {
       report.getClaimBuilder().addNextSequences(0);
     }
-    coordinator.call(LaneMessages.createReportRequest(report));
+    coordinator.call(SinkTaskMessages.createReportRequest(report));
   }
 
-  private void reportCommit(Lane lane, long epoch) {
-    ReportLaneRequest.Builder report = ReportLaneRequest.newBuilder().setLane(lane.id());
-    for (int vnode = lane.vnodes().getStart(); vnode < lane.vnodes().getEnd(); vnode++) {
+  private void reportCommit(SinkTask sinkTask, long epoch) {
+    ReportSinkTaskRequest.Builder report =
+        ReportSinkTaskRequest.newBuilder().setSinkTask(sinkTask.id());
+    for (int vnode = sinkTask.vnodes().getStart(); vnode < sinkTask.vnodes().getEnd(); vnode++) {
       long rowCount = hasRows(vnode) ? epoch : 0;
       report
           .getTruncationBuilder()
-          .setVnodes(lane.vnodes())
+          .setVnodes(sinkTask.vnodes())
           .addEpochs(epoch)
           .addNextSequences(rowCount)
           .addStoredBytes(rowCount * ROW_BYTES);
     }
-    coordinator.call(LaneMessages.createReportRequest(report));
+    coordinator.call(SinkTaskMessages.createReportRequest(report));
     coordinator.runFor(Duration.ofMillis(600));
   }
 
-  private long pollLog(Lane lane, long afterEpoch) {
+  private long pollLog(SinkTask sinkTask, long afterEpoch) {
     PollLogRequest.Builder poll =
-        PollLogRequest.newBuilder().setLane(lane.id()).setAfterEpoch(afterEpoch);
+        PollLogRequest.newBuilder().setSinkTask(sinkTask.id()).setAfterEpoch(afterEpoch);
     return coordinator.call(Request.newBuilder().setPollLog(poll)).getPollLog().getThroughEpoch();
   }
 }

@@ -56,15 +56,15 @@ class OrphanBlobTest {
     assertThat(writer.findBlob().getClosed()).isFalse();
   }
 
-  /** Each run of {@code reportCut} takes one second. */
+  /** Each run of {@code reportSegment} takes one second. */
   private static void assertDrainCompletes(
-      ScriptedCoordinator coordinator, BlobPlacement orphan, Runnable reportCut) {
+      ScriptedCoordinator coordinator, BlobPlacement orphan, Runnable reportSegment) {
     long generation = coordinator.getJob().getGeneration();
     String nodeId = startDrain(coordinator, orphan);
 
-    repeatAction(25, reportCut);
+    repeatAction(25, reportSegment);
     assertThat(getNodeState(coordinator, nodeId)).isEqualTo("draining");
-    repeatAction(10, reportCut);
+    repeatAction(10, reportSegment);
 
     assertThat(getNodeState(coordinator, nodeId)).isEqualTo("drained");
     assertThat(coordinator.getJob().getGeneration()).isEqualTo(generation);

@@ -2,13 +2,13 @@ package io.epochlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.rpc.LaneMessages;
+import io.epochlog.rpc.SinkTaskMessages;
 import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
-import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.PollLogRequest;
-import io.epochlog.rpc.proto.ReportLaneRequest;
+import io.epochlog.rpc.proto.ReportSinkTaskRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.SinkTaskId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -23,42 +23,42 @@ class ReadBudgetTest {
   /** For four blob nodes, without ingest. */
   private static final long DEFAULT_RATE = 256L << 20;
 
-  private final Map<Integer, Long> grantedBytesByLane = new TreeMap<>();
-  private int openLaneVnode = -1;
+  private final Map<Integer, Long> grantedBytesBySinkTask = new TreeMap<>();
+  private int openSinkTaskVnode = -1;
 
   @Test
-  void keepsToTheCeilingAndFavoursTheLaneFurthestBehindWithoutStarvingOthers() {
+  void keepsToTheCeilingAndFavoursTheSinkTaskFurthestBehindWithoutStarvingOthers() {
     ScriptedCoordinator coordinator =
         new ScriptedCoordinator(job -> job.setHistoricalReadLimit(4_000_000));
-    startLanes(coordinator);
+    startSinkTasks(coordinator);
     coordinator.runFor(Duration.ofSeconds(5));
 
     assertThat(sumGrantedBytes()).isBetween(19_000_000L, 21_000_000L);
-    assertThat(grantedBytesByLane)
+    assertThat(grantedBytesBySinkTask)
         .hasSize(4)
         .allSatisfy((_, bytes) -> assertThat(bytes).isGreaterThan(1_000_000L));
-    assertThat(grantedBytesByLane.get(0)).isGreaterThan(2 * grantedBytesByLane.get(6));
+    assertThat(grantedBytesBySinkTask.get(0)).isGreaterThan(2 * grantedBytesBySinkTask.get(6));
   }
 
   @Test
   void grantsNothingAtACeilingOfZeroWhileCheckpointsComplete() {
     ScriptedCoordinator coordinator = new ScriptedCoordinator(job -> job.setHistoricalReadLimit(0));
-    startLanes(coordinator);
+    startSinkTasks(coordinator);
     coordinator.commitBlob(100);
 
-    assertThat(grantedBytesByLane.values()).containsOnly(0L);
+    assertThat(grantedBytesBySinkTask.values()).containsOnly(0L);
     assertThat(coordinator.getJob().getSavedRows()).isEqualTo(1);
   }
 
   @Test
-  void servesAnOpenTransactionBeforeTheLaneFurthestBehind() {
+  void servesAnOpenTransactionBeforeTheSinkTaskFurthestBehind() {
     ScriptedCoordinator coordinator =
         new ScriptedCoordinator(job -> job.setHistoricalReadLimit(1_000_000));
-    openLaneVnode = 6;
-    startLanes(coordinator);
+    openSinkTaskVnode = 6;
+    startSinkTasks(coordinator);
     coordinator.runFor(Duration.ofSeconds(5));
 
-    assertThat(grantedBytesByLane.get(6)).isGreaterThan(sumGrantedBytes() * 9 / 10);
+    assertThat(grantedBytesBySinkTask.get(6)).isGreaterThan(sumGrantedBytes() * 9 / 10);
   }
 
   @Test
@@ -73,23 +73,23 @@ class ReadBudgetTest {
     coordinator.restartLeadership();
     coordinator.runFor(Duration.ofSeconds(1));
 
-    LaneId lane =
-        ScriptedCoordinator.getLaneId(
+    SinkTaskId sinkTask =
+        ScriptedCoordinator.getSinkTaskId(
             "worker-0", coordinator.getAssignments("worker-0").getReaders(0));
     Request.Builder poll =
-        Request.newBuilder().setPollLog(PollLogRequest.newBuilder().setLane(lane));
+        Request.newBuilder().setPollLog(PollLogRequest.newBuilder().setSinkTask(sinkTask));
     assertThat(coordinator.call(poll).getPollLog().getFirstTailEpoch()).isGreaterThan(savedEpoch);
   }
 
   @Test
   void limitsHistoricalReadsByDefault() {
     ScriptedCoordinator coordinator = new ScriptedCoordinator(job -> job);
-    startLanes(coordinator);
+    startSinkTasks(coordinator);
     coordinator.runFor(Duration.ofSeconds(10));
 
     assertThat(coordinator.getStatus().getHistoricalReadBudget()).isEqualTo(DEFAULT_RATE);
     assertThat(sumGrantedBytes()).isBetween(95 * DEFAULT_RATE / 10, 105 * DEFAULT_RATE / 10);
-    assertThat(grantedBytesByLane.values()).hasSize(4).allMatch(bytes -> bytes > 0);
+    assertThat(grantedBytesBySinkTask.values()).hasSize(4).allMatch(bytes -> bytes > 0);
   }
 
   @ParameterizedTest
@@ -99,7 +99,7 @@ class ReadBudgetTest {
         new ScriptedCoordinator(
             job ->
                 job.setCheckpointIntervalMs(1000L * intervalSeconds).setBacklogCapBytes(1L << 40));
-    startLanes(coordinator);
+    startSinkTasks(coordinator);
     for (int count = 0; count < 12; count++) {
       coordinator.commitBlob(10_000_000 * intervalSeconds);
       while (coordinator.pollWriter("worker-0").getNextBarrierInMs() > 1000) {
@@ -112,51 +112,54 @@ class ReadBudgetTest {
   }
 
   @Test
-  void shrinksTheGrantsOfManyLanesToAQuarterSecondOfTheCeiling() {
+  void shrinksTheGrantsOfManySinkTasksToAQuarterSecondOfTheCeiling() {
     ScriptedCoordinator coordinator =
         new ScriptedCoordinator(job -> job.setHistoricalReadLimit(4_000_000));
-    LaneId lane =
-        ScriptedCoordinator.getLaneId(
+    SinkTaskId sinkTask =
+        ScriptedCoordinator.getSinkTaskId(
             "worker-0", coordinator.getAssignments("worker-0").getReaders(0));
 
     Response response =
         coordinator.call(
-            LaneMessages.createReportRequest(ReportLaneRequest.newBuilder().setLane(lane)));
+            SinkTaskMessages.createReportRequest(
+                ReportSinkTaskRequest.newBuilder().setSinkTask(sinkTask)));
 
-    assertThat(4 * response.getReportLanes().getLanes(0).getMaxHistoricalReadBytes())
+    assertThat(4 * response.getReportSinkTasks().getSinkTasks(0).getMaxHistoricalReadBytes())
         .isEqualTo(1_000_000);
   }
 
   private long sumGrantedBytes() {
-    return grantedBytesByLane.values().stream().mapToLong(Long::longValue).sum();
+    return grantedBytesBySinkTask.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  private void startLanes(ScriptedCoordinator coordinator) {
+  private void startSinkTasks(ScriptedCoordinator coordinator) {
     for (String nodeId : List.of("worker-0", "worker-1")) {
       coordinator
           .getAssignments(nodeId)
           .getReadersList()
-          .forEach(lane -> requestBudget(coordinator, ScriptedCoordinator.getLaneId(nodeId, lane)));
+          .forEach(
+              sinkTask ->
+                  requestBudget(coordinator, ScriptedCoordinator.getSinkTaskId(nodeId, sinkTask)));
     }
   }
 
-  private void requestBudget(ScriptedCoordinator coordinator, LaneId lane) {
+  private void requestBudget(ScriptedCoordinator coordinator, SinkTaskId sinkTask) {
     coordinator
         .sendRequest(
             Request.newBuilder()
                 .setAcquireReadBudget(
                     AcquireReadBudgetRequest.newBuilder()
-                        .setLane(lane)
+                        .setSinkTask(sinkTask)
                         .setBytes(READ_BYTES)
-                        .setEpoch(lane.getFirstVnode())
-                        .setEpochOpen(lane.getFirstVnode() == openLaneVnode)))
+                        .setEpoch(sinkTask.getFirstVnode())
+                        .setEpochOpen(sinkTask.getFirstVnode() == openSinkTaskVnode)))
         .thenAcceptAsync(
             response -> {
-              grantedBytesByLane.merge(
-                  lane.getFirstVnode(),
+              grantedBytesBySinkTask.merge(
+                  sinkTask.getFirstVnode(),
                   response.getAcquireReadBudget().getGrantedBytes(),
                   Long::sum);
-              requestBudget(coordinator, lane);
+              requestBudget(coordinator, sinkTask);
             },
             coordinator.getLoop());
   }

@@ -4,13 +4,13 @@ import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.BlobPlacement;
-import io.epochlog.rpc.proto.CutReport;
 import io.epochlog.rpc.proto.OpenWriterRequest;
 import io.epochlog.rpc.proto.OpenWriterResponse;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.SegmentReport;
 import io.epochlog.rpc.proto.StagedCutMessage;
 import io.epochlog.rpc.proto.VnodeRangeMessage;
 import io.epochlog.rpc.proto.WriterId;
@@ -25,7 +25,7 @@ final class ScriptedAttempt {
   final BlobPlacement blob;
   private final ScriptedCoordinator coordinator;
   private final String owner;
-  private long cutNumber;
+  private long segmentNumber;
   private long rowCount;
   private long pollNumber;
   private long heldBytes;
@@ -60,7 +60,9 @@ final class ScriptedAttempt {
     blob = opened.getBlobs(0);
   }
 
-  /** Returns the request that stages the next cut, with {@code rows} rows in the first vnode. */
+  /**
+   * Returns the request that stages the next segment, with {@code rows} rows in the first vnode.
+   */
   Request.Builder createStageRequest(int rows) {
     Request.Builder request = Request.newBuilder();
     ReportPhaseRequest.Builder report = request.getStageCutBuilder().setWorker(id.getWorker());
@@ -69,21 +71,23 @@ final class ScriptedAttempt {
         .setLogId(id.getLogId())
         .setKind(PhaseKind.CHECKPOINT)
         .setGeneration(id.getGeneration())
-        .setEpoch(++cutNumber);
-    CutReport.Builder cut = report.getCutBuilder().setCutNumber(cutNumber);
+        .setEpoch(++segmentNumber);
+    SegmentReport.Builder segment = report.getSegmentBuilder().setSegmentNumber(segmentNumber);
     if (rows > 0) {
-      cut.getCountsBuilder()
+      segment
+          .getCountsBuilder()
           .addVnodes(vnodes.getStart())
           .addFirstSequences(rowCount)
           .addRowCounts(rows)
           .addStoredBytes((long) rows * ROW_BYTES);
       rowCount += rows;
       long length = rowCount * ROW_BYTES;
-      cut.addExtentsBuilder()
+      segment
+          .addExtentsBuilder()
           .setBlobId(blob.getBlobId())
           .setLength(length)
           .getIndexBuilder()
-          .setCutNumber(cutNumber)
+          .setSegmentNumber(segmentNumber)
           .setLength(1);
       blob.getReplicasList()
           .forEach(
@@ -99,14 +103,14 @@ final class ScriptedAttempt {
 
   StagedCutMessage stageCut(int rows) {
     coordinator.call(createStageRequest(rows));
-    return getLastCut();
+    return getLastSegment();
   }
 
-  StagedCutMessage getLastCut() {
+  StagedCutMessage getLastSegment() {
     return StagedCutMessage.newBuilder()
         .setWriter(id)
         .setVnodes(vnodes)
-        .setCutNumber(cutNumber)
+        .setSegmentNumber(segmentNumber)
         .build();
   }
 

@@ -11,9 +11,9 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.fake.FakeCluster;
 import io.epochlog.fake.FakeNode;
-import io.epochlog.rpc.LaneMessages;
 import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.SinkTaskMessages;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.AllocateBlobsRequest;
 import io.epochlog.rpc.proto.BlobConstraint;
@@ -21,15 +21,12 @@ import io.epochlog.rpc.proto.BlobExtent;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.BlobHeartbeatResponse;
 import io.epochlog.rpc.proto.BlobPlacement;
-import io.epochlog.rpc.proto.CutReport;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.GetStatusRequest;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.IndexLocation;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.JobStatus;
-import io.epochlog.rpc.proto.LaneId;
-import io.epochlog.rpc.proto.LaneState;
 import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
@@ -38,11 +35,14 @@ import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.PollWriterResponse;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.Replica;
-import io.epochlog.rpc.proto.ReportLaneRequest;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.ReportSinkTaskRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.SegmentReport;
 import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.SinkTaskId;
+import io.epochlog.rpc.proto.SinkTaskState;
 import io.epochlog.rpc.proto.SourceSpec;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.proto.VnodeCounts;
@@ -82,7 +82,7 @@ final class ScriptedCoordinator {
   private long pollNumber = 1;
   private int entriesToRefuseCount;
   private boolean delivering;
-  private String laneError = "";
+  private String sinkTaskError = "";
 
   /** Submits a job with 8 vnodes and 4 actors, and starts its writers. */
   ScriptedCoordinator(UnaryOperator<JobSpec.Builder> customizeJob) {
@@ -210,11 +210,11 @@ final class ScriptedCoordinator {
     entriesToRefuseCount++;
   }
 
-  void failLanes(String error) {
-    laneError = error;
+  void failSinkTasks(String error) {
+    sinkTaskError = error;
   }
 
-  /** From now on, the lanes commit each saved epoch and confirm that the sink holds it. */
+  /** From now on, the sink tasks commit each saved epoch and confirm that the sink holds it. */
   void startDelivery() {
     delivering = true;
   }
@@ -291,7 +291,7 @@ final class ScriptedCoordinator {
     return call(Request.newBuilder().setPollWriter(poll)).getPollWriter();
   }
 
-  /** Waits for the next barrier, and returns a worker's report of an empty cut for it. */
+  /** Waits for the next barrier, and returns a worker's report of an empty segment for it. */
   ReportPhaseRequest.Builder awaitBarrier(String nodeId) {
     long epoch = pollWriter(nodeId).getBarrierEpoch();
     for (int attempt = 0; attempt < 20 && epoch <= getJob().getCommittedEpoch(); attempt++) {
@@ -302,7 +302,7 @@ final class ScriptedCoordinator {
         .setPhase(writer.getStartPhase().toBuilder().setKind(PhaseKind.CHECKPOINT).setEpoch(epoch))
         .setWorker(getWorker(nodeId))
         .addAllActors(writer.getActorsList())
-        .setCut(CutReport.newBuilder().setCutNumber(epoch));
+        .setSegment(SegmentReport.newBuilder().setSegmentNumber(epoch));
   }
 
   String sendReport(ReportPhaseRequest.Builder report) {
@@ -329,7 +329,7 @@ final class ScriptedCoordinator {
     ReportPhaseRequest.Builder report = awaitBarrier("worker-0");
     int vnode = report.getActors(0).getVnodes().getStart();
     report
-        .getCutBuilder()
+        .getSegmentBuilder()
         .setCounts(
             VnodeCounts.newBuilder()
                 .addVnodes(vnode)
@@ -395,8 +395,10 @@ final class ScriptedCoordinator {
       getAssignments(nodeId)
           .getReadersList()
           .forEach(
-              lane ->
-                  sendRequest(LaneMessages.createReportRequest(createLaneReport(nodeId, lane))));
+              sinkTask ->
+                  sendRequest(
+                      SinkTaskMessages.createReportRequest(
+                          createSinkTaskReport(nodeId, sinkTask))));
     }
     liveBlobNodes.keySet().forEach(this::sendHeartbeat);
   }
@@ -409,20 +411,21 @@ final class ScriptedCoordinator {
         .thenAccept(response -> blobReplies.put(nodeId, response.getBlobHeartbeat()));
   }
 
-  private ReportLaneRequest.Builder createLaneReport(String nodeId, ReaderAssignment lane) {
-    ReportLaneRequest.Builder report =
-        ReportLaneRequest.newBuilder().setLane(getLaneId(nodeId, lane));
+  private ReportSinkTaskRequest.Builder createSinkTaskReport(
+      String nodeId, ReaderAssignment sinkTask) {
+    ReportSinkTaskRequest.Builder report =
+        ReportSinkTaskRequest.newBuilder().setSinkTask(getSinkTaskId(nodeId, sinkTask));
     if (!delivering) {
-      if (!laneError.isEmpty()) {
-        report.setError(laneError).setConnectionFailed(true);
+      if (!sinkTaskError.isEmpty()) {
+        report.setError(sinkTaskError).setConnectionFailed(true);
       }
       return report;
     }
     LogState log = getState().findLog(LOG_ID);
     VnodeRange vnodes =
         new VnodeRange(
-            lane.getActors(0).getVnodes().getStart(),
-            lane.getActorsList().getLast().getVnodes().getEnd());
+            sinkTask.getActors(0).getVnodes().getStart(),
+            sinkTask.getActorsList().getLast().getVnodes().getEnd());
     report
         .getTruncationBuilder()
         .setVnodes(VnodeRanges.toMessage(vnodes))
@@ -430,11 +433,11 @@ final class ScriptedCoordinator {
         .addAllNextSequences(log.getSaved().getSequences(vnodes))
         .addAllStoredBytes(log.getSaved().getStoredByteCounts(vnodes));
     return report
-        .setState(LaneState.LANE_RUNNING)
+        .setState(SinkTaskState.SINK_TASK_RUNNING)
         .setConfirmedTimeMs(log.findSink(SINK_ID).getRetention().getTimeMillis());
   }
 
-  static LaneId getLaneId(String nodeId, ReaderAssignment lane) {
-    return LaneMessages.createLaneId(lane, getWorker(nodeId));
+  static SinkTaskId getSinkTaskId(String nodeId, ReaderAssignment sinkTask) {
+    return SinkTaskMessages.createSinkTaskId(sinkTask, getWorker(nodeId));
   }
 }

@@ -4,16 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.coordinator.state.sink.SinkClaims;
 import io.epochlog.core.id.VnodeRange;
-import io.epochlog.rpc.LaneMessages;
+import io.epochlog.rpc.SinkTaskMessages;
 import io.epochlog.rpc.proto.ClaimReport;
 import io.epochlog.rpc.proto.CommandIdentity;
-import io.epochlog.rpc.proto.LaneState;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.RemoveNodeRequest;
-import io.epochlog.rpc.proto.ReportLaneRequest;
-import io.epochlog.rpc.proto.ReportLaneResponse;
+import io.epochlog.rpc.proto.ReportSinkTaskRequest;
+import io.epochlog.rpc.proto.ReportSinkTaskResponse;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.RewindSinkRequest;
+import io.epochlog.rpc.proto.SinkTaskState;
 import io.epochlog.rpc.proto.StoreIdentityMessage;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
 import java.time.Duration;
@@ -22,7 +22,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A sink has two shards of one lane, and each lane has claimed its vnodes. */
+/** A sink has two shards of one sink task, and each sink task has claimed its vnodes. */
 class SinkAdministrationTest {
   private static final StoreIdentityMessage STORE =
       StoreIdentityMessage.newBuilder()
@@ -55,9 +55,11 @@ class SinkAdministrationTest {
 
   @Test
   void appliesTheFlagsOfARewindToNoShardThatIsUnreachable() {
-    reportLane(
+    reportSinkTask(
         1,
-        ReportLaneRequest.newBuilder().setState(LaneState.LANE_RETRYING).setConnectionFailed(true));
+        ReportSinkTaskRequest.newBuilder()
+            .setState(SinkTaskState.SINK_TASK_RETRYING)
+            .setConnectionFailed(true));
 
     rewindSink(/* trustsTarget= */ true);
 
@@ -76,10 +78,12 @@ class SinkAdministrationTest {
   }
 
   @Test
-  void showsAPauseAsPendingUntilEveryLaneHasClosedTheTarget() {
-    ReportLaneRequest.Builder paused =
-        ReportLaneRequest.newBuilder().setState(LaneState.LANE_PAUSED);
-    assertThat(reportLane(1, paused).getPaused()).as("the lane opens the target next").isFalse();
+  void showsAPauseAsPendingUntilEverySinkTaskHasClosedTheTarget() {
+    ReportSinkTaskRequest.Builder paused =
+        ReportSinkTaskRequest.newBuilder().setState(SinkTaskState.SINK_TASK_PAUSED);
+    assertThat(reportSinkTask(1, paused).getPaused())
+        .as("the sink task opens the target next")
+        .isFalse();
     coordinator.call(
         Request.newBuilder()
             .setUpdateSink(
@@ -88,10 +92,10 @@ class SinkAdministrationTest {
                     .setSinkName("sink")
                     .setPaused(true)));
 
-    reportLane(0, paused);
+    reportSinkTask(0, paused);
     assertThat(coordinator.getJob().getSinks(0).getPausePending()).isTrue();
 
-    reportLane(1, paused);
+    reportSinkTask(1, paused);
     assertThat(coordinator.getJob().getSinks(0).getPausePending()).isFalse();
   }
 
@@ -128,23 +132,27 @@ class SinkAdministrationTest {
     coordinator.runFor(Duration.ofMillis(500));
   }
 
-  /** Returns the reason why the lane must stop, or an empty string. */
+  /** Returns the reason why the sink task must stop, or an empty string. */
   private String claimShard(int shardIndex, StoreIdentityMessage store) {
     ClaimReport.Builder claim =
         ClaimReport.newBuilder().setStore(store).addAllNextSequences(Collections.nCopies(4, 0L));
-    return reportLane(shardIndex, ReportLaneRequest.newBuilder().setClaim(claim))
+    return reportSinkTask(shardIndex, ReportSinkTaskRequest.newBuilder().setClaim(claim))
         .getClaimVerdict()
         .getStopReason();
   }
 
-  private ReportLaneResponse reportLane(int shardIndex, ReportLaneRequest.Builder report) {
+  private ReportSinkTaskResponse reportSinkTask(
+      int shardIndex, ReportSinkTaskRequest.Builder report) {
     for (String nodeId : List.of("worker-0", "worker-1")) {
-      for (ReaderAssignment lane : coordinator.getAssignments(nodeId).getReadersList()) {
-        if (lane.getShardIndex() == shardIndex) {
-          report.setLane(ScriptedCoordinator.getLaneId(nodeId, lane));
+      for (ReaderAssignment sinkTask : coordinator.getAssignments(nodeId).getReadersList()) {
+        if (sinkTask.getShardIndex() == shardIndex) {
+          report.setSinkTask(ScriptedCoordinator.getSinkTaskId(nodeId, sinkTask));
         }
       }
     }
-    return coordinator.call(LaneMessages.createReportRequest(report)).getReportLanes().getLanes(0);
+    return coordinator
+        .call(SinkTaskMessages.createReportRequest(report))
+        .getReportSinkTasks()
+        .getSinkTasks(0);
   }
 }

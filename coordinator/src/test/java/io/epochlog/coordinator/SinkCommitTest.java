@@ -123,7 +123,7 @@ class SinkCommitTest {
     assertThat(getSink().getRetainedRows()).isZero();
   }
 
-  /** The other sinks have no lane that could tell the table, as while they are paused. */
+  /** The other sinks have no sink task that could tell the table, as while they are paused. */
   @Test
   void sendsTheLongestRetentionOfTheJobsThatShareTheTable() {
     ConnectorSpec table =
@@ -206,7 +206,7 @@ class SinkCommitTest {
       end.setEpochs(vnode, epoch);
     }
     end.setNextSequences(writtenVnode, epoch).setStoredBytes(writtenVnode, epoch * EPOCH_BYTES);
-    String nodeId = getLaneNodeId();
+    String nodeId = getSinkTaskNodeId();
     assertThat(
             coordinator.sendReport(
                 ReportPhaseRequest.newBuilder()
@@ -224,11 +224,11 @@ class SinkCommitTest {
 
   /** Reports the table's progress as the result of {@code task}, and returns the next task. */
   private CommitTask finishTask(CommitTask task, long epoch, long rowCount) {
-    String nodeId = getLaneNodeId();
+    String nodeId = getSinkTaskNodeId();
     PollCommitTaskRequest.Builder poll =
         PollCommitTaskRequest.newBuilder()
-            .setLane(
-                ScriptedCoordinator.getLaneId(
+            .setSinkTask(
+                ScriptedCoordinator.getSinkTaskId(
                     nodeId, coordinator.getAssignments(nodeId).getReaders(0)))
             .setFinishedTaskId(task.getTaskId())
             .setFailoverSuspected(isFailoverSuspected)
@@ -236,7 +236,7 @@ class SinkCommitTest {
     return coordinator.call(Request.newBuilder().setPollCommitTask(poll)).getPollCommitTask();
   }
 
-  private String getLaneNodeId() {
+  private String getSinkTaskNodeId() {
     return coordinator.getAssignments("worker-0").getReadersCount() > 0 ? "worker-0" : "worker-1";
   }
 

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 /** An outside engine that stages more than the cluster can hold gets an error. */
 class StagingLimitTest {
   @Test
-  void writerFailsBeforeItsCutsExhaustTheHeap() {
+  void writerFailsBeforeItsSegmentsExhaustTheHeap() {
     int vnodeCount = 32_768;
     ScriptedCoordinator coordinator =
         new ScriptedCoordinator(job -> job.clearSource().setVnodeCount(vnodeCount));
@@ -21,12 +21,12 @@ class StagingLimitTest {
 
     assertThatThrownBy(
             () -> {
-              for (int cutIndex = 0; cutIndex < 1000; cutIndex++) {
+              for (int segmentIndex = 0; segmentIndex < 1000; segmentIndex++) {
                 Request.Builder request = writer.createStageRequest(1);
                 VnodeCounts.Builder counts =
-                    request.getStageCutBuilder().getCutBuilder().getCountsBuilder();
+                    request.getStageCutBuilder().getSegmentBuilder().getCountsBuilder();
                 for (int vnode = 1; vnode < vnodeCount; vnode++) {
-                  counts.addVnodes(vnode).addFirstSequences(cutIndex).addRowCounts(1);
+                  counts.addVnodes(vnode).addFirstSequences(segmentIndex).addRowCounts(1);
                   counts.addStoredBytes(random.nextLong(1L << 35));
                 }
                 coordinator.call(request);

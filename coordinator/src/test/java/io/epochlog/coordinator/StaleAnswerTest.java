@@ -5,20 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.id.VnodeRange;
-import io.epochlog.rpc.LaneMessages;
 import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.SinkTaskMessages;
 import io.epochlog.rpc.proto.ErrorCode;
-import io.epochlog.rpc.proto.LaneId;
-import io.epochlog.rpc.proto.LaneState;
 import io.epochlog.rpc.proto.OffsetList;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.PollWriterRequest;
-import io.epochlog.rpc.proto.ReportLaneRequest;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.ReportSinkTaskRequest;
 import io.epochlog.rpc.proto.ReportSplitsRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.SinkTaskId;
+import io.epochlog.rpc.proto.SinkTaskState;
 import io.epochlog.rpc.proto.WriterPosition;
 import java.time.Duration;
 import java.util.Collections;
@@ -30,8 +30,8 @@ import org.junit.jupiter.api.Test;
 /** Answers of a leader that is deposed, or whose state has changed while it held the request. */
 class StaleAnswerTest {
   private final ScriptedCoordinator coordinator = new ScriptedCoordinator(job -> job);
-  private final LaneId lane =
-      ScriptedCoordinator.getLaneId(
+  private final SinkTaskId sinkTask =
+      ScriptedCoordinator.getSinkTaskId(
           "worker-0", coordinator.getAssignments("worker-0").getReaders(0));
 
   @Test
@@ -65,32 +65,36 @@ class StaleAnswerTest {
   }
 
   @Test
-  void deposedLeaderResumesNoLane() {
+  void deposedLeaderResumesNoSinkTask() {
     assertRedirected(
-        LaneMessages.createReportRequest(
-            ReportLaneRequest.newBuilder().setLane(lane).setState(LaneState.LANE_PAUSED)));
+        SinkTaskMessages.createReportRequest(
+            ReportSinkTaskRequest.newBuilder()
+                .setSinkTask(sinkTask)
+                .setState(SinkTaskState.SINK_TASK_PAUSED)));
   }
 
-  /** The lane got its verdict from another copy of the report, and has committed rows since. */
+  /**
+   * The sink task got its verdict from another copy of the report, and has committed rows since.
+   */
   @Test
   void claimWhoseReviewIsLateContradictsNoLaterTruncation() {
     // ScriptedCoordinator.commitBlob adds a row to the first vnode of worker-0's writer.
     int vnode = coordinator.getAssignments("worker-0").getWriters(0).getVnodes().getStart();
-    LaneId owner =
+    SinkTaskId owner =
         Stream.of("worker-0", "worker-1")
             .flatMap(
                 nodeId ->
                     coordinator.getAssignments(nodeId).getReadersList().stream()
-                        .map(reader -> ScriptedCoordinator.getLaneId(nodeId, reader)))
+                        .map(reader -> ScriptedCoordinator.getSinkTaskId(nodeId, reader)))
             .filter(id -> id.getFirstVnode() == vnode)
             .findFirst()
             .orElseThrow();
-    ReportLaneRequest.Builder report = ReportLaneRequest.newBuilder().setLane(owner);
+    ReportSinkTaskRequest.Builder report = ReportSinkTaskRequest.newBuilder().setSinkTask(owner);
     report.getClaimBuilder().addAllNextSequences(Collections.nCopies(2, 0L));
     CompletableFuture<Void> confirmation = coordinator.getLog().delayNextConfirmation();
     CompletableFuture<Response> late =
-        coordinator.sendRequest(LaneMessages.createReportRequest(report));
-    coordinator.call(LaneMessages.createReportRequest(report));
+        coordinator.sendRequest(SinkTaskMessages.createReportRequest(report));
+    coordinator.call(SinkTaskMessages.createReportRequest(report));
     coordinator.startDelivery();
     coordinator.commitBlob(100);
     coordinator.runFor(Duration.ofMillis(500));
@@ -131,7 +135,7 @@ class StaleAnswerTest {
     coordinator.sendReport(coordinator.awaitBarrier("worker-0"));
     CompletableFuture<Response> poll =
         coordinator.sendRequest(
-            Request.newBuilder().setPollLog(PollLogRequest.newBuilder().setLane(lane)));
+            Request.newBuilder().setPollLog(PollLogRequest.newBuilder().setSinkTask(sinkTask)));
     Request.Builder addition = Request.newBuilder();
     addition
         .getAddSinkBuilder()
@@ -158,13 +162,13 @@ class StaleAnswerTest {
   }
 
   @Test
-  void rollsBackACutThatDoesNotStartAtTheCommittedOffsets() {
+  void rollsBackASegmentThatDoesNotStartAtTheCommittedOffsets() {
     ReportPhaseRequest.Builder first = coordinator.awaitBarrier("worker-0");
     int splitIndex =
         coordinator.getAssignments("worker-0").getWriters(0).getSplits(0).getSplitIndex();
     first
         .setStartPosition(WriterPosition.getDefaultInstance())
-        .getCutBuilder()
+        .getSegmentBuilder()
         .setOffsets(
             OffsetList.newBuilder()
                 .addSplitIndexes(splitIndex)
@@ -177,7 +181,7 @@ class StaleAnswerTest {
   }
 
   @Test
-  void rollsBackACutThatDoesNotFollowTheCommittedRows() {
+  void rollsBackASegmentThatDoesNotFollowTheCommittedRows() {
     coordinator.commitBlob(100);
 
     assertRollbackOfSecondInstance();

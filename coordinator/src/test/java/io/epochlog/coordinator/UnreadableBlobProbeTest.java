@@ -10,16 +10,16 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The examination of a worker whose lane cannot read a blob. */
+/** The examination of a worker whose sink task cannot read a blob. */
 class UnreadableBlobProbeTest {
   private static final List<String> NODE_IDS = List.of("blob-0", "blob-1", "blob-2", "blob-3");
 
   @ParameterizedTest
   @ValueSource(strings = {"blob-0", "blob-1", "blob-2", "blob-3"})
-  void probesTheReplicasThatTheLaneCannotRead(String otherNodeId) {
+  void probesTheReplicasThatTheSinkTaskCannotRead(String otherNodeId) {
     ScriptedCoordinator coordinator = new ScriptedCoordinator(job -> job);
     List<String> replicaIds = NODE_IDS.stream().filter(id -> !id.equals(otherNodeId)).toList();
-    coordinator.failLanes(
+    coordinator.failSinkTasks(
         replicaIds.stream()
             .map(id -> id + ": TIMEOUT (no reply)")
             .collect(Collectors.joining("; ", "cannot read blob 1: ", "")));

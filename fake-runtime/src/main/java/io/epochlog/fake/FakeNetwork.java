@@ -71,7 +71,7 @@ public final class FakeNetwork {
   private final RandomGenerator random;
   private final Map<String, FakeEndpoint> listenersByAddress = new HashMap<>();
   private final Multiset<Route> cutRoutes = HashMultiset.create();
-  private final Map<Route, Long> cutStartNanos = new HashMap<>();
+  private final Map<Route, Long> segmentStartNanos = new HashMap<>();
   private final Map<String, Link> outboundLinks = new HashMap<>();
   private final Map<String, Link> inboundLinks = new HashMap<>();
   private Faults faults = Faults.NONE;
@@ -99,7 +99,7 @@ public final class FakeNetwork {
   public Runnable cutLink(String sender, String receiver) {
     Route route = new Route(sender, receiver);
     if (cutRoutes.add(route, 1) == 0) {
-      cutStartNanos.put(route, cluster.getNanoTime());
+      segmentStartNanos.put(route, cluster.getNanoTime());
     }
     return () -> cutRoutes.remove(route);
   }
@@ -126,7 +126,7 @@ public final class FakeNetwork {
   /** Returns how long a route has been cut, or 0 if it is not cut. */
   long getCutNanos(String sender, String receiver) {
     return isCut(sender, receiver)
-        ? cluster.getNanoTime() - cutStartNanos.getOrDefault(new Route(sender, receiver), 0L)
+        ? cluster.getNanoTime() - segmentStartNanos.getOrDefault(new Route(sender, receiver), 0L)
         : 0;
   }
 

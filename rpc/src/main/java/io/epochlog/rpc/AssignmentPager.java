@@ -22,7 +22,7 @@ import java.util.function.Supplier;
  * heartbeat, so a response must be quick to send and to parse, however many splits there are.
  */
 public final class AssignmentPager {
-  /** A lane, whose assignment grows with its vnodes and is therefore built only to be sent. */
+  /** A sink task, whose assignment grows with its vnodes and is therefore built only to be sent. */
   public record Reader(
       PhaseId startPhase, List<Actor> actors, Supplier<ReaderAssignment> factory) {}
 
@@ -93,7 +93,7 @@ public final class AssignmentPager {
     remainingBytes -= part.getSerializedSize();
   }
 
-  /** A lane uses its assignment only to start, so later truncation points need not be sent. */
+  /** A sink task uses its assignment only to start, so later truncation points need not be sent. */
   private void addReader(Reader reader) {
     long id = computeId(reader.startPhase(), reader.actors());
     index.addReaderIds(id);

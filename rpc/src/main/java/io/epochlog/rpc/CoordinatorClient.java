@@ -84,7 +84,10 @@ public final class CoordinatorClient implements AutoCloseable {
             Duration.ofMillis(250));
   }
 
-  /** The longest time for which the leader of a large cluster holds a writer's or a lane's poll. */
+  /**
+   * The longest time for which the leader of a large cluster holds a writer's or a sink task's
+   * poll.
+   */
   public static final Duration MAX_POLL_DURATION = Duration.ofMillis(1300);
 
   private static final int NONE = -1;

@@ -1,17 +1,17 @@
 package io.epochlog.rpc;
 
 import com.google.common.hash.Hashing;
-import io.epochlog.rpc.proto.CutReport;
 import io.epochlog.rpc.proto.OffsetList;
+import io.epochlog.rpc.proto.SegmentReport;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.rpc.proto.WriterPosition;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Follows one writer's rows and offsets from its assignment through its cuts. The writer feeds one
- * tracker the cuts that it makes, and the leader feeds another those that it accepts. They agree
- * unless a cut was skipped or repeated.
+ * Follows one writer's rows and offsets from its assignment through its segments. The writer feeds
+ * one tracker the segments that it makes, and the leader feeds another those that it accepts. They
+ * agree unless a segment was skipped or repeated.
  */
 public final class WriterPositionTracker {
   private final Map<Integer, Long> offsetHashesBySplitIndex = new HashMap<>();
@@ -26,14 +26,14 @@ public final class WriterPositionTracker {
         .forEach(split -> setOffset(split.getSplitIndex(), split.getOffset().toByteArray()));
   }
 
-  /** Returns the position at which {@code cut} starts, and advances to its end. */
-  public WriterPosition advancePosition(CutReport cut) {
+  /** Returns the position at which {@code segment} starts, and advances to its end. */
+  public WriterPosition advancePosition(SegmentReport segment) {
     WriterPosition start =
         WriterPosition.newBuilder().setRowCount(rowCount).setOffsetHashSum(offsetHashSum).build();
-    for (int index = 0; index < cut.getCounts().getRowCountsCount(); index++) {
-      rowCount += cut.getCounts().getRowCounts(index);
+    for (int index = 0; index < segment.getCounts().getRowCountsCount(); index++) {
+      rowCount += segment.getCounts().getRowCounts(index);
     }
-    OffsetList offsets = cut.getOffsets();
+    OffsetList offsets = segment.getOffsets();
     int dataOffset = 0;
     for (int index = 0; index < offsets.getSplitIndexesCount(); index++) {
       int dataEnd = dataOffset + offsets.getLengths(index);

@@ -49,7 +49,7 @@ final class CoverageObserver implements Observer {
 
   @Override
   public void observeBeforeCommand(Command command) {
-    observeLanes(command.getStartGeneration());
+    observeSinkTasks(command.getStartGeneration());
     BlobRecord moved =
         world.getMetadata().getBlobs().findBlob(command.getReplaceReplica().getBlobId());
     recordIf(moved != null && moved.getStagedCutCount() > 0, Coverage.STAGED_BLOB_MOVED);
@@ -62,7 +62,7 @@ final class CoverageObserver implements Observer {
                 .anyMatch(
                     attempt ->
                         attempt.isClosed()
-                            && attempt.getWriter().equals(checkpoint.getCuts(0).getWriter())),
+                            && attempt.getWriter().equals(checkpoint.getSegments(0).getWriter())),
         Coverage.COMMIT_AFTER_WRITER_CLOSED);
   }
 
@@ -97,12 +97,13 @@ final class CoverageObserver implements Observer {
         !response.getReportPhase().getRejectionReason().isEmpty(), Coverage.STALE_REPORT_REJECTED);
     CommitTask task = response.getPollCommitTask();
     observeStageTask(task.getStage());
-    recordIf(task.getCommit().getDescriptionsCount() > 1, Coverage.TABLE_COMMITTED_SEVERAL_LANES);
+    recordIf(
+        task.getCommit().getDescriptionsCount() > 1, Coverage.TABLE_COMMITTED_SEVERAL_SINK_TASKS);
     recordIf(request.getPollWriter().getBackpressured(), Coverage.WRITER_BACKPRESSURED);
-    for (ReaderAssignment lane : response.getPollAssignments().getReadersList()) {
+    for (ReaderAssignment sinkTask : response.getPollAssignments().getReadersList()) {
       recordIf(
-          new HashSet<>(lane.getTruncation().getEpochsList()).size() > 1,
-          Coverage.LANE_STARTED_AT_MIXED_EPOCHS);
+          new HashSet<>(sinkTask.getTruncation().getEpochsList()).size() > 1,
+          Coverage.SINK_TASK_STARTED_AT_MIXED_EPOCHS);
     }
   }
 
@@ -122,15 +123,17 @@ final class CoverageObserver implements Observer {
         Coverage.EPOCH_COMMITTED_IN_SLICES);
   }
 
-  private void observeLanes(StartGeneration start) {
+  private void observeSinkTasks(StartGeneration start) {
     SinkState sink = world.findSink(start.getLogId(), start.getSinkId());
     List<ActorGroup> next = start.getPlan().getGroupsList();
     if (sink != null && next.stream().anyMatch(group -> group.getGeneration() > 0)) {
       Set<Integer> before = listFirstVnodes(sink.getReaders().getPlan().getGroupsList());
       recordIf(
-          !before.containsAll(listFirstVnodes(next)), Coverage.LANE_SPLIT_BESIDE_RUNNING_LANES);
+          !before.containsAll(listFirstVnodes(next)),
+          Coverage.SINK_TASK_SPLIT_BESIDE_RUNNING_SINK_TASKS);
       recordIf(
-          !listFirstVnodes(next).containsAll(before), Coverage.LANES_MERGED_BESIDE_RUNNING_LANES);
+          !listFirstVnodes(next).containsAll(before),
+          Coverage.SINK_TASKS_MERGED_BESIDE_RUNNING_SINK_TASKS);
     }
   }
 
@@ -139,7 +142,7 @@ final class CoverageObserver implements Observer {
     if (sink != null) {
       VnodeRange vnodes = VnodeRanges.fromMessage(task.getStart().getVnodes());
       recordIf(task.getCountOnly(), Coverage.TABLE_AHEAD_OF_TRUNCATION);
-      recordIf(vnodes.isEmpty(), Coverage.STAGED_ROWS_OUTLIVED_THEIR_LANE);
+      recordIf(vnodes.isEmpty(), Coverage.STAGED_ROWS_OUTLIVED_THEIR_SINK_TASK);
       recordIf(
           !vnodes.isEmpty()
               && task.getStart().getNextSequences(0)
@@ -148,9 +151,9 @@ final class CoverageObserver implements Observer {
     }
   }
 
-  private static Set<Integer> listFirstVnodes(List<ActorGroup> lanes) {
-    return lanes.stream()
-        .map(lane -> PhasePlan.getGroupRange(lane).start())
+  private static Set<Integer> listFirstVnodes(List<ActorGroup> sinkTasks) {
+    return sinkTasks.stream()
+        .map(sinkTask -> PhasePlan.getGroupRange(sinkTask).start())
         .collect(Collectors.toSet());
   }
 
@@ -164,8 +167,9 @@ final class CoverageObserver implements Observer {
         job.getActiveSinks().stream().anyMatch(sink -> sink.getMode() != SimulatedSink.Mode.UP),
         Coverage.CHECKPOINT_WHILE_SINK_DOWN);
     recordIf(
-        commit.getReportsList().stream().anyMatch(report -> report.getCut().getExtentsCount() > 1),
-        Coverage.CUT_SPANS_BLOBS);
+        commit.getReportsList().stream()
+            .anyMatch(report -> report.getSegment().getExtentsCount() > 1),
+        Coverage.SEGMENT_SPANS_BLOBS);
   }
 
   private void recordIf(boolean reached, Coverage branch) {

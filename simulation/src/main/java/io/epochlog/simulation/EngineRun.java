@@ -131,7 +131,7 @@ final class EngineRun implements StagingWriter.Listener {
   }
 
   private void prepareCheckpoint(ExternalCheckpoint checkpoint, Runnable onPrepared) {
-    if (host.preparesCheckpoints && checkpoint.getCutsCount() > 0) {
+    if (host.preparesCheckpoints && checkpoint.getSegmentsCount() > 0) {
       callCoordinator(Request.newBuilder().setPrepareCheckpoint(checkpoint), _ -> onPrepared.run());
     } else {
       onPrepared.run();
@@ -266,7 +266,7 @@ final class EngineRun implements StagingWriter.Listener {
   private void sendBarrier() {
     if (!host.completesEveryCheckpoint && draws.drawChance(0.15)) {
       // A declined checkpoint reaches only some writers.
-      draws.drawElement(subtasks).writer().endCut();
+      draws.drawElement(subtasks).writer().endSegment();
       return;
     }
     Barrier next = new Barrier(new ArrayList<>(), new TreeMap<>());
@@ -277,7 +277,7 @@ final class EngineRun implements StagingWriter.Listener {
               StagedCutMessage.newBuilder()
                   .setWriter(subtask.writer().getWriterId())
                   .setVnodes(VnodeRanges.toMessage(subtask.vnodes()))
-                  .setCutNumber(subtask.writer().endCut())
+                  .setSegmentNumber(subtask.writer().endSegment())
                   .build());
     }
     barrier = next;
@@ -289,7 +289,7 @@ final class EngineRun implements StagingWriter.Listener {
             .anyMatch(
                 i ->
                     subtasks.get(i).writer().getLastStagedCut()
-                        < open.cuts().get(i).getCutNumber())) {
+                        < open.cuts().get(i).getSegmentNumber())) {
       return;
     }
     preparing = true;

@@ -75,7 +75,7 @@ final class JobFaults {
             () ->
                 admin.updateJob(
                     drawJob(), update -> update.setBacklogCapBytes(drawJob().drawBacklogCap()))),
-        Fault.createInstant("move vnodes between lanes", this::moveVnodes),
+        Fault.createInstant("move vnodes between sink tasks", this::moveVnodes),
         Fault.createInstant("add a column", this::addColumn),
         Fault.createInstant("add or remove a sink", this::addOrRemoveSink),
         Fault.createInstant("add a split", () -> drawJob().getSource().addSplit()),
@@ -128,7 +128,7 @@ final class JobFaults {
     sink.getJob().getSource().offerRows(draws.drawInt(20, 150));
   }
 
-  /** Gives some vnodes of one lane to its neighbour, as a catch-up does, but at any moment. */
+  /** Gives some vnodes of one sink task to its neighbour, as a catch-up does, but at any moment. */
   private void moveVnodes() {
     SimulatedSink target = drawSink();
     SinkState sink = requireNonNull(world.findSink(target.getJob().getLogId(), target.getId()));
@@ -137,16 +137,18 @@ final class JobFaults {
       return;
     }
     plan.getGroupsBuilderList()
-        .forEach(lane -> lane.setGeneration(sink.getReaders().getGroupGeneration(lane.build())));
+        .forEach(
+            sinkTask ->
+                sinkTask.setGeneration(sink.getReaders().getGroupGeneration(sinkTask.build())));
     int index = draws.drawInt(1, plan.getGroupsCount() - 1);
     if (plan.getGroups(index - 1).getShardIndex() != plan.getGroups(index).getShardIndex()) {
       return;
     }
     int start = PhasePlan.getGroupRange(plan.getGroups(index - 1)).start();
     int end = PhasePlan.getGroupRange(plan.getGroups(index)).end();
-    int cut = draws.drawInt(start + 1, end - 1);
-    setVnodes(plan.getGroupsBuilder(index - 1), new VnodeRange(start, cut));
-    setVnodes(plan.getGroupsBuilder(index), new VnodeRange(cut, end));
+    int boundary = draws.drawInt(start + 1, end - 1);
+    setVnodes(plan.getGroupsBuilder(index - 1), new VnodeRange(start, boundary));
+    setVnodes(plan.getGroupsBuilder(index), new VnodeRange(boundary, end));
     CommandBatch.Builder batch =
         CommandBatch.newBuilder().setFormatVersion(MetadataStateMachine.COMMAND_FORMAT_VERSION);
     batch
@@ -163,11 +165,12 @@ final class JobFaults {
     }
   }
 
-  private static void setVnodes(ActorGroup.Builder lane, VnodeRange vnodes) {
-    lane.clearGeneration();
-    for (int actor = 0; actor < lane.getActorsCount(); actor++) {
-      lane.getActorsBuilder(actor)
-          .setVnodes(VnodeRanges.toMessage(vnodes.getPart(actor, lane.getActorsCount())));
+  private static void setVnodes(ActorGroup.Builder sinkTask, VnodeRange vnodes) {
+    sinkTask.clearGeneration();
+    for (int actor = 0; actor < sinkTask.getActorsCount(); actor++) {
+      sinkTask
+          .getActorsBuilder(actor)
+          .setVnodes(VnodeRanges.toMessage(vnodes.getPart(actor, sinkTask.getActorsCount())));
     }
   }
 

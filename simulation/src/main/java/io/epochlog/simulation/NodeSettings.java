@@ -47,7 +47,7 @@ record NodeSettings(CoordinatorOptions coordinator, BlobServerOptions blob, Work
             defaults.maxHedgeDelay(),
             defaults.maxBlobBytes(),
             defaults.maxBlobAge(),
-            defaults.maxCutsPerBlob());
+            defaults.maxSegmentsPerBlob());
     return new NodeSettings(
         CoordinatorOptions.DEFAULTS,
         BlobServerOptions.DEFAULTS,
@@ -123,7 +123,7 @@ record NodeSettings(CoordinatorOptions coordinator, BlobServerOptions blob, Work
   private static ReaderOptions drawReaderOptions(Draws draws) {
     ReaderOptions defaults = ReaderOptions.DEFAULT;
     long blockBytes = draws.drawMagnitude(2000, 2_000_000);
-    // From about ten connections, which makes lanes take turns.
+    // From about ten connections, which makes sink tasks take turns.
     long connectionBytes = (long) draws.drawMagnitude(8, 1000) << 20;
     return new ReaderOptions(
         new MemoryBudget.ReadPart(

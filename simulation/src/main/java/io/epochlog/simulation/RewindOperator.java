@@ -58,7 +58,10 @@ final class RewindOperator implements Observer {
 
   @Override
   public void observeResponse(FakeNode server, Request request, Response response) {
-    response.getReportLanes().getLanesList().forEach(lane -> recordVerdict(lane.getClaimVerdict()));
+    response
+        .getReportSinkTasks()
+        .getSinkTasksList()
+        .forEach(sinkTask -> recordVerdict(sinkTask.getClaimVerdict()));
   }
 
   private void recordVerdict(ClaimVerdict verdict) {

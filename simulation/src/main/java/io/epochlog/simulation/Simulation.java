@@ -18,7 +18,7 @@ import io.epochlog.simulation.invariant.CommandsKeepTheirOrder;
 import io.epochlog.simulation.invariant.CommitsMatchEngineCheckpoints;
 import io.epochlog.simulation.invariant.DeletionsLeaveThreeReplicas;
 import io.epochlog.simulation.invariant.HistoricalReadsObeyBudget;
-import io.epochlog.simulation.invariant.MovesLeaveOtherLanesAlone;
+import io.epochlog.simulation.invariant.MovesLeaveOtherSinkTasksAlone;
 import io.epochlog.simulation.invariant.NoInternalErrors;
 import io.epochlog.simulation.invariant.PhasesNeedPlannedActors;
 import io.epochlog.simulation.invariant.ReadersResumeAtTruncation;
@@ -109,7 +109,7 @@ final class Simulation {
             new ReclamationFollowsCommit(world, output),
             new ReleaseFollowsRetention(world),
             new ReadersResumeAtTruncation(world),
-            new MovesLeaveOtherLanesAlone(world),
+            new MovesLeaveOtherSinkTasksAlone(world),
             new BacklogStaysWithinCap(world),
             new DeletionsLeaveThreeReplicas(world),
             new RepairsKeepTheReserve(world),

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Scripted faults of a job with few rows and fewer splits than workers, with production timeouts.
- * Most vnodes have no row in a cut, and a writer or lane has no peer to be compared with.
+ * Most vnodes have no row in a cut, and a writer or sink task has no peer to be compared with.
  */
 final class SparseJobFaults {
   /** Seeds from this one, up to the next billion, run this scenario. */
@@ -36,7 +36,7 @@ final class SparseJobFaults {
     DEPOSED_LEADER,
     REPLACED_DISKS,
     WRITERS_CUT_FROM_BLOB_NODES,
-    LANE_CUT_FROM_BLOB_NODES,
+    SINK_TASK_CUT_FROM_BLOB_NODES,
     WRITER_CUT_FROM_ONE_OF_THREE_BLOB_NODES,
     BLOB_OUTAGE,
     QUIET_VNODES_UNDER_LONG_RETENTION,
@@ -124,7 +124,7 @@ final class SparseJobFaults {
       case DEPOSED_LEADER -> sendClientsToDeposedLeader();
       case REPLACED_DISKS -> replaceDisks();
       case WRITERS_CUT_FROM_BLOB_NODES -> cutFromBlobNodes(listWorkers(job.getLog().getWriters()));
-      case LANE_CUT_FROM_BLOB_NODES ->
+      case SINK_TASK_CUT_FROM_BLOB_NODES ->
           cutFromBlobNodes(
               listWorkers(job.getLog().getSinks().iterator().next().getReaders()).subList(0, 1));
       case WRITER_CUT_FROM_ONE_OF_THREE_BLOB_NODES -> cutFromOneBlobNode();
@@ -174,8 +174,9 @@ final class SparseJobFaults {
   private void cutFromBlobNodes(List<WorkerHost> workers) {
     workers.forEach(worker -> faults.cutOneWay(worker, cluster.blobNodes));
     long offeredRowCount = job.getSource().getOfferedRowCount() + 4;
-    // The simulated network closes no dead connection, so a lane reports after two read timeouts.
-    runLoad(Duration.ofSeconds(kind == Kind.LANE_CUT_FROM_BLOB_NODES ? 50 : 30));
+    // The simulated network closes no dead connection, so a sink task reports after two read
+    // timeouts.
+    runLoad(Duration.ofSeconds(kind == Kind.SINK_TASK_CUT_FROM_BLOB_NODES ? 50 : 30));
     long deliveredRowCount = job.getSavedRows().getRowCount() - job.getLog().getBacklogRows();
     require(
         "WorkLeavesAHalfConnectedWorker",
@@ -237,7 +238,9 @@ final class SparseJobFaults {
     world.getCluster().runFor(LONG_RETENTION);
   }
 
-  /** The lanes of each removed sink run on, with a held poll, until after the next checkpoint. */
+  /**
+   * The sink tasks of each removed sink run on, with a held poll, until after the next checkpoint.
+   */
   private void replaceSinks() {
     FakeNetwork network = world.getCluster().getNetwork();
     network.setInterceptor(

@@ -277,7 +277,7 @@ class CombiningEquivalenceIT {
       return switch (type.kind()) {
         case INT8 -> (byte) integer;
         case DECIMAL ->
-            type.getLaneCount() == 1
+            type.getLongVectorCount() == 1
                 ? BigDecimal.valueOf(integer % 1_000_000_000, type.scale())
                 : new BigDecimal(
                     BigInteger.valueOf(integer).shiftLeft(40 * random.nextInt(2)), type.scale());

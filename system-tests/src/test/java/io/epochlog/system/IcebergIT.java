@@ -130,7 +130,7 @@ class IcebergIT {
     job.waitForCommit();
   }
 
-  /** The committer is the first reader's lane, which the status names while it stages rows. */
+  /** The committer is the first reader's sink task, which the status names while it stages rows. */
   private LocalNode findCommitter() {
     String reader =
         cluster

@@ -31,8 +31,8 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
- * Prints the time of one lane, from the log to a committed snapshot, beside the time of Iceberg's
- * Parquet writer and commit for the same number of rows that are already in memory.
+ * Prints the time of one sink task, from the log to a committed snapshot, beside the time of
+ * Iceberg's Parquet writer and commit for the same number of rows that are already in memory.
  */
 @EnabledIfSystemProperty(named = "epochlog.timing", matches = "true")
 class IcebergTimingIT {

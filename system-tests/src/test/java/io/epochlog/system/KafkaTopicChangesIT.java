@@ -187,7 +187,10 @@ class KafkaTopicChangesIT {
     }
   }
 
-  /** The restore takes no commit from the lane of partition 1, so only the other lanes stop. */
+  /**
+   * The restore takes no commit from the sink task of partition 1, so only the other sink tasks
+   * stop.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void movedKeysEndAtTheirLastVersionAfterARestoreToBeforeTheGrowth(boolean keepsConnections)

@@ -94,9 +94,10 @@ class RescaleIT {
     CardEventJob job = new CardEventJob(cluster, CardEventJob.ROWS_PER_SECOND / 10, sink);
     LocalNode worker = cluster.getCluster().getNode("worker-1");
     long generation = cluster.getJob().getSinks(0).getGeneration();
-    int laneCount = cluster.getJob().getSinks(0).getLaneCount();
+    int sinkTaskCount = cluster.getJob().getSinks(0).getSinkTaskCount();
 
-    // Every lane waits to update its progress. The frozen worker's sessions then get their locks.
+    // Every sink task waits to update its progress. The frozen worker's sessions then get their
+    // locks.
     try (SinkDatabase.Outage _ = sink.database().startOutage("epochlog_progress")) {
 
       await()
@@ -104,7 +105,7 @@ class RescaleIT {
           .until(
               () ->
                   queryCount("SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'")
-                      == laneCount);
+                      == sinkTaskCount);
       // No successor can connect and end those sessions before they have been observed.
       Statements.executeSql(observer, "ALTER ROLE postgres NOLOGIN");
       worker.freezeProcess();
@@ -129,8 +130,8 @@ class RescaleIT {
             + " ms after the freeze");
     assertThat(
             queryCount("SELECT count(*) FROM epochlog_progress WHERE generation > " + generation))
-        .as("the lanes of one of three workers")
-        .isBetween(laneCount / 3L, laneCount / 3L + 1);
+        .as("the sink tasks of one of three workers")
+        .isBetween(sinkTaskCount / 3L, sinkTaskCount / 3L + 1);
 
     worker.resumeProcess();
     cluster.waitForJob(

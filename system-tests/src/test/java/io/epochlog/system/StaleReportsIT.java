@@ -13,7 +13,7 @@ import io.epochlog.coordinator.term.CoordinatorOptions;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.rpc.CoordinatorClient;
 import io.epochlog.rpc.Endpoint;
-import io.epochlog.rpc.LaneMessages;
+import io.epochlog.rpc.SinkTaskMessages;
 import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.config.CoordinatorAddress;
 import io.epochlog.rpc.config.LocalPorts;
@@ -21,9 +21,7 @@ import io.epochlog.rpc.config.NodeConfig;
 import io.epochlog.rpc.netty.NettyRuntime;
 import io.epochlog.rpc.proto.Actor;
 import io.epochlog.rpc.proto.CommitTask;
-import io.epochlog.rpc.proto.CutReport;
 import io.epochlog.rpc.proto.JobStatus;
-import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
@@ -31,10 +29,12 @@ import io.epochlog.rpc.proto.PollAssignmentsResponse;
 import io.epochlog.rpc.proto.PollCommitTaskRequest;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.ReaderAssignment;
-import io.epochlog.rpc.proto.ReportLaneRequest;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.ReportSinkTaskRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.SegmentReport;
+import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.UpdateJobRequest;
 import io.epochlog.rpc.proto.VnodeRangeMessage;
@@ -189,7 +189,7 @@ class StaleReportsIT {
     for (int id = 0; id < actorCount; id++) {
       reports
           .get(id)
-          .setCut(CutReport.newBuilder().setCutNumber(epoch))
+          .setSegment(SegmentReport.newBuilder().setSegmentNumber(epoch))
           .addAllEndedActorIds(hasEnded.test(id) ? List.of(id) : List.of());
     }
     sendWrongThenRightReports(
@@ -202,7 +202,7 @@ class StaleReportsIT {
   private void runSinkCommit() {
     ReaderAssignment committer = assignments.getReaders(0);
     PollCommitTaskRequest.Builder poll =
-        PollCommitTaskRequest.newBuilder().setLane(getLaneId(committer));
+        PollCommitTaskRequest.newBuilder().setSinkTask(getSinkTaskId(committer));
     poll.setFinishedTaskId(waitForTask(poll, CommitTask::hasReadProgress).getTaskId());
     CommitTask task = waitForTask(poll, CommitTask::hasStage);
     PhaseId phase = task.getStage().getPhase();
@@ -238,8 +238,8 @@ class StaleReportsIT {
             condition);
   }
 
-  private static LaneId getLaneId(ReaderAssignment lane) {
-    return LaneMessages.createLaneId(lane, WORKER);
+  private static SinkTaskId getSinkTaskId(ReaderAssignment sinkTask) {
+    return SinkTaskMessages.createSinkTaskId(sinkTask, WORKER);
   }
 
   /** Sends as many reports as there are actors, of which the last four are wrong. */
@@ -272,7 +272,7 @@ class StaleReportsIT {
 
   private List<Actor> getReaderActors() {
     return assignments.getReadersList().stream()
-        .flatMap(lane -> lane.getActorsList().stream())
+        .flatMap(sinkTask -> sinkTask.getActorsList().stream())
         .toList();
   }
 
@@ -311,10 +311,10 @@ class StaleReportsIT {
                       .setUnfinishedSplitCount(1)))
           .thenAccept(reply -> barrierEpoch = reply.getPollWriter().getBarrierEpoch());
     }
-    for (ReaderAssignment lane : assignments.getReadersList()) {
+    for (ReaderAssignment sinkTask : assignments.getReadersList()) {
       call(
-          LaneMessages.createReportRequest(
-              ReportLaneRequest.newBuilder().setLane(getLaneId(lane))));
+          SinkTaskMessages.createReportRequest(
+              ReportSinkTaskRequest.newBuilder().setSinkTask(getSinkTaskId(sinkTask))));
     }
   }
 

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Plays a reader: it numbers rows per vnode, and commits them with their progress. For a
- * coordinated sink it is the only lane and the committer, and each claim restarts the sequences.
+ * coordinated sink it is the only sink task and the committer, and each claim restarts the
+ * sequences.
  */
 public final class SinkDriver implements AutoCloseable {
   private final SinkConnection connection;

@@ -60,10 +60,10 @@ public abstract class SqlUpsertContract extends SqlSinkContract {
     assertFailure(REJECTED, driver::commitRows).contains("vnode 1", "treats as equal");
     assertThat(queryText("SELECT version FROM events")).isEmpty();
 
-    List<SinkDriver> lanes = openLanes(createSink(schema, UPSERT), schema);
-    lanes.get(0).commitRows();
-    lanes.get(0).addRow(0, second, 2).commitRows();
-    lanes.get(1).addRow(1, first, 1).commitRows();
+    List<SinkDriver> sinkTasks = openSinkTasks(createSink(schema, UPSERT), schema);
+    sinkTasks.get(0).commitRows();
+    sinkTasks.get(0).addRow(0, second, 2).commitRows();
+    sinkTasks.get(1).addRow(1, first, 1).commitRows();
     assertThat(queryText("SELECT version FROM events")).as("later epoch").containsExactly("2");
 
     driver = openDriver(createSink(schema, VERSIONED), schema, 2);
@@ -179,7 +179,7 @@ public abstract class SqlUpsertContract extends SqlSinkContract {
 
   @ParameterizedTest
   @ValueSource(ints = {20, 3000})
-  void keepsHighestVersionAcrossConcurrentLanes(int batchRowCount) throws Exception {
+  void keepsHighestVersionAcrossConcurrentSinkTasks(int batchRowCount) throws Exception {
     Sink sink =
         createSink(
             VERSIONED_SCHEMA,
@@ -188,8 +188,8 @@ public abstract class SqlUpsertContract extends SqlSinkContract {
     Random random = new Random(11);
     List<Change> changes = new ArrayList<>();
     Map<Integer, String> model = new TreeMap<>();
-    int laneRowCount = batchRowCount * 4;
-    for (int version = 0; version < laneRowCount * 4; version++) {
+    int sinkTaskRowCount = batchRowCount * 4;
+    for (int version = 0; version < sinkTaskRowCount * 4; version++) {
       Change change =
           new Change(
               random.nextInt(4) == 0 ? DELETE : INSERT, random.nextInt(batchRowCount), version);
@@ -199,14 +199,16 @@ public abstract class SqlUpsertContract extends SqlSinkContract {
           (id, _) -> change.operation() == DELETE ? null : id + "|" + change.version());
     }
     Collections.shuffle(changes, random);
-    List<Callable<Integer>> lanes = new ArrayList<>();
+    List<Callable<Integer>> sinkTasks = new ArrayList<>();
     for (int vnode : new int[] {0, 1, 2, 3}) {
-      List<Change> part = changes.subList(vnode * laneRowCount, (vnode + 1) * laneRowCount);
-      lanes.add(() -> deliverChanges(sink, vnode, part, batchRowCount));
+      List<Change> part = changes.subList(vnode * sinkTaskRowCount, (vnode + 1) * sinkTaskRowCount);
+      sinkTasks.add(() -> deliverChanges(sink, vnode, part, batchRowCount));
     }
-    try (ExecutorService executor = Executors.newFixedThreadPool(lanes.size())) {
-      for (Future<Integer> claimCount : executor.invokeAll(lanes)) {
-        assertThat(claimCount.get()).as("a lane loses at most one deadlock").isLessThanOrEqualTo(2);
+    try (ExecutorService executor = Executors.newFixedThreadPool(sinkTasks.size())) {
+      for (Future<Integer> claimCount : executor.invokeAll(sinkTasks)) {
+        assertThat(claimCount.get())
+            .as("a sink task loses at most one deadlock")
+            .isLessThanOrEqualTo(2);
       }
     }
     assertThat(queryText("SELECT id, version FROM events ORDER BY id"))
@@ -237,13 +239,14 @@ public abstract class SqlUpsertContract extends SqlSinkContract {
 
   @Test
   void resolvesEqualVersions() throws Exception {
-    List<SinkDriver> lanes = openLanes(createSink(VERSIONED_SCHEMA, VERSIONED), VERSIONED_SCHEMA);
-    SinkDriver high = lanes.get(1);
+    List<SinkDriver> sinkTasks =
+        openSinkTasks(createSink(VERSIONED_SCHEMA, VERSIONED), VERSIONED_SCHEMA);
+    SinkDriver high = sinkTasks.get(1);
     high.addRow(1, 1, 5, "first").addRow(1, 1, 5, "second");
     high.addChange(DELETE, 1, 2, 5, null).addRow(1, 2, 5, "inserted again");
     high.addRow(1, 3, 5, "higher vnode");
     high.addChange(DELETE, 1, 4, 5, null).addRow(1, 5, 5, "deleted").commitRows();
-    SinkDriver low = lanes.get(0).addRow(0, 3, 5, "lower vnode");
+    SinkDriver low = sinkTasks.get(0).addRow(0, 3, 5, "lower vnode");
     low.addRow(0, 4, 5, "deleted").addChange(DELETE, 0, 5, 5, null).commitRows();
     assertThat(queryText("SELECT id, name FROM events ORDER BY id"))
         .containsExactly("1|second", "2|inserted again", "3|higher vnode");
@@ -348,13 +351,13 @@ public abstract class SqlUpsertContract extends SqlSinkContract {
         .hasMessageContaining(expectedText);
   }
 
-  private List<SinkDriver> openLanes(Sink sink, Schema schema) throws SinkException {
-    List<SinkDriver> lanes = new ArrayList<>();
+  private List<SinkDriver> openSinkTasks(Sink sink, Schema schema) throws SinkException {
+    List<SinkDriver> sinkTasks = new ArrayList<>();
     for (int vnode = 0; vnode < 2; vnode++) {
-      lanes.add(createDriver(sink, schema, 1, new VnodeRange(vnode, vnode + 1)));
-      lanes.getLast().claimVnodes();
+      sinkTasks.add(createDriver(sink, schema, 1, new VnodeRange(vnode, vnode + 1)));
+      sinkTasks.getLast().claimVnodes();
     }
-    return lanes;
+    return sinkTasks;
   }
 
   private void createParentsAndChildren(int keyCount) throws SQLException {

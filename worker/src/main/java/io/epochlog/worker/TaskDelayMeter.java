@@ -10,9 +10,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 
 /**
- * Measures how late an otherwise idle thread starts an empty task. Small cuts are encoded on the
- * writers' loop, so few checkpoints show a processor that is slow to run other threads. The median
- * ignores single pauses of any length. Confined to its loop.
+ * Measures how late an otherwise idle thread starts an empty task. Small segments are encoded on
+ * the writers' loop, so few checkpoints show a processor that is slow to run other threads. The
+ * median ignores single pauses of any length. Confined to its loop.
  */
 final class TaskDelayMeter {
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);

@@ -20,7 +20,7 @@ import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.worker.probe.ProbeRunner;
 import io.epochlog.worker.sink.ReaderHost;
-import io.epochlog.worker.sink.stream.CutSchedule;
+import io.epochlog.worker.sink.stream.SegmentSchedule;
 import io.epochlog.worker.source.WriterHost;
 import io.epochlog.worker.source.WriterWarmUp;
 import java.time.Duration;
@@ -33,8 +33,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the writers and lanes that the coordinator assigns to one process. Heartbeats, writers and
- * readers each have their own endpoint, so none of them can delay another. Thread-safe.
+ * Runs the writers and sink tasks that the coordinator assigns to one process. Heartbeats, writers
+ * and readers each have their own endpoint, so none of them can delay another. Thread-safe.
  */
 public final class Worker {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
@@ -66,7 +66,7 @@ public final class Worker {
     CoordinatorClient writeClient =
         clientFactory.apply(writeEndpoint, CoordinatorClient.Options.FOLLOWER);
     controlClient.addFollower(writeClient);
-    CutSchedule cuts = new CutSchedule();
+    SegmentSchedule segments = new SegmentSchedule();
     BiFunction<Endpoint, CoordinatorClient, WriterHost> hostFactory =
         (endpoint, client) ->
             new WriterHost(
@@ -81,7 +81,7 @@ public final class Worker {
                     this::handleFailure),
                 connectors,
                 options,
-                cuts);
+                segments);
     writeLoop = new GuardedLoop(writeEndpoint.getLoop(), this::handleFailure);
     writers = hostFactory.apply(writeEndpoint, writeClient);
     warmUp =
@@ -100,7 +100,7 @@ public final class Worker {
             identity,
             options.readers(),
             connectors,
-            cuts,
+            segments,
             this::handleFailure);
     PollAssignmentsRequest registration =
         PollAssignmentsRequest.newBuilder()
@@ -109,7 +109,7 @@ public final class Worker {
             .setVariableNames(VariableNames.newBuilder().addAllNames(runtime.getVariableNames()))
             .setFailureDomain(config.failureDomain())
             .setProcessorCount(runtime.getProcessorCount())
-            .setLaneMemoryBytes(
+            .setSinkTaskMemoryBytes(
                 ConnectionMemory.computeTargetBytes(options.readers().memory().connectionBytes()))
             .build();
     poller = new AssignmentPoller(controlLoop, controlClient, registration, this::applyAssignments);

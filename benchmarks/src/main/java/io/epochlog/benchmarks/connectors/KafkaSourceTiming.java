@@ -171,7 +171,7 @@ final class KafkaSourceTiming {
   }
 
   private long takeAmounts() {
-    long amount = Arrays.stream(rows.getColumn(2).getLane(0), 0, rows.getRowCount()).sum();
+    long amount = Arrays.stream(rows.getColumn(2).getLongVector(0), 0, rows.getRowCount()).sum();
     rows.clear();
     return amount;
   }

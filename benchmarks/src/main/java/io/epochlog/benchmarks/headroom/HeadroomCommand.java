@@ -68,7 +68,7 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
   int sinkCount = 1;
 
   @Option(names = "--lanes", paramLabel = "N", description = "For each worker and sink; 1 or 2.")
-  int lanesPerWorker = 1;
+  int sinkTasksPerWorker = 1;
 
   @Option(names = "--duration", paramLabel = "TIME", description = "Each measured period.")
   Duration duration = Duration.ofSeconds(100);
@@ -199,7 +199,7 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
           .getSpecBuilder()
           .setName("sink" + i)
           .setShardCount(1)
-          .setMaxConnections(load.workerCount * lanesPerWorker);
+          .setMaxConnections(load.workerCount * sinkTasksPerWorker);
     }
     admin.submitJob(request.build());
   }

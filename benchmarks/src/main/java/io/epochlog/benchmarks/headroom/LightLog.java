@@ -3,8 +3,9 @@ package io.epochlog.benchmarks.headroom;
 import java.util.SplittableRandom;
 
 /**
- * The position of each vnode after each epoch, as a pure function, so that lanes need not read an
- * index. Vnodes differ in rate and epochs vary, so that reports compress no better than real ones.
+ * The position of each vnode after each epoch, as a pure function, so that sink tasks need not read
+ * an index. Vnodes differ in rate and epochs vary, so that reports compress no better than real
+ * ones.
  */
 final class LightLog {
   private static final long MIN_ROWS_PER_EPOCH = 300;

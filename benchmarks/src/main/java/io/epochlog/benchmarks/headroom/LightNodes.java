@@ -11,7 +11,7 @@ final class LightNodes {
   static final int SECONDS_PER_BLOB = 30;
 
   /** Fills the checkpoint history too, in the time that it takes to fill a day of blobs. */
-  private static final int CUTS_PER_BACKLOG_BLOB = 4;
+  private static final int SEGMENTS_PER_BACKLOG_BLOB = 4;
 
   private LightNodes() {}
 
@@ -37,7 +37,7 @@ final class LightNodes {
       new LightWorker(new PollingClient(runtime, credentials, nodeId), nodeId)
           .start(
               lengthSender,
-              backlog.isPositive() ? CUTS_PER_BACKLOG_BLOB : SECONDS_PER_BLOB,
+              backlog.isPositive() ? SEGMENTS_PER_BACKLOG_BLOB : SECONDS_PER_BLOB,
               backlog.isZero());
     }
   }

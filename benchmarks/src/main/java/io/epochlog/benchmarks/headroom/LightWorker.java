@@ -9,7 +9,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/** Polls for assignments and starts them. A writer or a lane ends when it is fenced. */
+/** Polls for assignments and starts them. A writer or a sink task ends when it is fenced. */
 final class LightWorker {
   private final PollingClient client;
   private final WorkerIdentity identity;
@@ -21,7 +21,7 @@ final class LightWorker {
     identity = WorkerIdentity.newBuilder().setNodeId(nodeId).setIncarnation(1).build();
   }
 
-  void start(BlobLengthSender lengthSender, int cutsPerBlob, boolean sinkAvailable) {
+  void start(BlobLengthSender lengthSender, int segmentsPerBlob, boolean sinkAvailable) {
     Supplier<Request.Builder> poll =
         () ->
             Request.newBuilder()
@@ -43,18 +43,19 @@ final class LightWorker {
                             writer.getStartPhase().getLogId()
                                 + " "
                                 + writer.getStartPhase().getGeneration())) {
-                          new LightWriter(client, identity, writer, lengthSender, cutsPerBlob)
+                          new LightWriter(client, identity, writer, lengthSender, segmentsPerBlob)
                               .start();
                         }
                       }
-                      for (ReaderAssignment lane : reply.getPollAssignments().getReadersList()) {
+                      for (ReaderAssignment sinkTask :
+                          reply.getPollAssignments().getReadersList()) {
                         if (startedAssignments.add(
-                            lane.getStartPhase().getSinkId()
+                            sinkTask.getStartPhase().getSinkId()
                                 + " "
-                                + lane.getStartPhase().getGeneration()
+                                + sinkTask.getStartPhase().getGeneration()
                                 + " "
-                                + lane.getTruncation().getVnodes().getStart())) {
-                          new LightLane(client, identity, lane).start(sinkAvailable);
+                                + sinkTask.getTruncation().getVnodes().getStart())) {
+                          new LightSinkTask(client, identity, sinkTask).start(sinkAvailable);
                         }
                       }
                     }));

@@ -7,7 +7,6 @@ import io.epochlog.rpc.proto.AllocateBlobsRequest;
 import io.epochlog.rpc.proto.BlobConstraint;
 import io.epochlog.rpc.proto.BlobExtent;
 import io.epochlog.rpc.proto.BlobPlacement;
-import io.epochlog.rpc.proto.CutReport;
 import io.epochlog.rpc.proto.IndexLocation;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PhaseKind;
@@ -15,6 +14,7 @@ import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.PollWriterResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.SegmentReport;
 import io.epochlog.rpc.proto.SplitState;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
@@ -29,41 +29,41 @@ import java.util.concurrent.ThreadLocalRandom;
 final class LightWriter {
   private static final int INDEX_BYTES = 1_000;
 
-  /** From a barrier's announcement. A real writer replaces its standby 100 ms after the cut. */
+  /** From a barrier's announcement. A real writer replaces its standby 100 ms after the segment. */
   private static final Duration ROTATION_DELAY = Duration.ofMillis(200);
 
   private final PollingClient client;
   private final WriterAssignment assignment;
   private final WriterId id;
   private final BlobLengthSender lengthSender;
-  private final int cutsPerBlob;
+  private final int segmentsPerBlob;
   private final Deque<BlobPlacement> blobs = new ArrayDeque<>();
   private long pollNumber;
   private long barrierEpoch;
   private long creditLimitBytes;
-  private long lastCutEpoch;
+  private long lastSegmentEpoch;
   private long blobLength;
-  private int blobCutCount;
+  private int blobSegmentCount;
 
   LightWriter(
       PollingClient client,
       WorkerIdentity worker,
       WriterAssignment assignment,
       BlobLengthSender lengthSender,
-      int cutsPerBlob) {
+      int segmentsPerBlob) {
     this.client = client;
     this.assignment = assignment;
     this.lengthSender = lengthSender;
-    this.cutsPerBlob = cutsPerBlob;
+    this.segmentsPerBlob = segmentsPerBlob;
     id =
         WriterId.newBuilder()
             .setLogId(assignment.getStartPhase().getLogId())
             .setGeneration(assignment.getStartPhase().getGeneration())
             .setWorker(worker)
             .build();
-    lastCutEpoch = findStartEpoch(assignment);
+    lastSegmentEpoch = findStartEpoch(assignment);
     // As in a real writer, the first blob lasts between half and all of the usual time.
-    blobCutCount = ThreadLocalRandom.current().nextInt(cutsPerBlob / 2);
+    blobSegmentCount = ThreadLocalRandom.current().nextInt(segmentsPerBlob / 2);
   }
 
   /** An aborted epoch's number is not used again, so it may lie before the start phase's. */
@@ -121,8 +121,8 @@ final class LightWriter {
     if (poll.getBarrierEpoch() > barrierEpoch && !blobs.isEmpty()) {
       barrierEpoch = poll.getBarrierEpoch();
       long dueNanos = client.getLoop().getNanoTime() + poll.getBarrierDelayUs() * 1_000;
-      // Built ahead, or the writers of one machine would queue for its processors at the cut.
-      ReportPhaseRequest report = createCutReport(barrierEpoch);
+      // Built ahead, or the writers of one machine would queue for its processors at the segment.
+      ReportPhaseRequest report = createSegmentReport(barrierEpoch);
       client
           .getLoop()
           .schedule(
@@ -131,33 +131,34 @@ final class LightWriter {
     }
   }
 
-  private ReportPhaseRequest createCutReport(long epoch) {
-    CutReport.Builder cut = CutReport.newBuilder().setCutNumber(epoch);
+  private ReportPhaseRequest createSegmentReport(long epoch) {
+    SegmentReport.Builder segment = SegmentReport.newBuilder().setSegmentNumber(epoch);
     for (int vnode = assignment.getVnodes().getStart();
         vnode < assignment.getVnodes().getEnd();
         vnode++) {
-      long firstSequence = LightLog.computeSequence(vnode, lastCutEpoch);
+      long firstSequence = LightLog.computeSequence(vnode, lastSegmentEpoch);
       long storedBytes =
           LightLog.computeStoredBytes(vnode, epoch)
-              - LightLog.computeStoredBytes(vnode, lastCutEpoch);
-      cut.getCountsBuilder()
+              - LightLog.computeStoredBytes(vnode, lastSegmentEpoch);
+      segment
+          .getCountsBuilder()
           .addVnodes(vnode)
           .addFirstSequences(firstSequence)
           .addRowCounts(LightLog.computeSequence(vnode, epoch) - firstSequence)
           .addStoredBytes(storedBytes);
       blobLength += storedBytes;
     }
-    lastCutEpoch = epoch;
-    cut.setOffsets(
+    lastSegmentEpoch = epoch;
+    segment.setOffsets(
         SplitOffset.packOffsets(
             assignment.getSplitsList().stream().map(split -> createOffset(split, epoch)).toList()));
-    addExtent(cut);
+    addExtent(segment);
     return createReport(
             assignment.getStartPhase().toBuilder()
                 .setKind(PhaseKind.CHECKPOINT)
                 .setEpoch(epoch)
                 .build())
-        .setCut(cut)
+        .setSegment(segment)
         .build();
   }
 
@@ -166,20 +167,20 @@ final class LightWriter {
     return new SplitOffset(split.getSplitIndex(), ByteString.copyFrom(Longs.toByteArray(sequence)));
   }
 
-  private void addExtent(CutReport.Builder cut) {
+  private void addExtent(SegmentReport.Builder segment) {
     BlobPlacement blob = blobs.element();
     IndexLocation.Builder index =
         IndexLocation.newBuilder()
-            .setCutNumber(cut.getCutNumber())
+            .setSegmentNumber(segment.getSegmentNumber())
             .setOffset(blobLength)
             .setLength(INDEX_BYTES);
     blobLength += INDEX_BYTES;
-    cut.addExtents(
+    segment.addExtents(
         BlobExtent.newBuilder().setBlobId(blob.getBlobId()).setLength(blobLength).setIndex(index));
     lengthSender.recordLength(blob, blobLength);
-    if (++blobCutCount == cutsPerBlob) {
-      cut.addClosedBlobIds(blobs.remove().getBlobId());
-      blobCutCount = 0;
+    if (++blobSegmentCount == segmentsPerBlob) {
+      segment.addClosedBlobIds(blobs.remove().getBlobId());
+      blobSegmentCount = 0;
       blobLength = 0;
       client.getLoop().schedule(ROTATION_DELAY, () -> allocateBlobs(1, () -> {}));
     }

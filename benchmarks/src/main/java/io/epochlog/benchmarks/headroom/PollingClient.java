@@ -24,7 +24,7 @@ final class PollingClient {
   private final EventLoop loop;
   private final CoordinatorClient heartbeatClient;
   private final CoordinatorClient writerClient;
-  private final CoordinatorClient laneClient;
+  private final CoordinatorClient sinkTaskClient;
 
   PollingClient(NodeRuntime runtime, ClusterConfig cluster, String name) {
     endpoint = runtime.createEndpoint(name);
@@ -34,7 +34,8 @@ final class PollingClient {
         new CoordinatorClient(
             endpoint, cluster, runtime.createRandom(), CoordinatorClient.Options.FOLLOWER);
     heartbeatClient.addFollower(writerClient);
-    laneClient = heartbeatClient.createBackgroundClient(endpoint, cluster, runtime.createRandom());
+    sinkTaskClient =
+        heartbeatClient.createBackgroundClient(endpoint, cluster, runtime.createRandom());
   }
 
   /** Returns the number of calls that all clients have made. */
@@ -70,7 +71,7 @@ final class PollingClient {
   private CoordinatorClient chooseClient(Request request) {
     return switch (request.getBodyCase()) {
       case POLL_ASSIGNMENTS, BLOB_HEARTBEAT -> heartbeatClient;
-      case POLL_LOG, REPORT_LANES -> laneClient;
+      case POLL_LOG, REPORT_SINK_TASKS -> sinkTaskClient;
       default -> writerClient;
     };
   }

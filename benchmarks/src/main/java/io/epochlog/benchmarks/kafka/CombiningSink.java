@@ -71,14 +71,14 @@ final class CombiningSink implements ConsumerSink {
   @Override
   public void addRows(RowBatch rows) {
     ColumnVector tokens = rows.getColumn(0);
-    long[] eventCounts = rows.getColumn(1).getLane(0);
-    long[] amounts = rows.getColumn(2).getLane(0);
-    long[] eventTimes = rows.getColumn(3).getLane(0);
+    long[] eventCounts = rows.getColumn(1).getLongVector(0);
+    long[] amounts = rows.getColumn(2).getLongVector(0);
+    long[] eventTimes = rows.getColumn(3).getLongVector(0);
     boolean isIncrement = tables.mode() == WriteMode.INCREMENT;
     for (int row = 0; row < rows.getRowCount(); row++) {
       Change change =
           changes.computeIfAbsent(
-              new UUID(tokens.getLane(0)[row], tokens.getLane(1)[row]), Change::new);
+              new UUID(tokens.getLongVector(0)[row], tokens.getLongVector(1)[row]), Change::new);
       change.eventCount = eventCounts[row] + (isIncrement ? change.eventCount : 0);
       change.amountCents = amounts[row] + (isIncrement ? change.amountCents : 0);
       change.eventMicros = eventTimes[row];

@@ -39,11 +39,11 @@ final class RowCodec {
     }
     for (int index = 0; index < rows.getSchema().getColumnCount(); index++) {
       ColumnVector column = rows.getColumn(index);
-      if (column.getLaneCount() == 0) {
+      if (column.getLongVectorCount() == 0) {
         writeVariableWidth(column, rowCount);
       }
-      for (int lane = 0; lane < column.getLaneCount(); lane++) {
-        writeLane(column.getLane(lane), getLaneBytes(column), rowCount);
+      for (int vectorIndex = 0; vectorIndex < column.getLongVectorCount(); vectorIndex++) {
+        writeLongVector(column.getLongVector(vectorIndex), getLongVectorBytes(column), rowCount);
       }
     }
   }
@@ -85,11 +85,11 @@ final class RowCodec {
     }
     for (int index = 0; index < output.getSchema().getColumnCount(); index++) {
       ColumnVector column = output.getColumn(index);
-      if (column.getLaneCount() == 0) {
+      if (column.getLongVectorCount() == 0) {
         readVariableWidth(column, rowCount);
       }
-      for (int lane = 0; lane < column.getLaneCount(); lane++) {
-        readLane(column, column.getLane(lane), rowCount);
+      for (int vectorIndex = 0; vectorIndex < column.getLongVectorCount(); vectorIndex++) {
+        readLongVector(column, column.getLongVector(vectorIndex), rowCount);
       }
     }
     output.commitRows(rowCount);
@@ -103,7 +103,7 @@ final class RowCodec {
     for (int index = 0; index < rows.getSchema().getColumnCount(); index++) {
       ColumnVector column = rows.getColumn(index);
       fixedBytes += column.getDefinition().type().getFixedWidthBytes();
-      for (int row = 0; column.getLaneCount() == 0 && row < rowCount; row++) {
+      for (int row = 0; column.getLongVectorCount() == 0 && row < rowCount; row++) {
         int length = column.getLength(row);
         positions[row] +=
             length + (31 - Integer.numberOfLeadingZeros(length | 1)) / VARINT_BITS + 1;
@@ -115,7 +115,7 @@ final class RowCodec {
     reserveSpace(rowCount, recordOffsets[rowCount]);
   }
 
-  private void writeLane(long[] values, int width, int rowCount) {
+  private void writeLongVector(long[] values, int width, int rowCount) {
     byte[] target = records;
     int[] cursors = positions;
     for (int row = 0; row < rowCount; row++) {
@@ -129,10 +129,10 @@ final class RowCodec {
     }
   }
 
-  private void readLane(ColumnVector column, long[] values, int rowCount) {
+  private void readLongVector(ColumnVector column, long[] values, int rowCount) {
     byte[] source = records;
     int[] cursors = positions;
-    int width = getLaneBytes(column);
+    int width = getLongVectorBytes(column);
     int unusedBits = Long.SIZE - width * Byte.SIZE;
     boolean zeroExtended = column.getDefinition().type().kind() == ColumnType.Kind.FLOAT32;
     long mask = zeroExtended ? -1L >>> unusedBits : -1L;
@@ -183,8 +183,8 @@ final class RowCodec {
     }
   }
 
-  private static int getLaneBytes(ColumnVector column) {
-    return column.getDefinition().type().getFixedWidthBytes() / column.getLaneCount();
+  private static int getLongVectorBytes(ColumnVector column) {
+    return column.getDefinition().type().getFixedWidthBytes() / column.getLongVectorCount();
   }
 
   private static VarHandle createView(Class<?> arrayType) {

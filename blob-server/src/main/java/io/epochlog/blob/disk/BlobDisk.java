@@ -1,7 +1,7 @@
 package io.epochlog.blob.disk;
 
 import io.epochlog.core.id.BlobId;
-import io.epochlog.rpc.proto.CheckpointMark;
+import io.epochlog.rpc.proto.CheckpointWatermark;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -92,8 +92,8 @@ public interface BlobDisk {
   void storeMetadataId(String metadataId) throws IOException;
 
   /** Returns the stored mark, unless there is none or it is damaged. */
-  Optional<CheckpointMark> loadCheckpointMark() throws IOException;
+  Optional<CheckpointWatermark> loadCheckpointWatermark() throws IOException;
 
   /** Replaces the stored mark durably. */
-  void storeCheckpointMark(CheckpointMark mark) throws IOException;
+  void storeCheckpointWatermark(CheckpointWatermark watermark) throws IOException;
 }

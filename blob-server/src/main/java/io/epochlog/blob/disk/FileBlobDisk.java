@@ -9,7 +9,7 @@ import io.epochlog.core.id.BlobId;
 import io.epochlog.core.storage.DataDirectory;
 import io.epochlog.core.storage.DurableFiles;
 import io.epochlog.core.storage.RedundantFile;
-import io.epochlog.rpc.proto.CheckpointMark;
+import io.epochlog.rpc.proto.CheckpointWatermark;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -45,7 +45,7 @@ public final class FileBlobDisk implements BlobDisk {
   private final Path blobDirectory;
   private final FileStore fileStore;
   private final RedundantFile metadataIdFile;
-  private final Path checkpointMarkFile;
+  private final Path checkpointWatermarkFile;
   private final FileAccess access;
   private final MaintenancePause deletionPause = new MaintenancePause(System.nanoTime());
   private volatile @Nullable IOException directorySyncFailure;
@@ -59,7 +59,7 @@ public final class FileBlobDisk implements BlobDisk {
     diskId = directory.getDiskId();
     blobDirectory = directory.getPath().resolve("blobs");
     metadataIdFile = new RedundantFile(directory.getPath().resolve("metadata-id"));
-    checkpointMarkFile = directory.getPath().resolve("checkpoint-mark");
+    checkpointWatermarkFile = directory.getPath().resolve("checkpoint-mark");
     DurableFiles.createDirectories(blobDirectory);
     fileStore = Files.getFileStore(blobDirectory);
     access = directIo ? selectAccess(blobDirectory) : new BufferedFileAccess();
@@ -185,11 +185,11 @@ public final class FileBlobDisk implements BlobDisk {
   }
 
   @Override
-  public Optional<CheckpointMark> loadCheckpointMark() throws IOException {
+  public Optional<CheckpointWatermark> loadCheckpointWatermark() throws IOException {
     try {
-      List<String> values = DurableFiles.readValues(checkpointMarkFile);
+      List<String> values = DurableFiles.readValues(checkpointWatermarkFile);
       return Optional.of(
-          CheckpointMark.newBuilder()
+          CheckpointWatermark.newBuilder()
               .setLogId(values.get(0))
               .setEpoch(Long.parseLong(values.get(1)))
               .setHistoryId(Long.parseLong(values.get(2)))
@@ -201,14 +201,14 @@ public final class FileBlobDisk implements BlobDisk {
   }
 
   @Override
-  public void storeCheckpointMark(CheckpointMark mark) throws IOException {
+  public void storeCheckpointWatermark(CheckpointWatermark watermark) throws IOException {
     DurableFiles.writeValues(
-        checkpointMarkFile,
+        checkpointWatermarkFile,
         List.of(
-            mark.getLogId(),
-            Long.toString(mark.getEpoch()),
-            Long.toString(mark.getHistoryId()),
-            Long.toString(mark.getLogIndex())));
+            watermark.getLogId(),
+            Long.toString(watermark.getEpoch()),
+            Long.toString(watermark.getHistoryId()),
+            Long.toString(watermark.getLogIndex())));
   }
 
   private Writer createFile(Path file) throws IOException {

@@ -37,25 +37,29 @@ final class FaultWindows {
 
   private FaultWindows() {}
 
-  static Range<Long> getWindow(Mark fault) {
+  static Range<Long> getWindow(Annotation fault) {
     return Range.closedOpen(fault.timeMs() - LEAD_MILLIS, fault.timeMs() + SETTLING_MILLIS);
   }
 
   static List<Range<Long>> findAll(Recording recording) {
     return Stream.concat(
-            recording.filterMarks(Mark.Kind.FAULT).stream().map(FaultWindows::getWindow),
+            recording.filterAnnotations(Annotation.Kind.FAULT).stream()
+                .map(FaultWindows::getWindow),
             findDegradations(recording).stream().map(Degradation::getWindow))
         .toList();
   }
 
   static List<Degradation> findDegradations(Recording recording) {
     List<Degradation> degradations = new ArrayList<>();
-    for (Mark start : recording.filterMarks(Mark.Kind.DEGRADE)) {
+    for (Annotation start : recording.filterAnnotations(Annotation.Kind.DEGRADE)) {
       long lastMillis = Math.max(start.timeMs(), recording.getEndMillis());
       long repairMillis =
-          recording.filterMarks(Mark.Kind.REPAIR).stream()
-              .filter(mark -> mark.label().equals(start.label()) && mark.timeMs() >= start.timeMs())
-              .map(Mark::timeMs)
+          recording.filterAnnotations(Annotation.Kind.REPAIR).stream()
+              .filter(
+                  annotation ->
+                      annotation.label().equals(start.label())
+                          && annotation.timeMs() >= start.timeMs())
+              .map(Annotation::timeMs)
               .findFirst()
               .orElse(lastMillis);
       Long healthyMillis =
@@ -66,8 +70,8 @@ final class FaultWindows {
               .findFirst()
               .orElse(null);
       long nextMillis =
-          recording.filterMarks(Mark.Kind.DEGRADE).stream()
-              .map(mark -> mark.timeMs() - LEAD_MILLIS)
+          recording.filterAnnotations(Annotation.Kind.DEGRADE).stream()
+              .map(annotation -> annotation.timeMs() - LEAD_MILLIS)
               .filter(millis -> millis >= repairMillis)
               .findFirst()
               .orElse(lastMillis);

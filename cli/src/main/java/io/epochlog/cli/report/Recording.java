@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /** The contents of a recording's directory, each list in the order of time. */
-record Recording(List<Sample> samples, List<CheckpointRecord> checkpoints, List<Mark> marks) {
+record Recording(
+    List<Sample> samples, List<CheckpointRecord> checkpoints, List<Annotation> annotations) {
   private record CheckpointLine(
       long epoch,
       long generation,
@@ -48,18 +49,19 @@ record Recording(List<Sample> samples, List<CheckpointRecord> checkpoints, List<
           "%s: this release reads only format_version %d"
               .formatted(directory, Sample.FORMAT_VERSION));
     }
-    Path marksFile = directory.resolve(RecordingFiles.MARKS);
-    List<Mark> marks = Files.exists(marksFile) ? readLines(marksFile, Mark.class) : List.of();
+    Path annotationsFile = directory.resolve(RecordingFiles.MARKS);
+    List<Annotation> annotations =
+        Files.exists(annotationsFile) ? readLines(annotationsFile, Annotation.class) : List.of();
     return new Recording(
         samples,
         checkpoints,
-        marks.stream().sorted(Comparator.comparingLong(Mark::timeMs)).toList());
+        annotations.stream().sorted(Comparator.comparingLong(Annotation::timeMs)).toList());
   }
 
   /** Returns the end of the warm-up. */
   long getStartMillis() {
-    return filterMarks(Mark.Kind.START).stream()
-        .map(Mark::timeMs)
+    return filterAnnotations(Annotation.Kind.START).stream()
+        .map(Annotation::timeMs)
         .findFirst()
         .orElse(samples.getFirst().timeMs());
   }
@@ -73,8 +75,8 @@ record Recording(List<Sample> samples, List<CheckpointRecord> checkpoints, List<
         .timeMs();
   }
 
-  List<Mark> filterMarks(Mark.Kind kind) {
-    return marks.stream().filter(mark -> mark.kind() == kind).toList();
+  List<Annotation> filterAnnotations(Annotation.Kind kind) {
+    return annotations.stream().filter(annotation -> annotation.kind() == kind).toList();
   }
 
   /** Returns the samples with {@code fromMillis <= timeMs <= toMillis}. */

@@ -23,13 +23,16 @@ final class ReportPage {
   private final Recording recording;
   private final RunSummary summary;
   private final List<Sample> samples;
-  private final List<Mark> marks;
+  private final List<Annotation> annotations;
 
   ReportPage(Recording recording, RunSummary summary) {
     this.recording = recording;
     this.summary = summary;
     samples = recording.filterSamples(recording.getStartMillis(), recording.getEndMillis());
-    marks = recording.marks().stream().filter(mark -> mark.kind() != Mark.Kind.START).toList();
+    annotations =
+        recording.annotations().stream()
+            .filter(annotation -> annotation.kind() != Annotation.Kind.START)
+            .toList();
   }
 
   String renderPage(String title) {
@@ -50,7 +53,7 @@ final class ReportPage {
             HtmlEscapers.htmlEscaper().escape(title),
             renderTotals()
                 + renderPlot()
-                + renderMarks()
+                + renderAnnotations()
                 + renderPhases()
                 + renderHealth()
                 + renderCatchUps());
@@ -86,7 +89,7 @@ final class ReportPage {
     plot.addLinePanel(
         "Disk in use, GB",
         List.of(createSeries("all replicas", sample -> sample.usedBytes() / 1e9)));
-    return plot.finishImage(marks);
+    return plot.finishImage(annotations);
   }
 
   private Series createSeries(String name, ToDoubleFunction<Sample> value) {
@@ -140,15 +143,15 @@ final class ReportPage {
                 formatGigabytes(summary.usedBytesAfterCatchUp()))));
   }
 
-  private String renderMarks() {
+  private String renderAnnotations() {
     Iterator<RunSummary.FaultImpact> faults = summary.faults().iterator();
     List<List<?>> rows = new ArrayList<>();
-    for (Mark mark : marks) {
+    for (Annotation annotation : annotations) {
       rows.add(
           Arrays.asList(
-              (rows.size() + 1) + ". " + mark.getDescription(),
-              (mark.timeMs() - recording.getStartMillis()) / 1000,
-              mark.kind() == Mark.Kind.FAULT ? faults.next().maxCheckpointMs() : null));
+              (rows.size() + 1) + ". " + annotation.getDescription(),
+              (annotation.timeMs() - recording.getStartMillis()) / 1000,
+              annotation.kind() == Annotation.Kind.FAULT ? faults.next().maxCheckpointMs() : null));
     }
     return renderTable(
         "Marks",

@@ -65,8 +65,8 @@ record RunSummary(
     }
     CheckpointHistory history = recording.createHistory();
     List<CatchUp> catchUps =
-        recording.filterMarks(Mark.Kind.OUTAGE_END).stream()
-            .map(mark -> findCatchUp(recording, mark))
+        recording.filterAnnotations(Annotation.Kind.OUTAGE_END).stream()
+            .map(annotation -> findCatchUp(recording, annotation))
             .toList();
     return new RunSummary(
         recording.samples().getLast().savedRows(),
@@ -80,35 +80,38 @@ record RunSummary(
         samples.stream().anyMatch(Sample::backpressured),
         computeMaxSaveDelay(samples, history),
         computePhases(recording, catchUps, interval),
-        recording.filterMarks(Mark.Kind.FAULT).stream()
+        recording.filterAnnotations(Annotation.Kind.FAULT).stream()
             .map(
-                mark ->
+                annotation ->
                     new FaultImpact(
-                        mark.label(),
-                        (mark.timeMs() - startMillis) / 1000,
-                        summarizeWindows(history, Set.of(FaultWindows.getWindow(mark)), interval)
+                        annotation.label(),
+                        (annotation.timeMs() - startMillis) / 1000,
+                        summarizeWindows(
+                                history, Set.of(FaultWindows.getWindow(annotation)), interval)
                             .max()))
             .toList(),
         HealthPeriod.computePeriods(recording, interval),
         catchUps);
   }
 
-  private static CatchUp findCatchUp(Recording recording, Mark mark) {
+  private static CatchUp findCatchUp(Recording recording, Annotation annotation) {
     long backlogRows = -1;
     int slowestVnode = -1;
-    for (Sample sample : recording.filterSamples(mark.timeMs(), recording.getEndMillis())) {
+    for (Sample sample : recording.filterSamples(annotation.timeMs(), recording.getEndMillis())) {
       Sample.SinkSample sink =
           sample
-              .findSink(mark.label())
-              .orElseThrow(() -> new CommandException("a mark names no sink: " + mark.label()));
+              .findSink(annotation.label())
+              .orElseThrow(
+                  () -> new CommandException("a mark names no sink: " + annotation.label()));
       backlogRows = backlogRows < 0 ? sink.backlogRows() : backlogRows;
       if (sink.lagMs() <= CAUGHT_UP_LAG_MILLIS) {
-        double seconds = (sample.timeMs() - mark.timeMs()) / 1000.0;
-        return new CatchUp(mark.label(), mark.timeMs(), backlogRows, seconds, slowestVnode);
+        double seconds = (sample.timeMs() - annotation.timeMs()) / 1000.0;
+        return new CatchUp(
+            annotation.label(), annotation.timeMs(), backlogRows, seconds, slowestVnode);
       }
       slowestVnode = sink.slowestVnode();
     }
-    return new CatchUp(mark.label(), mark.timeMs(), backlogRows, null, slowestVnode);
+    return new CatchUp(annotation.label(), annotation.timeMs(), backlogRows, null, slowestVnode);
   }
 
   private static @Nullable Long findUsedBytesAfter(List<CatchUp> catchUps, List<Sample> samples) {
@@ -162,8 +165,8 @@ record RunSummary(
     long startMillis = recording.getStartMillis();
     long endMillis = recording.getEndMillis();
     long outageStart =
-        recording.filterMarks(Mark.Kind.OUTAGE_START).stream()
-            .mapToLong(Mark::timeMs)
+        recording.filterAnnotations(Annotation.Kind.OUTAGE_START).stream()
+            .mapToLong(Annotation::timeMs)
             .findFirst()
             .orElse(endMillis);
     long outageEnd = catchUps.isEmpty() ? endMillis : catchUps.getFirst().startMs();

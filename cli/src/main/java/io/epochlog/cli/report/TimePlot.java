@@ -18,7 +18,7 @@ final class TimePlot {
   private static final int TOP = 44;
   private static final int PANEL_HEIGHT = 170;
   private static final int PANEL_GAP = 52;
-  private static final int MARK_LABEL_WIDTH = 16;
+  private static final int ANNOTATION_LABEL_WIDTH = 16;
   private static final List<String> COLORS = List.of("#0072b2", "#d55e00", "#009e73", "#cc79a7");
 
   private final long startMillis;
@@ -75,18 +75,18 @@ final class TimePlot {
   }
 
   /** Draws the marks, numbered from 1, and returns the image. */
-  String finishImage(List<Mark> marks) {
+  String finishImage(List<Annotation> annotations) {
     int bottom = getPanelTop() - PANEL_GAP;
     double labelX = 0;
-    for (int index = 0; index < marks.size(); index++) {
-      Mark mark = marks.get(index);
-      double markX = getX(mark.timeMs());
-      labelX = Math.max(markX, labelX + MARK_LABEL_WIDTH);
-      String color = mark.kind() == Mark.Kind.FAULT ? "#c00" : "#555";
+    for (int index = 0; index < annotations.size(); index++) {
+      Annotation annotation = annotations.get(index);
+      double annotationX = getX(annotation.timeMs());
+      labelX = Math.max(annotationX, labelX + ANNOTATION_LABEL_WIDTH);
+      String color = annotation.kind() == Annotation.Kind.FAULT ? "#c00" : "#555";
       appendFormat(
           "<path d='M%.1f 16L%.1f 24V%d' fill='none' stroke='%s' stroke-dasharray='3 3'"
               + " opacity='0.45'/>%n",
-          labelX, markX, bottom, color);
+          labelX, annotationX, bottom, color);
       drawText(labelX, 13, "text-anchor='middle' fill='" + color + "'", "" + (index + 1));
     }
     drawText(RIGHT, bottom + 34, "text-anchor='end'", "minutes");

@@ -177,9 +177,9 @@ public record FeatureTable(
             features.merge(
                 getKey(rows, row),
                 new Features(
-                    rows.getColumn(COUNT_COLUMN).getLane(0)[row],
-                    rows.getColumn(AMOUNT_COLUMN).getLane(0)[row],
-                    rows.getColumn(TIME_COLUMN).getLane(0)[row]),
+                    rows.getColumn(COUNT_COLUMN).getLongVector(0)[row],
+                    rows.getColumn(AMOUNT_COLUMN).getLongVector(0)[row],
+                    rows.getColumn(TIME_COLUMN).getLongVector(0)[row]),
                 (earlier, later) -> mode == WriteMode.INCREMENT ? earlier.addLater(later) : later);
           }
         });
@@ -188,6 +188,6 @@ public record FeatureTable(
 
   private static UUID getKey(RowBatch rows, int row) {
     ColumnVector tokens = rows.getColumn(TOKEN_COLUMN);
-    return new UUID(tokens.getLane(0)[row], tokens.getLane(1)[row]);
+    return new UUID(tokens.getLongVector(0)[row], tokens.getLongVector(1)[row]);
   }
 }

@@ -211,12 +211,12 @@ final class ShardChecker {
     if (expected.isNull(row) || actual.isNull(row)) {
       return expected.isNull(row) == actual.isNull(row);
     }
-    for (int lane = 0; lane < expected.getLaneCount(); lane++) {
-      if (expected.getLane(lane)[row] != actual.getLane(lane)[row]) {
+    for (int vectorIndex = 0; vectorIndex < expected.getLongVectorCount(); vectorIndex++) {
+      if (expected.getLongVector(vectorIndex)[row] != actual.getLongVector(vectorIndex)[row]) {
         return false;
       }
     }
-    return expected.getLaneCount() > 0
+    return expected.getLongVectorCount() > 0
         || Arrays.equals(expected.getBytes(row), actual.getBytes(row));
   }
 

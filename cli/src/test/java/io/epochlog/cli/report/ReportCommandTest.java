@@ -69,9 +69,12 @@ class ReportCommandTest {
                   second > 100 && second < 110 ? 1 : 0,
                   second > 101 && second < 150 ? List.of("worker-1") : List.of())));
     }
-    appendValue(RecordingFiles.MARKS, new Mark(50_000, Mark.Kind.OUTAGE_END, "warehouse"));
-    appendValue(RecordingFiles.MARKS, new Mark(20_000, Mark.Kind.OUTAGE_START, "warehouse"));
-    appendValue(RecordingFiles.MARKS, new Mark(30_000, Mark.Kind.FAULT, "kill <worker>"));
+    appendValue(
+        RecordingFiles.MARKS, new Annotation(50_000, Annotation.Kind.OUTAGE_END, "warehouse"));
+    appendValue(
+        RecordingFiles.MARKS, new Annotation(20_000, Annotation.Kind.OUTAGE_START, "warehouse"));
+    appendValue(
+        RecordingFiles.MARKS, new Annotation(30_000, Annotation.Kind.FAULT, "kill <worker>"));
   }
 
   @Test
@@ -91,8 +94,10 @@ class ReportCommandTest {
 
   @Test
   void separatesLastingFaultFromTimeWithoutFault() throws IOException {
-    appendValue(RecordingFiles.MARKS, new Mark(100_500, Mark.Kind.DEGRADE, "slow worker"));
-    appendValue(RecordingFiles.MARKS, new Mark(130_500, Mark.Kind.REPAIR, "slow worker"));
+    appendValue(
+        RecordingFiles.MARKS, new Annotation(100_500, Annotation.Kind.DEGRADE, "slow worker"));
+    appendValue(
+        RecordingFiles.MARKS, new Annotation(130_500, Annotation.Kind.REPAIR, "slow worker"));
 
     assertThat(HealthPeriod.readPeriods(directory, Duration.ofSeconds(1)))
         .containsExactly(
@@ -129,7 +134,7 @@ class ReportCommandTest {
   }
 
   @Test
-  void namesFileOfMalformedMark() throws IOException {
+  void namesFileOfMalformedAnnotation() throws IOException {
     RecordingFiles.appendLine(directory.resolve(RecordingFiles.MARKS), "{\"kind\": \"unknown\"}");
 
     assertThat(runCommand("report", directory).errors()).contains("marks.jsonl", "unknown");

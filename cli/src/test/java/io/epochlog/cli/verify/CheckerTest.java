@@ -85,7 +85,7 @@ class CheckerTest {
     Consumer<RowBatch> alterRow =
         row -> {
           if (fault == Fault.ALTERED && row.getSequence(0) == 3) {
-            row.getColumn(row.getSchema().findColumnIndex("amount_cents")).getLane(0)[0]++;
+            row.getColumn(row.getSchema().findColumnIndex("amount_cents")).getLongVector(0)[0]++;
           }
         };
 

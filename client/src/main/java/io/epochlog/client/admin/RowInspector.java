@@ -1,8 +1,8 @@
 package io.epochlog.client.admin;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.epochlog.client.blob.CutRuns;
 import io.epochlog.client.blob.FrameRange;
+import io.epochlog.client.blob.SegmentRuns;
 import io.epochlog.core.block.BlockDecoder;
 import io.epochlog.core.frame.CorruptDataException;
 import io.epochlog.core.frame.FrameType;
@@ -14,10 +14,10 @@ import io.epochlog.core.row.RowBatch;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.proto.BlobLocation;
-import io.epochlog.rpc.proto.CutIndex;
 import io.epochlog.rpc.proto.IndexLocation;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.ReadPriority;
+import io.epochlog.rpc.proto.SegmentIndex;
 import io.epochlog.rpc.proto.VnodeCounts;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -47,13 +47,13 @@ public final class RowInspector {
     boolean visitRows(RowBatch rows, boolean hasSequences);
   }
 
-  private record Cut(long epoch, BlobLocation blob, IndexLocation location) {}
+  private record EpochSegment(long epoch, BlobLocation blob, IndexLocation location) {}
 
-  private static final Comparator<Cut> LOG_ORDER =
-      Comparator.comparingLong(Cut::epoch)
-          .thenComparingLong(cut -> cut.blob().getGeneration())
-          .thenComparingLong(cut -> cut.location().getCutNumber())
-          .thenComparingInt(cut -> cut.blob().getVnodes().getStart());
+  private static final Comparator<EpochSegment> LOG_ORDER =
+      Comparator.comparingLong(EpochSegment::epoch)
+          .thenComparingLong(segment -> segment.blob().getGeneration())
+          .thenComparingLong(segment -> segment.location().getSegmentNumber())
+          .thenComparingInt(segment -> segment.blob().getVnodes().getStart());
 
   private final AdminClient admin;
   private final JobStatus job;
@@ -79,8 +79,8 @@ public final class RowInspector {
         (blobs, afterEpoch, throughEpoch) -> {
           Map<Long, BlobLocation> blobsById = new HashMap<>();
           blobs.forEach(blob -> blobsById.put(blob.getBlobId(), blob));
-          for (Cut cut : listCuts(blobs, afterEpoch, throughEpoch)) {
-            if (!visitCut(cut, blobsById, visitor)) {
+          for (EpochSegment segment : listSegments(blobs, afterEpoch, throughEpoch)) {
+            if (!visitSegment(segment, blobsById, visitor)) {
               return false;
             }
           }
@@ -88,8 +88,9 @@ public final class RowInspector {
         });
   }
 
-  private List<Cut> listCuts(List<BlobLocation> blobs, long afterEpoch, long throughEpoch) {
-    List<Cut> cuts = new ArrayList<>();
+  private List<EpochSegment> listSegments(
+      List<BlobLocation> blobs, long afterEpoch, long throughEpoch) {
+    List<EpochSegment> segments = new ArrayList<>();
     for (BlobLocation blob : blobs) {
       if (blob.hasLastIndex()) {
         List<IndexLocation> locations = new ArrayList<>(List.of(blob.getLastIndex()));
@@ -98,17 +99,20 @@ public final class RowInspector {
         locations.stream()
             .map(
                 location ->
-                    new Cut(CutRuns.findEpoch(blob, location.getCutNumber()), blob, location))
-            .filter(cut -> cut.epoch() > afterEpoch && cut.epoch() <= throughEpoch)
-            .forEach(cuts::add);
+                    new EpochSegment(
+                        SegmentRuns.findEpoch(blob, location.getSegmentNumber()), blob, location))
+            .filter(segment -> segment.epoch() > afterEpoch && segment.epoch() <= throughEpoch)
+            .forEach(segments::add);
       }
     }
-    cuts.sort(LOG_ORDER);
-    return cuts;
+    segments.sort(LOG_ORDER);
+    return segments;
   }
 
-  private boolean visitCut(Cut cut, Map<Long, BlobLocation> blobsById, RowVisitor visitor) {
-    CutIndex index = readIndex(cut.blob(), cut.location()).orElse(CutIndex.getDefaultInstance());
+  private boolean visitSegment(
+      EpochSegment segment, Map<Long, BlobLocation> blobsById, RowVisitor visitor) {
+    SegmentIndex index =
+        readIndex(segment.blob(), segment.location()).orElse(SegmentIndex.getDefaultInstance());
     for (int block = 0; block < index.getBlockBlobIdsCount(); block++) {
       // The coordinator no longer lists a blob that it has reclaimed.
       BlobLocation blob = blobsById.get(index.getBlockBlobIds(block));
@@ -125,7 +129,7 @@ public final class RowInspector {
                   index.getBlockLengths(block),
                   index.getBlockChecksums(block)))
           .ifPresent(frame -> decoder.decodeBlock(frame, 0, vnodes, rows));
-      rows.setEpoch(new Epoch(cut.epoch()));
+      rows.setEpoch(new Epoch(segment.epoch()));
       addFirstSequences(index.getCounts());
       if (!visitor.visitRows(rows, index.getAbsoluteSequences())) {
         return false;
@@ -141,12 +145,13 @@ public final class RowInspector {
     }
   }
 
-  private Optional<CutIndex> readIndex(BlobLocation blob, IndexLocation location) {
+  private Optional<SegmentIndex> readIndex(BlobLocation blob, IndexLocation location) {
     return readFrame(blob, new FrameRange(location.getOffset(), location.getLength()))
         .map(
             frame -> {
               try {
-                return CutIndex.parseFrom(Frames.readPayload(frame, 0, FrameType.CUT_INDEX));
+                return SegmentIndex.parseFrom(
+                    Frames.readPayload(frame, 0, FrameType.SEGMENT_INDEX));
               } catch (InvalidProtocolBufferException e) {
                 throw new CorruptDataException(
                     "blob %d has an invalid index at offset %d"

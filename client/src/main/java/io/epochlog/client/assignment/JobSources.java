@@ -67,7 +67,7 @@ public final class JobSources {
           .createSink(options, schema)
           .getInputRequirements();
     } catch (RuntimeException | LinkageError failure) {
-      // The sink's lanes report this failure. A sink that is down must not stop the source.
+      // The sink's sink tasks report this failure. A sink that is down must not stop the source.
       return Set.of(InputRequirement.EVERY_RECORD);
     }
   }

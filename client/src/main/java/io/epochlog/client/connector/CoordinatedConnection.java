@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * One lane's connection to a {@link CoordinatedSink}. Written rows stay invisible until a
+ * One sink task's connection to a {@link CoordinatedSink}. Written rows stay invisible until a
  * connection, possibly of another process, passes their description to {@link #commitStagedRows}.
  *
  * <p>Safety rests on that method's compare-and-set alone. A committer of an old generation holds a
@@ -63,8 +63,8 @@ public interface CoordinatedConnection extends SinkConnection {
       throws SinkException;
 
   /**
-   * The table stores no progress for single vnodes. The lane of vnode 0, which takes part in every
-   * commit, marks the table at the first claim and checks it at later ones.
+   * The table stores no progress for single vnodes. The sink task of vnode 0, which takes part in
+   * every commit, marks the table at the first claim and checks it at later ones.
    */
   @Override
   default List<VnodeProgress> claimVnodes(List<VnodeProgress> initial) throws SinkException {

@@ -99,7 +99,7 @@ public interface Sink {
 
   /**
    * Connects to a shard and disconnects, without changing anything. A worker on which this sink has
-   * failed, while it worked on others, gets its lanes back once this succeeds.
+   * failed, while it worked on others, gets its sink tasks back once this succeeds.
    */
   default void checkAccess(int shardIndex) throws SinkException {}
 

@@ -66,7 +66,7 @@ public final class Checkpoint {
 
   /** Returns the same position, as the start of a run that may give keys other vnodes. */
   public Checkpoint withMovedKeys() {
-    return new Checkpoint(message.toBuilder().clearCuts().setMayMoveKeys(true).build());
+    return new Checkpoint(message.toBuilder().clearSegments().setMayMoveKeys(true).build());
   }
 
   /**
@@ -83,10 +83,10 @@ public final class Checkpoint {
         cuts.stream().sorted(Comparator.comparingInt(cut -> cut.getVnodes().start())).toList();
     ExternalCheckpoint.Builder next =
         message.toBuilder()
-            .clearCuts()
+            .clearSegments()
             .clearEndsRun()
             .setPreviousDigest(message.getId().getDigest())
-            .setMayMoveKeys(message.getMayMoveKeys() && message.getCutsCount() == 0);
+            .setMayMoveKeys(message.getMayMoveKeys() && message.getSegmentsCount() == 0);
     Hasher digest = Hashing.sha256().newHasher().putLong(next.getPreviousDigest());
     int nextVnode = 0;
     for (StagedCut cut : sorted) {
@@ -96,8 +96,10 @@ public final class Checkpoint {
           nextVnode,
           cut);
       nextVnode = cut.getVnodes().end();
-      digest.putLong(cut.message.getWriter().getGeneration()).putLong(cut.message.getCutNumber());
-      next.addCuts(cut.message);
+      digest
+          .putLong(cut.message.getWriter().getGeneration())
+          .putLong(cut.message.getSegmentNumber());
+      next.addSegments(cut.message);
     }
     checkArgument(nextVnode == vnodeCount, "the cuts cover %s of %s vnodes", nextVnode, vnodeCount);
     checkState(
@@ -115,8 +117,8 @@ public final class Checkpoint {
   private boolean mayHaveOpenUpdate(Collection<StagedCut> cuts) {
     Map<WriterId, Long> cutNumbersByWriter = new HashMap<>();
     message
-        .getCutsList()
-        .forEach(cut -> cutNumbersByWriter.put(cut.getWriter(), cut.getCutNumber()));
+        .getSegmentsList()
+        .forEach(cut -> cutNumbersByWriter.put(cut.getWriter(), cut.getSegmentNumber()));
     long openCount = 0;
     long surplusCount = 0;
     long totalSurplusCount = 0;

@@ -82,7 +82,7 @@ public final class CheckpointSession {
   public void verifyCheckpoint(Checkpoint checkpoint) {
     ExternalCheckpoint message = createMessage(checkpoint, sender.toBuilder().setIsStored(true));
     coordinator.call(Request.newBuilder().setVerifyRestore(message));
-    if (message.getCutsCount() > 0) {
+    if (message.getSegmentsCount() > 0) {
       coordinator.call(Request.newBuilder().setPrepareCheckpoint(message));
     }
   }

@@ -64,7 +64,7 @@ final class CutCheck {
   }
 
   /** Throws if the rows so far must not end a cut. */
-  void checkCut() {
+  void checkSegment() {
     synchronized (clientKeys) {
       clientKeys.addSerialized(writerKeys.takeChanges());
       checkState(
@@ -84,8 +84,8 @@ final class CutCheck {
     }
   }
 
-  /** Follows {@link #checkCut}, and returns what only all cuts together can decide. */
-  UnpairedRowCounts endCut(long cutNumber) {
-    return openUpdates.endCut(cutNumber);
+  /** Follows {@link #checkSegment}, and returns what only all cuts together can decide. */
+  UnpairedRowCounts endSegment(long segmentNumber) {
+    return openUpdates.endSegment(segmentNumber);
   }
 }

@@ -237,7 +237,7 @@ public final class LogClient implements AutoCloseable {
   public void verifyCheckpoint(Checkpoint checkpoint) {
     checkpoints.verifyCheckpoint(checkpoint);
     restoredRanges =
-        checkpoint.toMessage().getCutsList().stream()
+        checkpoint.toMessage().getSegmentsList().stream()
             .map(cut -> VnodeRanges.fromMessage(cut.getVnodes()))
             .toList();
   }

@@ -194,7 +194,7 @@ public final class LogWriter implements AutoCloseable {
    */
   public StagedCut stageCut() throws InterruptedException {
     PendingCut pending = beginStaging();
-    waitUntil(() -> writer.getLastStagedCut() >= pending.cut().message.getCutNumber());
+    waitUntil(() -> writer.getLastStagedCut() >= pending.cut().message.getSegmentNumber());
     return pending.cut();
   }
 
@@ -204,18 +204,18 @@ public final class LogWriter implements AutoCloseable {
     // The cut must follow the last rows, so another thread would only add a hand-off.
     flushRows(MoreExecutors.directExecutor());
     checkFailure();
-    cutCheck.checkCut();
-    long cutNumber = writer.endCut();
-    UnpairedRowCounts unpairedRows = cutCheck.endCut(cutNumber);
+    cutCheck.checkSegment();
+    long segmentNumber = writer.endSegment();
+    UnpairedRowCounts unpairedRows = cutCheck.endSegment(segmentNumber);
     CompletableFuture<Long> staging = new CompletableFuture<>();
-    stagingsByCut.put(cutNumber, staging);
+    stagingsByCut.put(segmentNumber, staging);
     completeStagings();
     return new PendingCut(
         new StagedCut(
             StagedCutMessage.newBuilder()
                 .setWriter(writer.getWriterId())
                 .setVnodes(VnodeRanges.toMessage(vnodes))
-                .setCutNumber(cutNumber)
+                .setSegmentNumber(segmentNumber)
                 .build(),
             unpairedRows),
         staging);
@@ -328,10 +328,10 @@ public final class LogWriter implements AutoCloseable {
   /** Runs on any thread, after a change of the last staged cut, the failure or the map. */
   private void completeStagings() {
     stagingsByCut.forEach(
-        (cutNumber, staging) -> {
+        (segmentNumber, staging) -> {
           RpcException cause = failure;
-          if (writer.getLastStagedCut() >= cutNumber) {
-            staging.complete(cutNumber);
+          if (writer.getLastStagedCut() >= segmentNumber) {
+            staging.complete(segmentNumber);
           } else if (cause != null) {
             staging.completeExceptionally(cause);
           }

@@ -22,15 +22,15 @@ final class OpenUpdates {
   private static final int MAX_KEY_COUNT = 1 << 18;
 
   private static final class Counts {
-    long cutNumber;
+    long segmentNumber;
     long openCount;
     long surplusCount;
 
-    /** Set once these counts are part of the first of {@link #endedCuts}. */
+    /** Set once these counts are part of the first of {@link #endedSegments}. */
     boolean isMerged;
   }
 
-  private final Deque<Counts> endedCuts = new ArrayDeque<>();
+  private final Deque<Counts> endedSegments = new ArrayDeque<>();
 
   /** In order of arrival. */
   private final Map<Long, Counts> cutsByOpenKeyHash = new LinkedHashMap<>();
@@ -46,7 +46,7 @@ final class OpenUpdates {
         long keyHash = hasher.computeHash(rows, row);
         Counts opening = cutsByOpenKeyHash.remove(keyHash);
         if (opening != null) {
-          (opening.isMerged ? endedCuts.getFirst() : opening).openCount--;
+          (opening.isMerged ? endedSegments.getFirst() : opening).openCount--;
         }
         if (operation == Operation.UPDATE_BEFORE) {
           cutsByOpenKeyHash.put(keyHash, current);
@@ -82,29 +82,31 @@ final class OpenUpdates {
   }
 
   void clear() {
-    endedCuts.clear();
+    endedSegments.clear();
     cutsByOpenKeyHash.clear();
     current = new Counts();
     unexplainedCount = 0;
   }
 
-  UnpairedRowCounts endCut(long cutNumber) {
+  UnpairedRowCounts endSegment(long segmentNumber) {
     if (current.openCount != 0 || current.surplusCount != 0) {
-      current.cutNumber = cutNumber;
-      endedCuts.add(current);
+      current.segmentNumber = segmentNumber;
+      endedSegments.add(current);
       current = new Counts();
     }
-    if (endedCuts.size() > MAX_CUT_COUNT) {
-      Counts oldest = endedCuts.remove();
+    if (endedSegments.size() > MAX_CUT_COUNT) {
+      Counts oldest = endedSegments.remove();
       oldest.isMerged = true;
-      endedCuts.getFirst().openCount += oldest.openCount;
-      endedCuts.getFirst().surplusCount += oldest.surplusCount;
+      endedSegments.getFirst().openCount += oldest.openCount;
+      endedSegments.getFirst().surplusCount += oldest.surplusCount;
     }
     unexplainedCount = 0;
     trimKeys();
     return new UnpairedRowCounts(
-        endedCuts.stream()
-            .map(cut -> new UnpairedRowCounts.Cut(cut.cutNumber, cut.openCount, cut.surplusCount))
+        endedSegments.stream()
+            .map(
+                cut ->
+                    new UnpairedRowCounts.Cut(cut.segmentNumber, cut.openCount, cut.surplusCount))
             .toList());
   }
 }

@@ -69,6 +69,6 @@ public final class StagedCut {
   @Override
   public String toString() {
     return "cut %d of attempt %d for vnodes %s"
-        .formatted(message.getCutNumber(), message.getWriter().getGeneration(), getVnodes());
+        .formatted(message.getSegmentNumber(), message.getWriter().getGeneration(), getVnodes());
   }
 }

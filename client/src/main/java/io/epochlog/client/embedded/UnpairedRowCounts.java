@@ -40,11 +40,17 @@ record UnpairedRowCounts(List<Cut> cuts) {
     }
   }
 
-  long countOpenRowsAfter(long cutNumber) {
-    return cuts.stream().filter(cut -> cut.number() > cutNumber).mapToLong(Cut::openCount).sum();
+  long countOpenRowsAfter(long segmentNumber) {
+    return cuts.stream()
+        .filter(cut -> cut.number() > segmentNumber)
+        .mapToLong(Cut::openCount)
+        .sum();
   }
 
-  long countSurplusRowsAfter(long cutNumber) {
-    return cuts.stream().filter(cut -> cut.number() > cutNumber).mapToLong(Cut::surplusCount).sum();
+  long countSurplusRowsAfter(long segmentNumber) {
+    return cuts.stream()
+        .filter(cut -> cut.number() > segmentNumber)
+        .mapToLong(Cut::surplusCount)
+        .sum();
   }
 }

@@ -18,7 +18,7 @@ public final class ConnectorThreads {
   /** An immediate interrupt would make ordinary calls fail, and their readers close badly. */
   static final Duration INTERRUPT_DELAY = Duration.ofSeconds(5);
 
-  /** Lets each of the 16 lanes that a sink may have on a worker hang more than once. */
+  /** Lets each of the 16 sink tasks that a sink may have on a worker hang more than once. */
   public static final int MAX_STUCK_CALL_COUNT = 64;
 
   private final EventLoop loop;

@@ -1,4 +1,4 @@
-/** Confines the failures and hung calls of a connector to its own lane or split. */
+/** Confines the failures and hung calls of a connector to its own sink task or split. */
 @NullMarked
 package io.epochlog.client.isolation;
 

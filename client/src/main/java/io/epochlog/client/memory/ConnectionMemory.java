@@ -9,19 +9,19 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Decides which lanes of a worker may have a sink connection, and how much each may buffer.
+ * Decides which sink tasks of a worker may have a sink connection, and how much each may buffer.
  * Confined to one loop.
  *
  * <p>A connection opens with a lease of its sink's minimum. Leases of connections that write grow
- * to equal shares of three quarters of the memory, so that a new lane finds room at once. Memory
- * returns only when a connection closes, so a lease that is too large, or that keeps another lane
- * waiting, is asked to yield between two transactions.
+ * to equal shares of three quarters of the memory, so that a new sink task finds room at once.
+ * Memory returns only when a connection closes, so a lease that is too large, or that keeps another
+ * sink task waiting, is asked to yield between two transactions.
  */
 public final class ConnectionMemory {
-  /** The heap of a connected lane besides its shares: parsed indexes, progress and scratch. */
-  private static final long LANE_OVERHEAD_BYTES = 256 << 10;
+  /** The heap of a connected sink task besides its shares: parsed indexes, progress and scratch. */
+  private static final long SINK_TASK_OVERHEAD_BYTES = 256 << 10;
 
-  /** How long a lane holds a lease, and another waits for one, before they are exchanged. */
+  /** How long a sink task holds a lease, and another waits for one, before they are exchanged. */
   private static final long TIME_SLICE_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final EventLoop loop;
@@ -45,12 +45,12 @@ public final class ConnectionMemory {
 
   /** Returns the smallest lease for {@code demand}. */
   public static long computeMinLeaseBytes(MemoryDemand demand) {
-    return demand.minBytes() + LANE_OVERHEAD_BYTES;
+    return demand.minBytes() + SINK_TASK_OVERHEAD_BYTES;
   }
 
   /** Returns the largest {@link MemoryDemand#minBytes} that can be granted. */
   public long getMaxDemandBytes() {
-    return computeTargetBytes(limitBytes) - LANE_OVERHEAD_BYTES;
+    return computeTargetBytes(limitBytes) - SINK_TASK_OVERHEAD_BYTES;
   }
 
   public long getFreeBytes() {
@@ -173,7 +173,9 @@ public final class ConnectionMemory {
       }
     }
 
-    /** Returns whether other lanes need this memory. If so, the caller closes the connection. */
+    /**
+     * Returns whether other sink tasks need this memory. If so, the caller closes the connection.
+     */
     public boolean tryYield() {
       long nowNanos = loop.getNanoTime();
       boolean hasShortage = !waiting.isEmpty() || nowNanos - lastShortageNanos < TIME_SLICE_NANOS;

@@ -1,8 +1,8 @@
 package io.epochlog.client.memory;
 
 /**
- * Divides a worker's memory among everything that grows with jobs, lanes or input. The two sides
- * never borrow from each other, so a checkpoint does not wait for a sink. See
+ * Divides a worker's memory among everything that grows with jobs, sink tasks or input. The two
+ * sides never borrow from each other, so a checkpoint does not wait for a sink. See
  * journal/memory-budget.md.
  */
 public record MemoryBudget(WritePart write, ReadPart read) {
@@ -22,17 +22,17 @@ public record MemoryBudget(WritePart write, ReadPart read) {
   public record WritePart(long sourceBytes, long pollBytes, long bufferBytes, long frameBytes) {}
 
   /**
-   * The memory of all lanes.
+   * The memory of all sink tasks.
    *
    * @param connectionBytes heap of the open sink connections and their buffers
-   * @param laneBytes heap of epoch plans and decoded rows, in equal shares
-   * @param largeBlockBytes heap of decoded blocks that exceed a lane's share
+   * @param sinkTaskBytes heap of epoch plans and decoded rows, in equal shares
+   * @param largeBlockBytes heap of decoded blocks that exceed a sink task's share
    * @param frameBytes direct memory of prefetched frames, in equal shares
-   * @param largeFrameBytes direct memory of frames that exceed a lane's share
+   * @param largeFrameBytes direct memory of frames that exceed a sink task's share
    */
   public record ReadPart(
       long connectionBytes,
-      long laneBytes,
+      long sinkTaskBytes,
       long largeBlockBytes,
       long frameBytes,
       long largeFrameBytes) {}

@@ -23,7 +23,7 @@ public final class ActorWriter {
   /** An actor buffers one more block before a flush for each this many vnodes. */
   private static final int VNODES_PER_BLOCK = 64;
 
-  private final CutWriter writer;
+  private final SegmentWriter writer;
   private final ActorId id;
   private final VnodeRange vnodes;
   private final long flushBytes;
@@ -37,7 +37,11 @@ public final class ActorWriter {
   private long retainedBytes;
 
   ActorWriter(
-      CutWriter writer, ActorId id, VnodeRange vnodes, BlockTag firstTag, BufferOptions options) {
+      SegmentWriter writer,
+      ActorId id,
+      VnodeRange vnodes,
+      BlockTag firstTag,
+      BufferOptions options) {
     this.writer = writer;
     this.id = id;
     this.vnodes = vnodes;
@@ -55,9 +59,9 @@ public final class ActorWriter {
     return vnodes;
   }
 
-  /** Returns the number of the cut that appended rows belong to. */
-  public long getCutNumber() {
-    return tag.cutNumber();
+  /** Returns the number of the segment that appended rows belong to. */
+  public long getSegmentNumber() {
+    return tag.segmentNumber();
   }
 
   /** Returns the bytes of the rows that the next flush encodes. */
@@ -129,13 +133,13 @@ public final class ActorWriter {
    * Ends this actor's part of the current cut. Later rows belong to the next one. This needs no
    * capacity.
    *
-   * @param changedOffsets the source offsets after the cut's last row, where they have changed
+   * @param changedOffsets the source offsets after the segment's last row, where they have changed
    * @param inputEnded whether this actor will never have another row
    */
-  public void endCut(List<SplitOffset> changedOffsets, boolean inputEnded) {
+  public void endSegment(List<SplitOffset> changedOffsets, boolean inputEnded) {
     flushRows();
-    writer.submitActorCut(tag.cutNumber(), id, changedOffsets, inputEnded);
-    tag = new BlockTag(tag.logId(), tag.generation(), tag.cutNumber() + 1);
+    writer.submitActorSegment(tag.segmentNumber(), id, changedOffsets, inputEnded);
+    tag = new BlockTag(tag.logId(), tag.generation(), tag.segmentNumber() + 1);
     Arrays.fill(nextSequences, 0);
   }
 

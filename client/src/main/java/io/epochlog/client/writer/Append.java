@@ -20,7 +20,7 @@ final class Append {
   final Duration timeout;
 
   /** Whether the frames include an index, for which a checkpoint waits. */
-  final boolean endsCut;
+  final boolean endsSegment;
 
   /** By replica index, identifies the only request whose failure counts. */
   final int[] attemptNumbers;
@@ -49,7 +49,7 @@ final class Append {
     this.endOffset = blob.sentLength;
     this.sentNanos = sentNanos;
     this.timeout = timeout;
-    this.endsCut = frames.stream().anyMatch(IndexFrame.class::isInstance);
+    this.endsSegment = frames.stream().anyMatch(IndexFrame.class::isInstance);
     this.missingReplicaCount = blob.replicas.size();
     this.attemptNumbers = new int[missingReplicaCount];
     this.replicaSentNanos = new long[missingReplicaCount];

@@ -163,11 +163,14 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     }
   }
 
-  /** Returns, once each, the blobs that hold no frame after {@code cutNumber} and never will. */
-  List<Long> takeClosedBlobIds(long cutNumber) {
+  /**
+   * Returns, once each, the blobs that hold no frame after {@code segmentNumber} and never will.
+   */
+  List<Long> takeClosedBlobIds(long segmentNumber) {
     List<TargetBlob> closed =
         endedBlobs.stream()
-            .filter(blob -> blob.inFlightAppendCount == 0 && blob.lastCutNumber <= cutNumber)
+            .filter(
+                blob -> blob.inFlightAppendCount == 0 && blob.lastSegmentNumber <= segmentNumber)
             .toList();
     endedBlobs.removeAll(closed);
     return closed.stream().map(blob -> blob.id.value()).toList();
@@ -216,7 +219,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   private boolean isRotationDue(TargetBlob blob) {
     return blob.expired
         || blob.sentLength >= maxBlobBytes
-        || blob.indexes.size() >= options.maxCutsPerBlob();
+        || blob.indexes.size() >= options.maxSegmentsPerBlob();
   }
 
   private void expireBlob(TargetBlob blob) {
@@ -265,7 +268,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     inFlightAppends.add(append);
     blob.inFlightAppendCount++;
     sender.sendAppend(append);
-    if (append.endsCut) {
+    if (append.endsSegment) {
       restartPolicyTimer();
     }
   }
@@ -279,9 +282,10 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   }
 
   /**
-   * Rotates just after a cut, so that the next barrier finds the new blob and its standbys ready.
+   * Rotates just after a segment, so that the next barrier finds the new blob and its standbys
+   * ready.
    */
-  private void rotateAfterCut(TargetBlob blob) {
+  private void rotateAfterSegment(TargetBlob blob) {
     if (blob == openBlob && !standbys.isEmpty()) {
       endOpenBlob();
       findOpenBlob();
@@ -321,12 +325,12 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   private void completeAppend(Append append, long nowNanos) {
     retireAppend(append);
     progressedSinceSwitch = true;
-    if (append.endsCut && nowNanos - append.blob.rotationNanos >= 0) {
-      loop.schedule(ROTATION_DELAY, () -> rotateAfterCut(append.blob));
+    if (append.endsSegment && nowNanos - append.blob.rotationNanos >= 0) {
+      loop.schedule(ROTATION_DELAY, () -> rotateAfterSegment(append.blob));
     }
     long heldBytes = 0;
     for (Frame frame : append.frames) {
-      append.blob.lastCutNumber = Math.max(append.blob.lastCutNumber, frame.cutNumber);
+      append.blob.lastSegmentNumber = Math.max(append.blob.lastSegmentNumber, frame.segmentNumber);
       heldBytes += frame.getHeldBytes();
       frame.releaseBytes();
     }
@@ -401,7 +405,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   private Decision evaluateAppend(Append append) {
     return policy.evaluatePendingAppend(
         append,
-        inFlightAppends.stream().anyMatch(other -> other.endsCut),
+        inFlightAppends.stream().anyMatch(other -> other.endsSegment),
         replica -> context.endpoint.getSilenceNanos(replica.getAddress()),
         loop.getNanoTime());
   }

@@ -8,7 +8,7 @@ import io.netty.buffer.Unpooled;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** An encoded block. A durable one keeps only what its cut's index needs. */
+/** An encoded block. A durable one keeps only what its segment's index needs. */
 final class BlockFrame extends Frame {
   final int checksum;
   final VnodeRange vnodes;
@@ -16,7 +16,7 @@ final class BlockFrame extends Frame {
   private @Nullable BlockHeader header;
 
   BlockFrame(ByteBuf bytes, EncodedBlock block) {
-    super(block.header().tag().cutNumber());
+    super(block.header().tag().segmentNumber());
     this.bytes = bytes;
     this.checksum = block.checksum();
     this.vnodes = block.header().getVnodeRange();

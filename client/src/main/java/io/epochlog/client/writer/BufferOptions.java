@@ -14,7 +14,8 @@ import io.epochlog.client.memory.MemoryBudget;
  * @param workingBytes heap for the actors that are appending and encoding at one time
  * @param minPendingBytes the least limit on encoded bytes that are not yet durable
  * @param maxPendingBytes the greatest such limit; slow uploads lower it
- * @param maxBlocksPerCut actors wait for the barrier beyond this, so that the index fits a frame
+ * @param maxBlocksPerSegment actors wait for the barrier beyond this, so that the index fits a
+ *     frame
  */
 public record BufferOptions(
     int blockBytes,
@@ -23,7 +24,7 @@ public record BufferOptions(
     long workingBytes,
     long minPendingBytes,
     long maxPendingBytes,
-    int maxBlocksPerCut) {
+    int maxBlocksPerSegment) {
   /** The production values, for 1 GiB of heap and 512 MiB of direct memory. */
   public static final BufferOptions DEFAULT = fitBudget(MemoryBudget.DEFAULT.write());
 

@@ -2,7 +2,6 @@ package io.epochlog.client.writer;
 
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.RpcException;
-import io.epochlog.rpc.proto.CutReport;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PhaseKind;
@@ -11,6 +10,7 @@ import io.epochlog.rpc.proto.PollWriterResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.SegmentReport;
 import io.epochlog.rpc.proto.WriterId;
 import java.time.Duration;
 import java.util.List;
@@ -18,8 +18,8 @@ import java.util.function.Consumer;
 
 /**
  * A writer's session with the coordinator: it polls for credit, applies each response to its {@link
- * CutWriter}, and repeats requests until they are answered or refused. A {@link Driver} decides on
- * the cuts. Confined to its context's loop.
+ * SegmentWriter}, and repeats requests until they are answered or refused. A {@link Driver} decides
+ * on the segments. Confined to its context's loop.
  */
 public final class CoordinatorSession implements AutoCloseable {
   /** The part of a writer that depends on who decides on checkpoints. No method may block. */
@@ -33,8 +33,8 @@ public final class CoordinatorSession implements AutoCloseable {
     /** Called after the credit of {@code response} has been applied. */
     void handlePollResponse(PollWriterResponse response);
 
-    /** Called once for each cut, in order, when all its frames are durable. */
-    void handleDurableCut(ReportPhaseRequest.Builder report);
+    /** Called once for each segment, in order, when all its frames are durable. */
+    void handleDurableSegment(ReportPhaseRequest.Builder report);
 
     /** Actors that had no capacity may have some now. */
     void handleCapacity();
@@ -51,24 +51,24 @@ public final class CoordinatorSession implements AutoCloseable {
 
   private final WriterContext context;
   private final Driver driver;
-  private final CutWriter cuts;
+  private final SegmentWriter segments;
   private long pollNumber;
 
   /** Creates a session that calls {@code driver} only from later tasks of the loop. */
   public CoordinatorSession(WriterContext context, WriterPlan plan, Driver driver) {
     this.context = context;
     this.driver = driver;
-    cuts = new CutWriter(context, plan, new CutListener());
-    cuts.loop.execute(this::pollCoordinator);
+    segments = new SegmentWriter(context, plan, new SegmentListener());
+    segments.loop.execute(this::pollCoordinator);
   }
 
-  public CutWriter getCuts() {
-    return cuts;
+  public SegmentWriter getSegments() {
+    return segments;
   }
 
   /** Returns a view of the loop whose tasks end with this session. */
   public GuardedLoop getLoop() {
-    return cuts.loop;
+    return segments.loop;
   }
 
   /** Repeats {@code request} until it is answered. A refusal closes the session. */
@@ -78,14 +78,14 @@ public final class CoordinatorSession implements AutoCloseable {
 
   /** Sends a request that the writer can continue without, once, and ignores its failure. */
   public void tryCallCoordinator(Request request, Consumer<Response> onResponse) {
-    cuts.loop.handleOutcome(
+    segments.loop.handleOutcome(
         context.coordinator.call(request, CALL_TIMEOUT), onResponse, failure -> {});
   }
 
   /** Drops every row that has not been reported. */
   @Override
   public void close() {
-    cuts.close();
+    segments.close();
   }
 
   /**
@@ -95,11 +95,12 @@ public final class CoordinatorSession implements AutoCloseable {
   public void pollCoordinator() {
     PollWriterRequest.Builder poll =
         PollWriterRequest.newBuilder()
-            .setWriter(cuts.getWriterId())
+            .setWriter(segments.getWriterId())
             .setPollNumber(++pollNumber)
-            .setHeldCreditBytes(cuts.getHeldCreditBytes())
-            .setBackpressured(pollNumber > 1 && driver.isWaitingForCapacity() && !cuts.hasCredit())
-            .setError(cuts.getError());
+            .setHeldCreditBytes(segments.getHeldCreditBytes())
+            .setBackpressured(
+                pollNumber > 1 && driver.isWaitingForCapacity() && !segments.hasCredit())
+            .setError(segments.getError());
     driver.completePoll(poll);
     sendRequest(
         Request.newBuilder().setPollWriter(poll).build(),
@@ -116,16 +117,16 @@ public final class CoordinatorSession implements AutoCloseable {
   }
 
   private void handlePollResponse(PollWriterResponse response) {
-    cuts.setUnusableNodes(response.getUnusableNodeIdsList());
-    cuts.setMaxBlobBytes(response.getMaxBlobBytes());
-    cuts.setCreditLimit(response.getCreditLimitBytes());
+    segments.setUnusableNodes(response.getUnusableNodeIdsList());
+    segments.setMaxBlobBytes(response.getMaxBlobBytes());
+    segments.setCreditLimit(response.getCreditLimitBytes());
     driver.handlePollResponse(response);
     driver.handleCapacity();
     pollCoordinator();
   }
 
   private void sendRequest(Request request, Consumer<Response> onResponse, Runnable retry) {
-    cuts.loop.handleOutcome(
+    segments.loop.handleOutcome(
         context.coordinator.call(request, CALL_TIMEOUT),
         onResponse,
         failure -> {
@@ -135,7 +136,7 @@ public final class CoordinatorSession implements AutoCloseable {
                 closeAsRefused(cause);
             default -> {
               driver.handleRetry(cause);
-              cuts.loop.schedule(RETRY_DELAY, retry);
+              segments.loop.schedule(RETRY_DELAY, retry);
             }
           }
         });
@@ -146,20 +147,20 @@ public final class CoordinatorSession implements AutoCloseable {
     driver.handleRefusal(refusal);
   }
 
-  private final class CutListener implements CutWriter.Listener {
+  private final class SegmentListener implements SegmentWriter.Listener {
     @Override
-    public void handleDurableCut(CutReport cut, List<Integer> endedActorIds) {
-      WriterId writer = cuts.getWriterId();
-      driver.handleDurableCut(
+    public void handleDurableSegment(SegmentReport segment, List<Integer> endedActorIds) {
+      WriterId writer = segments.getWriterId();
+      driver.handleDurableSegment(
           ReportPhaseRequest.newBuilder()
               .setPhase(
                   PhaseId.newBuilder()
                       .setLogId(writer.getLogId())
                       .setKind(PhaseKind.CHECKPOINT)
                       .setGeneration(writer.getGeneration())
-                      .setEpoch(cut.getCutNumber()))
+                      .setEpoch(segment.getSegmentNumber()))
               .setWorker(writer.getWorker())
-              .setCut(cut)
+              .setSegment(segment)
               .addAllEndedActorIds(endedActorIds));
     }
 
@@ -174,7 +175,7 @@ public final class CoordinatorSession implements AutoCloseable {
           new RpcException(
               ErrorCode.FENCED,
               "writer attempt %d was closed or superseded; restore the last checkpoint and open a new writer"
-                  .formatted(cuts.getWriterId().getGeneration())));
+                  .formatted(segments.getWriterId().getGeneration())));
     }
   }
 }

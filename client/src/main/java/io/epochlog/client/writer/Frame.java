@@ -6,13 +6,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A frame on its way to a blob. Its location is tentative until it is durable. */
 abstract class Frame {
-  final long cutNumber;
+  final long segmentNumber;
   private @Nullable TargetBlob blob;
   private long offset;
   private int length;
 
-  Frame(long cutNumber) {
-    this.cutNumber = cutNumber;
+  Frame(long segmentNumber) {
+    this.segmentNumber = segmentNumber;
   }
 
   /** Locates this frame at the end of {@code target}, and returns one reference to its bytes. */

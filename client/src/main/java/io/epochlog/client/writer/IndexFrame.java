@@ -2,28 +2,28 @@ package io.epochlog.client.writer;
 
 import io.epochlog.core.frame.FrameType;
 import io.epochlog.core.frame.Frames;
-import io.epochlog.rpc.proto.CutIndex;
 import io.epochlog.rpc.proto.IndexLocation;
+import io.epochlog.rpc.proto.SegmentIndex;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** The frame that ends a cut. It is encoded at each send, because a switch moves its blocks. */
+/** The frame that ends a segment. It is encoded at each send, because a switch moves its blocks. */
 final class IndexFrame extends Frame {
-  private final CutIndex summary;
+  private final SegmentIndex summary;
   private final List<BlockFrame> blocks;
 
   /** Creates an index from {@code summary}, which has every field except locations. */
-  IndexFrame(CutIndex summary, List<BlockFrame> blocks) {
-    super(summary.getCutNumber());
+  IndexFrame(SegmentIndex summary, List<BlockFrame> blocks) {
+    super(summary.getSegmentNumber());
     this.summary = summary;
     this.blocks = blocks;
   }
 
   @Override
   ByteBuf retainBytes(TargetBlob target) {
-    CutIndex.Builder index = summary.toBuilder();
+    SegmentIndex.Builder index = summary.toBuilder();
     for (BlockFrame block : blocks) {
       index
           .addBlockBlobIds(block.getBlob().id.value())
@@ -33,10 +33,10 @@ final class IndexFrame extends Frame {
           .addBlockVnodeStarts(block.vnodes.start())
           .addBlockVnodeEnds(block.vnodes.end());
     }
-    index.addAllEarlierCuts(target.blobIndex.addCut(index.build()));
+    index.addAllEarlierSegments(target.blobIndex.addSegment(index.build()));
     index.addAllEarlierIndexes(target.indexes);
     ByteBuffer frame =
-        Frames.createFrame(FrameType.CUT_INDEX, ByteBuffer.wrap(index.build().toByteArray()));
+        Frames.createFrame(FrameType.SEGMENT_INDEX, ByteBuffer.wrap(index.build().toByteArray()));
     target.indexes.add(createLocation(target.sentLength, frame.remaining()));
     return Unpooled.wrappedBuffer(frame);
   }
@@ -55,7 +55,7 @@ final class IndexFrame extends Frame {
 
   private IndexLocation createLocation(long offset, int length) {
     return IndexLocation.newBuilder()
-        .setCutNumber(cutNumber)
+        .setSegmentNumber(segmentNumber)
         .setOffset(offset)
         .setLength(length)
         .build();

@@ -55,7 +55,7 @@ final class RowValidator {
     long rowBytes = 0;
     for (int index = 0; index < rows.getSchema().getColumnCount(); index++) {
       ColumnVector column = rows.getColumn(index);
-      rowBytes += column.getLaneCount() == 0 ? column.getLength(row) : 0;
+      rowBytes += column.getLongVectorCount() == 0 ? column.getLength(row) : 0;
     }
     if (rowBytes > RowBatch.MAX_ROW_BYTES) {
       throw new InvalidRowException(

@@ -6,7 +6,7 @@ import java.util.List;
 
 /** The position of the source's split at {@code splitIndex}. */
 public record SplitOffset(int splitIndex, ByteString offset) {
-  /** Returns {@code offsets} as they appear in a cut's report. */
+  /** Returns {@code offsets} as they appear in a segment's report. */
   public static OffsetList packOffsets(List<SplitOffset> offsets) {
     OffsetList.Builder list = OffsetList.newBuilder();
     ByteString.Output data = ByteString.newOutput();

@@ -26,8 +26,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * One attempt of an outside engine's writer: it stages each durable cut with the coordinator. No
- * method waits for the network. Created and closed on its context's loop; the other methods are
+ * One attempt of an outside engine's writer: it stages each durable segment with the coordinator.
+ * No method waits for the network. Created and closed on its context's loop; the other methods are
  * thread-safe.
  */
 public final class StagingWriter implements AutoCloseable {
@@ -54,30 +54,30 @@ public final class StagingWriter implements AutoCloseable {
   }
 
   /**
-   * The writer cuts by itself after this long. Only a cut reports ended blobs, which must be closed
-   * to be repaired, and a commit covers any number of cuts.
+   * The writer cuts by itself after this long. Only a segment reports ended blobs, which must be
+   * closed to be repaired, and a commit covers any number of segments.
    */
-  private static final long MAX_CUT_AGE_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long MAX_SEGMENT_AGE_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** A writer without credit cuts sooner, because rows that are not staged count twice on disk. */
-  private static final long BACKPRESSURED_CUT_AGE_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long BACKPRESSURED_SEGMENT_AGE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private record EndedCut(long endNanos, boolean automatic) {}
+  private record EndedSegment(long endNanos, boolean automatic) {}
 
   private final CoordinatorSession session;
   private final Listener listener;
-  private final CutWriter cuts;
+  private final SegmentWriter segments;
   private final ActorWriter actor;
   private final ReentrantLock actorLock = new ReentrantLock();
-  private final Deque<ReportPhaseRequest> durableCuts = new ArrayDeque<>();
+  private final Deque<ReportPhaseRequest> durableSegments = new ArrayDeque<>();
 
-  /** The cuts that are not yet durable, oldest first. */
-  private final Queue<EndedCut> endedCuts = new ConcurrentLinkedQueue<>();
+  /** The segments that are not yet durable, oldest first. */
+  private final Queue<EndedSegment> endedSegments = new ConcurrentLinkedQueue<>();
 
   private volatile long lastStagedCut;
   private volatile boolean waitingForCapacity;
   private volatile String error = "";
-  private volatile boolean cutHasRows;
+  private volatile boolean segmentHasRows;
   private long lastCutNanos;
 
   /**
@@ -107,13 +107,13 @@ public final class StagingWriter implements AutoCloseable {
                 List.of(),
                 opened.getBlobsList()),
             new SessionDriver());
-    cuts = session.getCuts();
-    actor = cuts.getActors().get(0);
-    lastCutNanos = cuts.loop.getNanoTime();
+    segments = session.getSegments();
+    actor = segments.getActors().get(0);
+    lastCutNanos = segments.loop.getNanoTime();
   }
 
   public WriterId getWriterId() {
-    return cuts.getWriterId();
+    return segments.getWriterId();
   }
 
   /** Returns the value bytes of the batches that {@link #writeRows} encodes best. */
@@ -125,12 +125,12 @@ public final class StagingWriter implements AutoCloseable {
    * Returns whether the caller may start a batch. If not, it counts as waiting until it asks again.
    */
   public boolean hasCapacity() {
-    boolean hasCapacity = cuts.hasCapacity();
+    boolean hasCapacity = segments.hasCapacity();
     waitingForCapacity = !hasCapacity;
     return hasCapacity;
   }
 
-  /** Returns the number of the last cut that the coordinator has replicated, or 0. */
+  /** Returns the number of the last segment that the coordinator has replicated, or 0. */
   public long getLastStagedCut() {
     return lastStagedCut;
   }
@@ -143,15 +143,15 @@ public final class StagingWriter implements AutoCloseable {
   /**
    * Charges {@code rows} to the credit at once, and then encodes them on {@code executor} and
    * queues them for upload. This needs no capacity. The caller must not change {@code rows}, write
-   * other rows or end the cut until the result is complete.
+   * other rows or end the segment until the result is complete.
    */
   public CompletableFuture<Void> writeRows(RowBatch rows, Executor executor) {
-    cuts.budget.settleReservation(0, rows.getValueBytes());
+    segments.budget.settleReservation(0, rows.getValueBytes());
     return CompletableFuture.runAsync(
         () -> {
           actorLock.lock();
           try {
-            cutHasRows = cutHasRows || !rows.isEmpty();
+            segmentHasRows = segmentHasRows || !rows.isEmpty();
             actor.writeBatch(rows);
           } finally {
             actorLock.unlock();
@@ -161,17 +161,17 @@ public final class StagingWriter implements AutoCloseable {
   }
 
   /** Ends the current cut and returns its number. */
-  public long endCut() {
-    return endCut(/* automatic= */ false);
+  public long endSegment() {
+    return endSegment(/* automatic= */ false);
   }
 
-  private long endCut(boolean automatic) {
+  private long endSegment(boolean automatic) {
     actorLock.lock();
     try {
-      endedCuts.add(new EndedCut(cuts.loop.getNanoTime(), automatic));
-      cutHasRows = false;
-      actor.endCut(List.of(), false);
-      return actor.getCutNumber() - 1;
+      endedSegments.add(new EndedSegment(segments.loop.getNanoTime(), automatic));
+      segmentHasRows = false;
+      actor.endSegment(List.of(), false);
+      return actor.getSegmentNumber() - 1;
     } finally {
       actorLock.unlock();
     }
@@ -184,12 +184,13 @@ public final class StagingWriter implements AutoCloseable {
   }
 
   private void cutIfDue() {
-    boolean cutMayFreeSpace = waitingForCapacity && !cuts.hasCredit() && cutHasRows;
-    long maxAgeNanos = cutMayFreeSpace ? BACKPRESSURED_CUT_AGE_NANOS : MAX_CUT_AGE_NANOS;
-    if (cuts.loop.getNanoTime() - lastCutNanos > maxAgeNanos && actorLock.tryLock()) {
+    boolean segmentMayFreeSpace = waitingForCapacity && !segments.hasCredit() && segmentHasRows;
+    long maxAgeNanos =
+        segmentMayFreeSpace ? BACKPRESSURED_SEGMENT_AGE_NANOS : MAX_SEGMENT_AGE_NANOS;
+    if (segments.loop.getNanoTime() - lastCutNanos > maxAgeNanos && actorLock.tryLock()) {
       try {
-        if (lastStagedCut == actor.getCutNumber() - 1) {
-          endCut(/* automatic= */ true);
+        if (lastStagedCut == actor.getSegmentNumber() - 1) {
+          endSegment(/* automatic= */ true);
         }
       } finally {
         actorLock.unlock();
@@ -199,11 +200,11 @@ public final class StagingWriter implements AutoCloseable {
 
   private void stageOldestCut() {
     session.callCoordinator(
-        Request.newBuilder().setStageCut(durableCuts.element()).build(),
+        Request.newBuilder().setStageCut(durableSegments.element()).build(),
         response -> {
-          lastStagedCut = durableCuts.remove().getCut().getCutNumber();
-          lastCutNanos = cuts.loop.getNanoTime();
-          if (!durableCuts.isEmpty()) {
+          lastStagedCut = durableSegments.remove().getSegment().getSegmentNumber();
+          lastCutNanos = segments.loop.getNanoTime();
+          if (!durableSegments.isEmpty()) {
             stageOldestCut();
           }
           listener.handleProgress();
@@ -224,8 +225,8 @@ public final class StagingWriter implements AutoCloseable {
     @Override
     public void handlePollResponse(PollWriterResponse response) {
       error =
-          cuts.hasCredit() || !cuts.getError().isEmpty()
-              ? cuts.getError()
+          segments.hasCredit() || !segments.getError().isEmpty()
+              ? segments.getError()
               : "the job is paused, or its backlog has reached the cap or the free disk space";
       if (!response.getStagingLimitError().isEmpty()) {
         error = response.getStagingLimitError();
@@ -235,12 +236,13 @@ public final class StagingWriter implements AutoCloseable {
     }
 
     @Override
-    public void handleDurableCut(ReportPhaseRequest.Builder report) {
-      EndedCut ended = endedCuts.remove();
-      long uploadNanos = cuts.loop.getNanoTime() - ended.endNanos();
-      report.getCutBuilder().setAutomatic(ended.automatic());
-      durableCuts.add(report.setUploadMicros(TimeUnit.NANOSECONDS.toMicros(uploadNanos)).build());
-      if (durableCuts.size() == 1) {
+    public void handleDurableSegment(ReportPhaseRequest.Builder report) {
+      EndedSegment ended = endedSegments.remove();
+      long uploadNanos = segments.loop.getNanoTime() - ended.endNanos();
+      report.getSegmentBuilder().setAutomatic(ended.automatic());
+      durableSegments.add(
+          report.setUploadMicros(TimeUnit.NANOSECONDS.toMicros(uploadNanos)).build());
+      if (durableSegments.size() == 1) {
         stageOldestCut();
       }
     }

@@ -93,7 +93,7 @@ final class StandbyBlobs {
   }
 
   private void addStandby(BlobPlacement placement, long suspicionVersion) {
-    TargetBlob standby = new TargetBlob(placement, context.uploadOptions.maxCutsPerBlob());
+    TargetBlob standby = new TargetBlob(placement, context.uploadOptions.maxSegmentsPerBlob());
     standby.suspicionVersion = suspicionVersion;
     standbys.add(standby);
     connectToReplicas(standby);

@@ -35,12 +35,12 @@ final class TargetBlob {
   int inFlightAppendCount;
 
   /** The highest cut that has a durable frame here. */
-  long lastCutNumber = Long.MIN_VALUE;
+  long lastSegmentNumber = Long.MIN_VALUE;
 
-  /** The greatest length in a cut report, which keeps reported lengths from falling. */
+  /** The greatest length in a segment report, which keeps reported lengths from falling. */
   long reportedLength;
 
-  /** A cut that ends after this time ends the blob. It is set by the first append. */
+  /** A segment that ends after this time ends the blob. It is set by the first append. */
   long rotationNanos;
 
   /** Whether the warm-up of the connections to its replicas has ended. */
@@ -51,8 +51,8 @@ final class TargetBlob {
 
   boolean expired;
 
-  TargetBlob(BlobPlacement placement, int maxCutCount) {
-    blobIndex = new BlobIndex(maxCutCount);
+  TargetBlob(BlobPlacement placement, int maxSegmentCount) {
+    blobIndex = new BlobIndex(maxSegmentCount);
     id = new BlobId(placement.getBlobId());
     replicas = placement.getReplicasList();
     nodeIds = replicas.stream().map(Replica::getNodeId).toList();

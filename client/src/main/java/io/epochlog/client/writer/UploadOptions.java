@@ -14,7 +14,7 @@ import java.time.Duration;
  *     the append is large
  * @param maxBlobBytes a blob is rotated at this size
  * @param maxBlobAge or this long after its first append
- * @param maxCutsPerBlob or after this many cut indexes
+ * @param maxSegmentsPerBlob or after this many segment indexes
  */
 public record UploadOptions(
     int appendBytes,
@@ -24,7 +24,7 @@ public record UploadOptions(
     Duration maxHedgeDelay,
     long maxBlobBytes,
     Duration maxBlobAge,
-    int maxCutsPerBlob) {
+    int maxSegmentsPerBlob) {
   /** The production values. */
   public static final UploadOptions DEFAULT =
       new UploadOptions(

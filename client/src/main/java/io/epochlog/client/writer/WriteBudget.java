@@ -27,7 +27,7 @@ final class WriteBudget {
 
   private long pendingBytes;
   private long pendingLimitBytes;
-  private boolean cutFull;
+  private boolean segmentFull;
 
   /** The shortest append so far, which includes the round trip. */
   private long minLatencyNanos = MAX_TARGET_NANOS;
@@ -49,7 +49,7 @@ final class WriteBudget {
   }
 
   synchronized boolean hasCapacity() {
-    return hasCredit() && getFreePendingBytes() > 0 && !cutFull;
+    return hasCredit() && getFreePendingBytes() > 0 && !segmentFull;
   }
 
   /** Reserves up to {@code requestedBytes}, and returns 0 if there is no capacity. */
@@ -90,8 +90,8 @@ final class WriteBudget {
     creditLimitBytes = limitBytes;
   }
 
-  synchronized void setCutFull(boolean full) {
-    cutFull = full;
+  synchronized void setSegmentFull(boolean full) {
+    segmentFull = full;
   }
 
   synchronized long getHeldCreditBytes() {

@@ -26,7 +26,7 @@ public record WriterPlan(
     Schema schema,
     VnodeRange vnodes,
     List<Actor> actors,
-    long firstCutNumber,
+    long firstSegmentNumber,
     List<Long> nextSequences,
     List<BlobPlacement> firstBlobs) {
   /** Rejects sequences that do not match the range. */

@@ -131,7 +131,7 @@ class CutCheckTest {
     private final VnodeRange vnodes;
     private final CutCheck check;
     private final int attempt = ++attemptCount;
-    private long cutNumber;
+    private long segmentNumber;
 
     Writer(VnodeRange vnodes) {
       this.vnodes = vnodes;
@@ -145,14 +145,14 @@ class CutCheckTest {
     }
 
     StagedCut stageCut() {
-      check.checkCut();
+      check.checkSegment();
       return new StagedCut(
           StagedCutMessage.newBuilder()
               .setWriter(WriterId.newBuilder().setGeneration(attempt))
               .setVnodes(VnodeRanges.toMessage(vnodes))
-              .setCutNumber(++cutNumber)
+              .setSegmentNumber(++segmentNumber)
               .build(),
-          check.endCut(cutNumber));
+          check.endSegment(segmentNumber));
     }
   }
 }

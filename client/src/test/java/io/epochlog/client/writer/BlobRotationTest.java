@@ -3,9 +3,9 @@ package io.epochlog.client.writer;
 import static io.epochlog.client.writer.WriterFixture.getBlobIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.rpc.proto.CutIndex;
-import io.epochlog.rpc.proto.CutReport;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.SegmentIndex;
+import io.epochlog.rpc.proto.SegmentReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +43,7 @@ class BlobRotationTest {
               message -> Duration.ofMillis(message.request().hasAllocateBlobs() ? 50 : 0));
       fixture.appendBlocks(100);
 
-      CutReport report = fixture.completeCheckpoint(Duration.ofSeconds(5));
+      SegmentReport report = fixture.completeCheckpoint(Duration.ofSeconds(5));
 
       // Four times the limit, and one append.
       assertThat(report.getExtentsList()).allMatch(extent -> extent.getLength() < 60_000);
@@ -51,16 +51,16 @@ class BlobRotationTest {
   }
 
   @Test
-  void copiesEarlierIndexesOnlyIntoTheCutAtTheLimit() {
+  void copiesEarlierIndexesOnlyIntoTheSegmentAtTheLimit() {
     try (WriterFixture fixture = createFixture(4, 1 << 20, 3)) {
-      List<CutIndex> indexes = new ArrayList<>();
+      List<SegmentIndex> indexes = new ArrayList<>();
       for (int epoch = 0; epoch < 4; epoch++) {
         fixture.appendRow(0, 10);
         indexes.add(fixture.blobNodes.readIndex(fixture.completeCheckpoint()));
       }
 
-      assertThat(indexes).map(CutIndex::getEarlierCutsCount).containsExactly(0, 0, 2, 0);
-      assertThat(indexes.get(2).getEarlierCutsList())
+      assertThat(indexes).map(SegmentIndex::getEarlierSegmentsCount).containsExactly(0, 0, 2, 0);
+      assertThat(indexes.get(2).getEarlierSegmentsList())
           .containsExactly(
               indexes.get(0), indexes.get(1).toBuilder().clearEarlierIndexes().build());
     }
@@ -69,20 +69,21 @@ class BlobRotationTest {
   @Test
   void copiesNoIndexOfABlobWhoseIndexesAreLarge() {
     BlobIndex blobIndex = new BlobIndex(3);
-    CutIndex large = CutIndex.newBuilder().setLogId("x".repeat(BlobIndex.MAX_BYTES / 2)).build();
+    SegmentIndex large =
+        SegmentIndex.newBuilder().setLogId("x".repeat(BlobIndex.MAX_BYTES / 2)).build();
 
-    assertThat(List.of(large, large, large)).flatMap(blobIndex::addCut).isEmpty();
+    assertThat(List.of(large, large, large)).flatMap(blobIndex::addSegment).isEmpty();
   }
 
   @Test
-  void rotatesByCutCount() {
+  void rotatesBySegmentCount() {
     try (WriterFixture fixture = createFixture(4, 1 << 20, 2)) {
       for (int epoch = 0; epoch < 2; epoch++) {
         fixture.appendRow(0, 10);
         assertThat(fixture.completeCheckpoint().getClosedBlobIdsList()).isEmpty();
       }
       fixture.appendRow(0, 10);
-      CutReport report = fixture.completeCheckpoint(NO_STALL);
+      SegmentReport report = fixture.completeCheckpoint(NO_STALL);
 
       assertThat(getBlobIds(report)).doesNotContain(1L);
       assertThat(report.getClosedBlobIdsList()).containsExactly(1L);
@@ -90,7 +91,7 @@ class BlobRotationTest {
   }
 
   @Test
-  void rotatesByAgeBetweenCuts() {
+  void rotatesByAgeBetweenSegments() {
     try (WriterFixture fixture = new WriterFixture(4)) {
       Set<Long> blobIds = new TreeSet<>();
       for (int epoch = 0; epoch < 70; epoch++) {
@@ -98,9 +99,9 @@ class BlobRotationTest {
           fixture.runForMillis(330);
           fixture.appendBlocks(2);
         }
-        List<Long> cutBlobIds = getBlobIds(fixture.completeCheckpoint(NO_STALL));
-        assertThat(cutBlobIds).hasSize(1);
-        blobIds.addAll(cutBlobIds);
+        List<Long> segmentBlobIds = getBlobIds(fixture.completeCheckpoint(NO_STALL));
+        assertThat(segmentBlobIds).hasSize(1);
+        blobIds.addAll(segmentBlobIds);
       }
       assertThat(blobIds).hasSizeBetween(3, 4);
     }
@@ -127,18 +128,18 @@ class BlobRotationTest {
 
   /** Otherwise the blob could be deleted while the next epoch still refers to it. */
   @Test
-  void withholdsClosureOfBlobThatHoldsBlockOfNextCut() {
+  void withholdsClosureOfBlobThatHoldsBlockOfNextSegment() {
     try (WriterFixture fixture = createFixture(4, 1, 256)) {
-      fixture.cutsAtBarrier = false;
-      fixture.writer.getActors().get(0).endCut(List.of(), false);
+      fixture.segmentsAtBarrier = false;
+      fixture.writer.getActors().get(0).endSegment(List.of(), false);
       fixture.appendRow(0, 4096);
       fixture.runForMillis(100);
       fixture.appendRow(1, 4096);
-      fixture.writer.getActors().get(1).endCut(List.of(), false);
+      fixture.writer.getActors().get(1).endSegment(List.of(), false);
       assertThat(fixture.completeCheckpoint().getClosedBlobIdsList()).doesNotContain(1L);
 
-      fixture.cutsAtBarrier = true;
-      CutReport second = fixture.completeCheckpoint();
+      fixture.segmentsAtBarrier = true;
+      SegmentReport second = fixture.completeCheckpoint();
       assertThat(getBlobIds(second)).contains(1L);
       assertThat(second.getClosedBlobIdsList()).contains(1L);
     }
@@ -163,7 +164,7 @@ class BlobRotationTest {
       }
       fixture.runForMillis(29_850);
       fixture.appendRow(0, 10);
-      CutReport busyAtExpiry = fixture.completeCheckpoint();
+      SegmentReport busyAtExpiry = fixture.completeCheckpoint();
 
       assertThat(getBlobIds(busyAtExpiry)).isEqualTo(blobIds);
       assertThat(fixture.completeCheckpoint().getClosedBlobIdsList()).containsAll(blobIds);
@@ -179,7 +180,7 @@ class BlobRotationTest {
                   && message.receiver().equals("blob-0"));
       fixture.appendBlocks(6);
 
-      CutReport report = fixture.completeCheckpoint();
+      SegmentReport report = fixture.completeCheckpoint();
 
       assertThat(getBlobIds(report)).doesNotContain(1L, 2L);
       assertThat(report.getClosedBlobIdsList()).contains(1L, 2L);
@@ -187,11 +188,11 @@ class BlobRotationTest {
   }
 
   private static WriterFixture createFixture(
-      int blobNodeCount, long maxBlobBytes, int maxCutCount) {
+      int blobNodeCount, long maxBlobBytes, int maxSegmentCount) {
     return new WriterFixture(
         1,
         blobNodeCount,
         WriterFixture.BUFFERS,
-        WriterFixture.createUploadOptions(maxBlobBytes, maxCutCount));
+        WriterFixture.createUploadOptions(maxBlobBytes, maxSegmentCount));
   }
 }

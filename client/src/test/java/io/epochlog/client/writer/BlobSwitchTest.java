@@ -5,10 +5,10 @@ import static io.epochlog.client.writer.WriterFixture.getBlobIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.fake.FakeNetwork;
-import io.epochlog.rpc.proto.CutIndex;
-import io.epochlog.rpc.proto.CutReport;
 import io.epochlog.rpc.proto.PollWriterResponse;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.SegmentIndex;
+import io.epochlog.rpc.proto.SegmentReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -41,7 +41,7 @@ class BlobSwitchTest {
         .setInterceptor(message -> message.request().hasAllocateBlobs() ? null : Duration.ZERO);
     fixture.appendBlocks(6);
 
-    CutReport report = fixture.completeCheckpoint();
+    SegmentReport report = fixture.completeCheckpoint();
 
     assertThat(getBlobIds(report)).hasSize(2).startsWith(1L);
     assertThat(report.getExtents(0).hasIndex()).isFalse();
@@ -126,7 +126,7 @@ class BlobSwitchTest {
     fixture.appendBlocks(12);
     fixture.runForMillis(1000);
 
-    CutReport report = fixture.completeCheckpoint();
+    SegmentReport report = fixture.completeCheckpoint();
 
     assertThat(fixture.blobNodes.readIndex(report).getBlockBlobIdsList()).containsOnly(1L);
     assertThat(report.getClosedBlobIdsList()).contains(1L);
@@ -181,9 +181,9 @@ class BlobSwitchTest {
     fixture.runForMillis(100);
     fixture.dropAppendMessages(message -> message.sender().equals("blob-2"));
 
-    CutReport report = fixture.completeCheckpoint();
+    SegmentReport report = fixture.completeCheckpoint();
 
-    CutIndex index = fixture.blobNodes.readIndex(report);
+    SegmentIndex index = fixture.blobNodes.readIndex(report);
     assertThat(index.getBlockBlobIdsList()).containsOnly(1L);
     assertThat(index.getEarlierIndexesList()).isEmpty();
     assertThat(report.getExtents(1).getIndex().getOffset()).isZero();
@@ -374,7 +374,7 @@ class BlobSwitchTest {
       fixture.issueBarrier();
       fixture.runForMillis(random.nextInt(3));
       fixture.appendBlocks(random.nextInt(3));
-      CutReport report = fixture.completeCheckpoint(Duration.ofMinutes(2));
+      SegmentReport report = fixture.completeCheckpoint(Duration.ofMinutes(2));
       assertThat(getBlobIds(report)).noneMatch(closedIds::contains);
       closedIds.addAll(report.getClosedBlobIdsList());
     }

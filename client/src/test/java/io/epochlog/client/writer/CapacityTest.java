@@ -80,7 +80,7 @@ class CapacityTest {
   }
 
   @Test
-  void waitsForBarrierOnceCutHasMaximumBlockCount() {
+  void waitsForBarrierOnceSegmentHasMaximumBlockCount() {
     BufferOptions buffers = new BufferOptions(4096, 1, 1 << 20, 1 << 20, 1 << 20, 1 << 20, 3);
     try (WriterFixture fixture = new WriterFixture(1, 4, buffers, WriterFixture.UPLOADS)) {
       fixture.appendBlocks(3);

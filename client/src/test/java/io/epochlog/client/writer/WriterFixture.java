@@ -15,11 +15,11 @@ import io.epochlog.rpc.CoordinatorClient;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.BlobExtent;
-import io.epochlog.rpc.proto.CutReport;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.PollWriterResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.SegmentReport;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import java.time.Duration;
@@ -44,9 +44,9 @@ final class WriterFixture implements CoordinatorSession.Driver, AutoCloseable {
   final MemoryBlobNodes blobNodes;
   final ScriptedCoordinator coordinator;
   final FakeNode node;
-  final CutWriter writer;
+  final SegmentWriter writer;
   boolean fenced;
-  boolean cutsAtBarrier = true;
+  boolean segmentsAtBarrier = true;
   private final List<Throwable> failures = new ArrayList<>();
   private final Random payloads = new Random(1);
   private final Map<Long, List<Long>> expectedIdsByEpoch = new TreeMap<>();
@@ -78,11 +78,11 @@ final class WriterFixture implements CoordinatorSession.Driver, AutoCloseable {
     session =
         new CoordinatorSession(
             context, WriterPlan.fromAssignment(assignment.setNextSequences(0, 700).build()), this);
-    writer = session.getCuts();
+    writer = session.getSegments();
     runForMillis(100);
   }
 
-  static UploadOptions createUploadOptions(long maxBlobBytes, int maxCutsPerBlob) {
+  static UploadOptions createUploadOptions(long maxBlobBytes, int maxSegmentsPerBlob) {
     UploadOptions defaults = UploadOptions.DEFAULT;
     return new UploadOptions(
         8192,
@@ -92,7 +92,7 @@ final class WriterFixture implements CoordinatorSession.Driver, AutoCloseable {
         defaults.maxHedgeDelay(),
         maxBlobBytes,
         defaults.maxBlobAge(),
-        maxCutsPerBlob);
+        maxSegmentsPerBlob);
   }
 
   void runForMillis(long millis) {
@@ -112,7 +112,7 @@ final class WriterFixture implements CoordinatorSession.Driver, AutoCloseable {
               .setBytes(1, payload)
               .endRow(Operation.INSERT, actor.getVnodes().start());
           expectedIdsByEpoch
-              .computeIfAbsent(actor.getCutNumber(), epoch -> new ArrayList<>())
+              .computeIfAbsent(actor.getSegmentNumber(), epoch -> new ArrayList<>())
               .add(nextId++);
         };
     return appendRows(actor, producer);
@@ -146,13 +146,13 @@ final class WriterFixture implements CoordinatorSession.Driver, AutoCloseable {
     coordinator.updateWriters(state -> state.setBarrierEpoch(nextEpoch));
   }
 
-  CutReport completeCheckpoint() {
+  SegmentReport completeCheckpoint() {
     return completeCheckpoint(FAULT_TIMEOUT);
   }
 
   /** Completes the next checkpoint, and checks that it holds exactly the rows of its epoch. */
-  CutReport completeCheckpoint(Duration timeout) {
-    CutReport report = coordinator.completeCheckpoint(nextEpoch, timeout).getCut();
+  SegmentReport completeCheckpoint(Duration timeout) {
+    SegmentReport report = coordinator.completeCheckpoint(nextEpoch, timeout).getSegment();
     RowBatch rows = blobNodes.readRows(report, WriterAssignments.SCHEMA);
     Map<Integer, Long> lastIds = new TreeMap<>();
     List<Long> ids = new ArrayList<>();
@@ -189,7 +189,7 @@ final class WriterFixture implements CoordinatorSession.Driver, AutoCloseable {
                     : Duration.ZERO);
   }
 
-  static List<Long> getBlobIds(CutReport report) {
+  static List<Long> getBlobIds(SegmentReport report) {
     return Lists.transform(report.getExtentsList(), BlobExtent::getBlobId);
   }
 
@@ -205,14 +205,14 @@ final class WriterFixture implements CoordinatorSession.Driver, AutoCloseable {
 
   @Override
   public void handlePollResponse(PollWriterResponse response) {
-    if (response.getBarrierEpoch() > barrierEpoch && cutsAtBarrier) {
-      writer.getActors().forEach(actor -> actor.endCut(List.of(), false));
+    if (response.getBarrierEpoch() > barrierEpoch && segmentsAtBarrier) {
+      writer.getActors().forEach(actor -> actor.endSegment(List.of(), false));
     }
     barrierEpoch = response.getBarrierEpoch();
   }
 
   @Override
-  public void handleDurableCut(ReportPhaseRequest.Builder report) {
+  public void handleDurableSegment(ReportPhaseRequest.Builder report) {
     session.callCoordinator(Request.newBuilder().setReportPhase(report).build(), response -> {});
   }
 

@@ -47,7 +47,7 @@ public final class BlobNodeRegistry {
 
   private final Term term;
   private final BlobNodeEvidence evidence;
-  private final MetadataGuard guard;
+  private final MetadataLossDetector guard;
   private final CommandQueue commands;
   private final NavigableMap<String, BlobNodeSession> sessions = new TreeMap<>();
   private final Set<String> upNodeIds = new HashSet<>();
@@ -62,7 +62,7 @@ public final class BlobNodeRegistry {
   private boolean allowsReducedSpread;
 
   /** Creates a registry that has heard from no node. */
-  BlobNodeRegistry(Term term, BlobNodeEvidence evidence, MetadataGuard guard) {
+  BlobNodeRegistry(Term term, BlobNodeEvidence evidence, MetadataLossDetector guard) {
     this.guard = guard;
     this.evidence = evidence;
     this.term = term;
@@ -94,8 +94,10 @@ public final class BlobNodeRegistry {
       registerNode(heartbeat);
       term.getHealth().recordDiskTime(nodeId, Duration.ofNanos(heartbeat.getDiskMicros() * 1_000));
     }
-    guard.checkDisk(nodeId, session.getHighestBlobId(), heartbeat.getCheckpointMark());
-    guard.findMark(heartbeat.getCheckpointMark()).ifPresent(response::setCheckpointMark);
+    guard.checkDisk(nodeId, session.getHighestBlobId(), heartbeat.getCheckpointWatermark());
+    guard
+        .findWatermark(heartbeat.getCheckpointWatermark())
+        .ifPresent(response::setCheckpointWatermark);
     if (!guard.hasError()) {
       response.addAllDeleteBlobIds(session.getDeletions());
     }
@@ -121,7 +123,7 @@ public final class BlobNodeRegistry {
     BlobNodeSession session = sessions.computeIfAbsent(nodeId, _ -> createSession(status, 0));
     if (session.getLastHeartbeat().getIncarnation() == status.getIncarnation()) {
       session.recordRelayedStatus(status);
-      guard.checkDisk(nodeId, status.getHighestBlobId(), status.getCheckpointMark());
+      guard.checkDisk(nodeId, status.getHighestBlobId(), status.getCheckpointWatermark());
       term.getHealth().recordHeartbeat(nodeId);
     }
   }

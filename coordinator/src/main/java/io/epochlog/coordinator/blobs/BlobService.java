@@ -36,7 +36,7 @@ public final class BlobService {
   private static final int MAX_BLOBS_PER_REQUEST = 16;
 
   private final Term term;
-  private final MetadataGuard guard;
+  private final MetadataLossDetector guard;
   private final BlobNodeRegistry nodes;
   private final BlobNodeObservers observers;
   private final BlobPlacer placer;
@@ -56,7 +56,7 @@ public final class BlobService {
     BlobNodeEvidence evidence =
         new BlobNodeEvidence(
             term.getHealth(), term::getActiveNanos, () -> term.getState().getBlobNodes().keySet());
-    guard = new MetadataGuard(term);
+    guard = new MetadataLossDetector(term);
     nodes = new BlobNodeRegistry(term, evidence, guard);
     observers = new BlobNodeObservers(term, nodes, evidence);
     placer = new BlobPlacer(term.getRandom(), term.getState().getBlobs());
@@ -195,9 +195,9 @@ public final class BlobService {
         .build();
   }
 
-  /** Returns {@code report} with a cut that also closes its writer's {@link OrphanBlobs}. */
-  public ReportPhaseRequest addOrphansToCut(ReportPhaseRequest report) {
-    return orphans.addOrphansToCut(report);
+  /** Returns {@code report} with a segment that also closes its writer's {@link OrphanBlobs}. */
+  public ReportPhaseRequest addOrphansToSegment(ReportPhaseRequest report) {
+    return orphans.addOrphansToSegment(report);
   }
 
   /** Adds the health of the blobs to {@code status}. */

@@ -16,8 +16,8 @@ import java.util.concurrent.CompletableFuture;
  * Checks, before cuts are replicated, that the replicas still hold their frames. The
  * acknowledgements may be a whole checkpoint interval old, and only committed bytes are repaired.
  *
- * <p>A replica that is known to be short refuses the cut. So do two that cannot be confirmed; one
- * is the ordinary failure of a node, which repair handles after the commit.
+ * <p>A replica that is known to be short refuses the segment. So do two that cannot be confirmed;
+ * one is the ordinary failure of a node, which repair handles after the commit.
  */
 public final class ExtentVerifier {
   /** Far more than the two heartbeats that settle a doubt. */
@@ -40,8 +40,9 @@ public final class ExtentVerifier {
   }
 
   /**
-   * Completes when the cuts with {@code extents} may be submitted, which is at once unless one of
-   * their nodes has restarted or failed. Fails with {@code FENCED} if their rows must be replayed.
+   * Completes when the segments with {@code extents} may be submitted, which is at once unless one
+   * of their nodes has restarted or failed. Fails with {@code FENCED} if their rows must be
+   * replayed.
    */
   public CompletableFuture<Void> verifyExtents(List<BlobExtent> extents) {
     CompletableFuture<Void> result = new CompletableFuture<>();
@@ -75,7 +76,7 @@ public final class ExtentVerifier {
   private boolean isConfirmed(BlobExtent extent, long startActiveNanos) {
     BlobRecord blob = term.getState().getBlobs().findBlob(extent.getBlobId());
     if (blob == null || blob.getClosed() || extent.getLength() <= blob.getCommittedLength()) {
-      // The state machine refuses the cut, or has these bytes already.
+      // The state machine refuses the segment, or has these bytes already.
       return true;
     }
     boolean awaitsHeartbeat = false;

@@ -17,7 +17,7 @@ import java.util.Map;
  * stay open until its generation ends, and their nodes could not be drained or removed.
  *
  * <p>A writer closes each blob that it knows on an unusable node. An empty blob that stays open
- * there is therefore an orphan. If it is not, a later cut that uses it is refused.
+ * there is therefore an orphan. If it is not, a later segment that uses it is refused.
  */
 final class OrphanBlobs {
   /** A writer that has not polled for this long has been ended. */
@@ -51,15 +51,15 @@ final class OrphanBlobs {
                 .toList();
   }
 
-  /** Returns {@code report} with its writer's orphans among the blobs that its cut closes. */
-  ReportPhaseRequest addOrphansToCut(ReportPhaseRequest report) {
+  /** Returns {@code report} with its writer's orphans among the blobs that its segment closes. */
+  ReportPhaseRequest addOrphansToSegment(ReportPhaseRequest report) {
     if (orphans.isEmpty() || report.getPhase().getKind() != PhaseKind.CHECKPOINT) {
       return report;
     }
     ReportPhaseRequest.Builder extended = report.toBuilder();
     for (BlobRecord blob : orphans) {
       if (ownsBlob(report, blob)) {
-        extended.getCutBuilder().addClosedBlobIds(blob.getBlobId());
+        extended.getSegmentBuilder().addClosedBlobIds(blob.getBlobId());
       }
     }
     return extended.build();

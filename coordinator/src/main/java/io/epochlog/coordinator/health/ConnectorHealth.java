@@ -24,12 +24,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a source's splits or a sink's lanes off a worker on which that connector fails while it
- * works on others. The worker keeps its other work.
+ * Keeps a source's splits or a sink's sink tasks off a worker on which that connector fails while
+ * it works on others. The worker keeps its other work.
  *
  * <p>A source's splits move as soon as another worker reads without an error, because rows are
- * waiting. A sink's lanes may be idle, so a probe on another worker must first show that it is no
- * outage. The verdict is withdrawn if the error follows the vnodes.
+ * waiting. A sink's sink tasks may be idle, so a probe on another worker must first show that it is
+ * no outage. The verdict is withdrawn if the error follows the vnodes.
  */
 public final class ConnectorHealth {
   /** A probe of the connector of {@code use}, to be run on {@code nodeId}. */
@@ -125,8 +125,8 @@ public final class ConnectorHealth {
       owner.probeHasFailed &= nowNanos - owner.lastErrorNanos < MOVE_NANOS;
       owner.lastErrorNanos = nowNanos;
       if (!owner.source && nowNanos - firstNanos >= MIN_STATE_NANOS) {
-        // A lane also fails if it cannot read the log, which no probe of its sink shows.
-        suspects.recordSuspicion(use.nodeId(), "its lane fails");
+        // A sink task also fails if it cannot read the log, which no probe of its sink shows.
+        suspects.recordSuspicion(use.nodeId(), "its sink task fails");
       }
     }
   }
@@ -137,7 +137,7 @@ public final class ConnectorHealth {
     recordState(use, error);
   }
 
-  /** Returns the present errors of the splits and lanes on {@code nodeId}. */
+  /** Returns the present errors of the splits and sink tasks on {@code nodeId}. */
   public List<String> listErrors(String nodeId) {
     return owners.values().stream()
         .flatMap(owner -> owner.uses.entrySet().stream())
@@ -312,8 +312,8 @@ public final class ConnectorHealth {
 
   /**
    * Returns the workers that do not use the shard of {@code use}. If there are none, and the
-   * suspect also has a lane without an error, returns the workers without an error: that lane may
-   * only be idle, and it keeps {@link #judgeError} from starting a comparison.
+   * suspect also has a sink task without an error, returns the workers without an error: that sink
+   * task may only be idle, and it keeps {@link #judgeError} from starting a comparison.
    */
   private List<String> listPeerIds(Owner owner, ConnectorUse use, List<String> healthyNodeIds) {
     Set<String> workingIds = new TreeSet<>();

@@ -32,8 +32,8 @@ final class SlownessScores {
    */
   record Finding(WriterSample sample, Severity severity, double relativeRate, String evidence) {}
 
-  /** A cut waits for the fsyncs of earlier appends, and for those that create a blob. */
-  static final int SYNCS_PER_CUT = 6;
+  /** A segment waits for the fsyncs of earlier appends, and for those that create a blob. */
+  static final int SYNCS_PER_SEGMENT = 6;
 
   private static final long MARGIN_NANOS = Duration.ofMillis(40).toNanos();
 
@@ -147,7 +147,7 @@ final class SlownessScores {
       score.slowSeconds *= decay;
     }
     scores.values().removeIf(score -> score.points + score.stallCount < NEGLIGIBLE_SCORE);
-    // An empty cut needs no upload, so it shows nothing about how long one takes.
+    // An empty segment needs no upload, so it shows nothing about how long one takes.
     List<WriterSample> uploading =
         samples.stream().filter(sample -> sample.storedBytes() > 0).toList();
     Peers peers = Peers.summarizeSamples(uploading.isEmpty() ? samples : uploading, health);
@@ -207,7 +207,7 @@ final class SlownessScores {
         Math.max(
             2 * Math.clamp(relativeRate, 1, MAX_SIZE_FACTOR) * (double) peers.delayNanos()
                 + (double) MARGIN_NANOS / (health.hasCpuContention(sample.nodeId()) ? 4 : 1),
-            (double) (SYNCS_PER_CUT * diskNanos));
+            (double) (SYNCS_PER_SEGMENT * diskNanos));
     return (double) sample.delayNanos() - allowedNanos;
   }
 

@@ -10,9 +10,9 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Examines workers whose writer or lane is stuck while no peer shows whose fault that is. A worker
- * is excluded if a load probe fails on it, then passes on another worker, and then fails on it
- * again. An outage of the blob nodes, even one that begins or ends meanwhile, excludes nobody.
+ * Examines workers whose writer or sink task is stuck while no peer shows whose fault that is. A
+ * worker is excluded if a load probe fails on it, then passes on another worker, and then fails on
+ * it again. An outage of the blob nodes, even one that begins or ends meanwhile, excludes nobody.
  */
 final class SuspectWorkers {
   /** A load probe on {@code nodeId} that concerns {@code suspectId}. */

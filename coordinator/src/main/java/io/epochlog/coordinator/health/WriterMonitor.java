@@ -89,7 +89,7 @@ public final class WriterMonitor {
       return;
     }
     consecutiveMissCount = 0;
-    // A generation's first cut also waits for new blobs, connections and source readers.
+    // A generation's first segment also waits for new blobs, connections and source readers.
     if (checkpointCount > 1) {
       judgeCheckpoint(List.copyOf(samples.values()));
     }
@@ -185,7 +185,7 @@ public final class WriterMonitor {
         samples.values().stream().mapToLong(WriterSample::delayNanos).max().orElse(0);
     long expectedNanos =
         Longs.max(
-            MIN_DEADLINE_NANOS + SlownessScores.SYNCS_PER_CUT * health.estimateDiskNanos(),
+            MIN_DEADLINE_NANOS + SlownessScores.SYNCS_PER_SEGMENT * health.estimateDiskNanos(),
             lastReportNanos + MIN_REPORT_GAP_NANOS,
             3 * peerDelayNanos - MIN_DEADLINE_NANOS);
     long dataNanos = missingIds.stream().mapToLong(this::findDataDelayNanos).min().orElse(0);

@@ -23,10 +23,10 @@ import io.epochlog.coordinator.write.WriterController;
 import io.epochlog.coordinator.write.external.ExternalController;
 import io.epochlog.rpc.AssignmentPager;
 import io.epochlog.rpc.proto.ErrorCode;
-import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.ReportPhaseResponse;
+import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -134,7 +134,7 @@ final class JobController implements DiskController.Job {
     }
     return result instanceof ReportResult.Accepted
             && report.getPhase().getKind() == PhaseKind.CHECKPOINT
-        ? writers.answerAcceptedCut()
+        ? writers.answerAcceptedSegment()
         : completedFuture(ReportPhaseResponse.getDefaultInstance());
   }
 
@@ -172,7 +172,7 @@ final class JobController implements DiskController.Job {
 
   List<AssignmentPager.Reader> listReaders(WorkerIdentity worker) {
     if (blobs.hasMetadataLoss()) {
-      // A running lane may hold rows of the lost checkpoints, and must not commit them.
+      // A running sink task may hold rows of the lost checkpoints, and must not commit them.
       return List.of();
     }
     return log.getSinks().stream()
@@ -180,10 +180,10 @@ final class JobController implements DiskController.Job {
         .toList();
   }
 
-  ReaderController getReaders(LaneId lane) {
-    SinkState sink = log.findSink(lane.getSinkId());
+  ReaderController getReaders(SinkTaskId sinkTask) {
+    SinkState sink = log.findSink(sinkTask.getSinkId());
     if (sink == null) {
-      throw createError(ErrorCode.FENCED, "sink %s was removed", lane.getSinkId());
+      throw createError(ErrorCode.FENCED, "sink %s was removed", sinkTask.getSinkId());
     }
     return getSinkEntry(sink).readers();
   }

@@ -147,7 +147,7 @@ final class JobStatusReporter {
             .setBacklogBytes(log.getBacklogBytes(sink))
             .setLagMs(log.getBacklogRows(sink) == 0 ? 0 : computeLagMillis(truncatedEpoch))
             .setCommittedRowsPerSecond(entry.committedRows().getRatePerSecond());
-    entry.readers().describeLanes(status);
+    entry.readers().describeSinkTasks(status);
     double netRowsPerSecond = status.getCommittedRowsPerSecond() - job.getSavedRowsPerSecond();
     if (status.getBacklogRows() > 0
         && netRowsPerSecond > 0

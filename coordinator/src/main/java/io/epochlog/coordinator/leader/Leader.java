@@ -31,20 +31,20 @@ import io.epochlog.rpc.proto.GetHistoryRequest;
 import io.epochlog.rpc.proto.GetHistoryResponse;
 import io.epochlog.rpc.proto.GetStatusRequest;
 import io.epochlog.rpc.proto.GetStatusResponse;
-import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.LocateRowsRequest;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.PollLogResponse;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.PollWriterResponse;
-import io.epochlog.rpc.proto.ReportLanesRequest;
-import io.epochlog.rpc.proto.ReportLanesResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.ReportPhaseResponse;
+import io.epochlog.rpc.proto.ReportSinkTasksRequest;
+import io.epochlog.rpc.proto.ReportSinkTasksResponse;
 import io.epochlog.rpc.proto.ReportSplitsRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.RewindSinkRequest;
+import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.rpc.proto.WriterId;
 import java.time.Duration;
 import java.util.Comparator;
@@ -98,7 +98,7 @@ public final class Leader {
       return completedFuture(createEmptyResponse());
     }
     variableNames.checkRequest(request);
-    new MetadataGuard(term).checkRequest(request);
+    new MetadataQuota(term).checkRequest(request);
     Response.Builder response = Response.newBuilder();
     return switch (request.getBodyCase()) {
       case BLOB_HEARTBEAT ->
@@ -132,10 +132,10 @@ public final class Leader {
       case ACQUIRE_READ_BUDGET ->
           acquireReadBudget(request.getAcquireReadBudget())
               .thenApply(response::setAcquireReadBudget);
-      case REPORT_LANES ->
-          reportLanes(request.getReportLanes()).thenApply(response::setReportLanes);
+      case REPORT_SINK_TASKS ->
+          reportSinkTasks(request.getReportSinkTasks()).thenApply(response::setReportSinkTasks);
       case POLL_COMMIT_TASK ->
-          getReaders(request.getPollCommitTask().getLane())
+          getReaders(request.getPollCommitTask().getSinkTask())
               .pollCommitTask(request.getPollCommitTask())
               .thenApply(response::setPollCommitTask);
       case SUBMIT_JOB,
@@ -216,8 +216,8 @@ public final class Leader {
     return cluster.getJob(writer.getLogId()).getWriters();
   }
 
-  private ReaderController getReaders(LaneId lane) {
-    return cluster.getJob(lane.getLogId()).getReaders(lane);
+  private ReaderController getReaders(SinkTaskId sinkTask) {
+    return cluster.getJob(sinkTask.getLogId()).getReaders(sinkTask);
   }
 
   private CompletableFuture<AllocateBlobsResponse> allocateBlobs(AllocateBlobsRequest request) {
@@ -265,7 +265,7 @@ public final class Leader {
               .thenApply(response::setOpenWriter);
       case STAGE_CUT ->
           getExternalWriters(request.getStageCut().getPhase().getLogId())
-              .stageCut(cluster.getBlobs().addOrphansToCut(request.getStageCut()))
+              .stageCut(cluster.getBlobs().addOrphansToSegment(request.getStageCut()))
               .thenApply(response::setEmpty);
       case PREPARE_CHECKPOINT ->
           getExternalWriters(request.getPrepareCheckpoint().getLogId())
@@ -295,7 +295,7 @@ public final class Leader {
   private CompletableFuture<ReportPhaseResponse> reportPhase(ReportPhaseRequest report) {
     return cluster
         .findJob(report.getPhase().getLogId())
-        .map(job -> job.recordReport(cluster.getBlobs().addOrphansToCut(report)))
+        .map(job -> job.recordReport(cluster.getBlobs().addOrphansToSegment(report)))
         .orElseGet(
             () ->
                 completedFuture(
@@ -316,23 +316,25 @@ public final class Leader {
                 .setAddSplits(request.toBuilder().clearSplitIds().addAllSplitIds(newIds)));
   }
 
-  private CompletableFuture<ReportLanesResponse> reportLanes(ReportLanesRequest request) {
-    require(request.getLanesCount() > 0, ErrorCode.INVALID_ARGUMENT, "the report has no lane");
-    return getReaders(request.getLanes(0).getLane()).reportLanes(request);
+  private CompletableFuture<ReportSinkTasksResponse> reportSinkTasks(
+      ReportSinkTasksRequest request) {
+    require(
+        request.getSinkTasksCount() > 0, ErrorCode.INVALID_ARGUMENT, "the report has no sink task");
+    return getReaders(request.getSinkTasks(0).getSinkTask()).reportSinkTasks(request);
   }
 
   private CompletableFuture<PollLogResponse> pollLog(PollLogRequest poll) {
     return cluster
-        .getJob(poll.getLane().getLogId())
+        .getJob(poll.getSinkTask().getLogId())
         .getLocator()
-        .pollLog(poll, getReaders(poll.getLane()));
+        .pollLog(poll, getReaders(poll.getSinkTask()));
   }
 
   private CompletableFuture<AcquireReadBudgetResponse> acquireReadBudget(
       AcquireReadBudgetRequest request) {
-    getReaders(request.getLane()).getLaneRange(request.getLane());
+    getReaders(request.getSinkTask()).getSinkTaskRange(request.getSinkTask());
     return cluster
-        .getJob(request.getLane().getLogId())
+        .getJob(request.getSinkTask().getLogId())
         .getReadBudget()
         .acquireBudget(request)
         .thenApply(bytes -> AcquireReadBudgetResponse.newBuilder().setGrantedBytes(bytes).build());

@@ -9,7 +9,7 @@ public enum RejectionReason {
   WRONG_EPOCH,
   /** The rows were staged for another attempt to commit the same epoch. */
   WRONG_TASK,
-  /** The cut does not start where its writer's previous cut ended. */
+  /** The segment does not start where its writer's previous segment ended. */
   WRONG_POSITION,
   NO_ACTORS,
   UNPLANNED_ACTOR,

@@ -25,36 +25,37 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Moves vnodes from the lanes that will finish their backlog last to the workers that will finish
- * first. Confined to the coordinator thread. See journal/lane-balancing.md.
+ * Moves vnodes from the sink tasks that will finish their backlog last to the workers that will
+ * finish first. Confined to the coordinator thread. See journal/lane-balancing.md.
  *
- * <p>A lane needs its remaining rows divided by its speed. A worker needs the sum of that over its
- * lanes, divided by its processors. A step splits or moves the last lane, and merges two adjacent
- * lanes if the shard has no spare connection. It is taken only if it gains clearly more than the
- * restarts cost.
+ * <p>A sink task needs its remaining rows divided by its speed. A worker needs the sum of that over
+ * its sink tasks, divided by its processors. A step splits or moves the last sink task, and merges
+ * two adjacent sink tasks if the shard has no spare connection. It is taken only if it gains
+ * clearly more than the restarts cost.
  */
 public final class CatchUpBalancer {
-  /** The time that a new lane needs to connect and to fetch its first blocks. */
+  /** The time that a new sink task needs to connect and to fetch its first blocks. */
   private static final double RESTART_SECONDS = 0.6;
 
   private static final double MIN_GAIN_SECONDS = 0.7;
 
   /**
-   * Speeds are measured over a few seconds, so a lane that is less late than this, relative to the
-   * mean, may not be.
+   * Speeds are measured over a few seconds, so a sink task that is less late than this, relative to
+   * the mean, may not be.
    */
   private static final double MIN_LATENESS = 1.3;
 
   private static final double MIN_RELATIVE_GAIN = 0.1;
 
   /**
-   * The delay of its other vnodes for which a hot vnode's lane is restarted, even if it finishes no
-   * sooner.
+   * The delay of its other vnodes for which a hot vnode's sink task is restarted, even if it
+   * finishes no sooner.
    */
   private static final double MIN_ISOLATION_SECONDS = 4;
 
   /**
-   * For this many rounds after a worker's lanes change, their rates still reflect the former ones.
+   * For this many rounds after a worker's sink tasks change, their rates still reflect the former
+   * ones.
    */
   private static final int SETTLING_ROUND_COUNT = 6;
 
@@ -64,64 +65,70 @@ public final class CatchUpBalancer {
   private static final int MAX_STEP_COUNT = 256;
 
   /**
-   * What a running lane has reported.
+   * What a running sink task has reported.
    *
    * @param remainingRows 0 if it has caught up. Unlike the backlog, it leaves out uncommitted work.
    * @param rowsPerSecond 0 if that is not known
    */
-  public record MeasuredLane(
-      PlannedLane lane, double remainingRows, double rowsPerSecond, boolean movable) {
-    /** Returns a copy that also counts the work for other vnodes in the lane's blocks. */
-    private MeasuredLane addSharedRows(VnodeLoads loads) {
-      double factor = loads.getLaneLoad(lane.vnodes()) / loads.getLoad(lane.vnodes());
-      return new MeasuredLane(
-          lane, factor * remainingRows, (remainingRows > 0 ? factor : 1) * rowsPerSecond, movable);
+  public record MeasuredSinkTask(
+      PlannedSinkTask sinkTask, double remainingRows, double rowsPerSecond, boolean movable) {
+    /** Returns a copy that also counts the work for other vnodes in the sink task's blocks. */
+    private MeasuredSinkTask addSharedRows(VnodeLoads loads) {
+      double factor = loads.getSinkTaskLoad(sinkTask.vnodes()) / loads.getLoad(sinkTask.vnodes());
+      return new MeasuredSinkTask(
+          sinkTask,
+          factor * remainingRows,
+          (remainingRows > 0 ? factor : 1) * rowsPerSecond,
+          movable);
     }
   }
 
-  /** A lane of the model. {@code speed} is its rows per second with a processor to itself. */
+  /** A sink task of the model. {@code speed} is its rows per second with a processor to itself. */
   private record Task(
-      PlannedLane lane, int workerIndex, double seconds, double speed, boolean movable) {}
+      PlannedSinkTask sinkTask, int workerIndex, double seconds, double speed, boolean movable) {}
 
-  /** The lanes after a step, and when the last of those that it affects will finish. */
+  /** The sink tasks after a step, and when the last of those that it affects will finish. */
   private record Step(List<Task> tasks, double finishSeconds) {}
 
-  /** The last measured speed of a lane on each worker, which outlasts that worker's backlog. */
+  /**
+   * The last measured speed of a sink task on each worker, which outlasts that worker's backlog.
+   */
   private final Map<WorkerIdentity, Double> speedsByWorker = new HashMap<>();
 
   private final Multiset<WorkerIdentity> settlingRounds = HashMultiset.create();
-  private boolean hasMovedLanes;
+  private boolean hasMovedSinkTasks;
 
   /** Forgets the speeds of a catch-up that has ended. */
   public void clearSpeeds() {
     speedsByWorker.clear();
     settlingRounds.clear();
-    hasMovedLanes = false;
+    hasMovedSinkTasks = false;
   }
 
   /**
-   * Returns the next lanes, which equal the present ones if no step pays.
+   * Returns the next sink tasks, which equal the present ones if no step pays.
    *
-   * @param lanes all lanes of the sink in vnode order, each on one of {@code workers}
-   * @param backlogRows the rows that a new lane has to deliver
+   * @param sinkTasks all sink tasks of the sink in vnode order, each on one of {@code workers}
+   * @param backlogRows the rows that a new sink task has to deliver
    */
-  public List<PlannedLane> balanceLanes(
-      List<MeasuredLane> lanes,
+  public List<PlannedSinkTask> balanceSinkTasks(
+      List<MeasuredSinkTask> sinkTasks,
       List<AvailableWorker> workers,
       VnodeLoads backlogRows,
-      int[] maxLanesByShard,
-      int maxLanesPerWorker) {
-    Model model = new Model(workers, backlogRows, maxLanesByShard, maxLanesPerWorker);
-    model.measureLanes(lanes.stream().map(lane -> lane.addSharedRows(backlogRows)).toList());
+      int[] maxSinkTasksByShard,
+      int maxSinkTasksPerWorker) {
+    Model model = new Model(workers, backlogRows, maxSinkTasksByShard, maxSinkTasksPerWorker);
+    model.measureSinkTasks(
+        sinkTasks.stream().map(sinkTask -> sinkTask.addSharedRows(backlogRows)).toList());
     double minSeconds =
         Math.max(
-            hasMovedLanes ? MIN_GAIN_SECONDS + RESTART_SECONDS : MIN_CATCH_UP_SECONDS,
+            hasMovedSinkTasks ? MIN_GAIN_SECONDS + RESTART_SECONDS : MIN_CATCH_UP_SECONDS,
             MIN_LATENESS * model.getMeanFinishSeconds());
     Set<VnodeRange> refused = new HashSet<>();
     for (int count = 0; count < MAX_STEP_COUNT; count++) {
       Optional<Task> last =
           model.tasks.stream()
-              .filter(task -> task.movable() && !refused.contains(task.lane().vnodes()))
+              .filter(task -> task.movable() && !refused.contains(task.sinkTask().vnodes()))
               .max(
                   Comparator.<Task>comparingDouble(model::getFinishSeconds)
                       .thenComparingDouble(Task::seconds));
@@ -129,16 +136,16 @@ public final class CatchUpBalancer {
         break;
       }
       if (!model.shortenTask(last.get())) {
-        refused.add(last.get().lane().vnodes());
+        refused.add(last.get().sinkTask().vnodes());
       }
     }
-    List<PlannedLane> next = model.tasks.stream().map(Task::lane).toList();
+    List<PlannedSinkTask> next = model.tasks.stream().map(Task::sinkTask).toList();
     workers.forEach(worker -> settlingRounds.remove(worker.identity()));
-    for (PlannedLane changed :
+    for (PlannedSinkTask changed :
         Sets.symmetricDifference(
-            Set.copyOf(next), Set.copyOf(Lists.transform(lanes, MeasuredLane::lane)))) {
+            Set.copyOf(next), Set.copyOf(Lists.transform(sinkTasks, MeasuredSinkTask::sinkTask)))) {
       settlingRounds.setCount(changed.worker(), SETTLING_ROUND_COUNT);
-      hasMovedLanes = true;
+      hasMovedSinkTasks = true;
     }
     return next;
   }
@@ -150,74 +157,78 @@ public final class CatchUpBalancer {
   private final class Model {
     private final List<AvailableWorker> workers;
     private final VnodeLoads backlogRows;
-    private final int[] maxLanesByShard;
-    private final int maxLanesPerWorker;
+    private final int[] maxSinkTasksByShard;
+    private final int maxSinkTasksPerWorker;
 
-    /** 0 for a worker with a lane that is not measured yet, which takes part in no step. */
+    /** 0 for a worker with a sink task that is not measured yet, which takes part in no step. */
     private final double[] speeds;
 
     private final double[] busySeconds;
-    private final int[] laneCounts;
+    private final int[] sinkTaskCounts;
     private List<Task> tasks = List.of();
 
     Model(
         List<AvailableWorker> workers,
         VnodeLoads backlogRows,
-        int[] maxLanesByShard,
-        int maxLanesPerWorker) {
+        int[] maxSinkTasksByShard,
+        int maxSinkTasksPerWorker) {
       this.workers = workers;
       this.backlogRows = backlogRows;
-      this.maxLanesByShard = maxLanesByShard;
-      this.maxLanesPerWorker = maxLanesPerWorker;
+      this.maxSinkTasksByShard = maxSinkTasksByShard;
+      this.maxSinkTasksPerWorker = maxSinkTasksPerWorker;
       speeds = new double[workers.size()];
       busySeconds = new double[workers.size()];
-      laneCounts = new int[workers.size()];
+      sinkTaskCounts = new int[workers.size()];
     }
 
-    void measureLanes(List<MeasuredLane> lanes) {
-      ListMultimap<WorkerIdentity, MeasuredLane> lanesByWorker =
-          Multimaps.index(lanes, lane -> lane.lane().worker());
+    void measureSinkTasks(List<MeasuredSinkTask> sinkTasks) {
+      ListMultimap<WorkerIdentity, MeasuredSinkTask> sinkTasksByWorker =
+          Multimaps.index(sinkTasks, sinkTask -> sinkTask.sinkTask().worker());
       List<Task> measured = new ArrayList<>();
       for (int index = 0; index < speeds.length; index++) {
-        measureWorker(index, lanesByWorker.get(workers.get(index).identity()));
+        measureWorker(index, sinkTasksByWorker.get(workers.get(index).identity()));
       }
       double medianSpeed =
           speedsByWorker.isEmpty() ? 0 : Quantiles.median().compute(speedsByWorker.values());
       for (int index = 0; index < speeds.length; index++) {
         AvailableWorker worker = workers.get(index);
-        List<MeasuredLane> own = lanesByWorker.get(worker.identity());
+        List<MeasuredSinkTask> own = sinkTasksByWorker.get(worker.identity());
         boolean isMeasured =
-            own.stream().allMatch(lane -> lane.remainingRows() == 0 || lane.rowsPerSecond() > 0);
+            own.stream()
+                .allMatch(
+                    sinkTask -> sinkTask.remainingRows() == 0 || sinkTask.rowsPerSecond() > 0);
         boolean sharesProcessors = own.size() >= countProcessors(index);
         speeds[index] =
             isMeasured
                 ? speedsByWorker.getOrDefault(worker.identity(), medianSpeed * worker.weight())
                 : 0;
-        for (MeasuredLane lane : own) {
+        for (MeasuredSinkTask sinkTask : own) {
           double speed =
-              sharesProcessors || lane.remainingRows() == 0 ? speeds[index] : lane.rowsPerSecond();
+              sharesProcessors || sinkTask.remainingRows() == 0
+                  ? speeds[index]
+                  : sinkTask.rowsPerSecond();
           measured.add(
               new Task(
-                  lane.lane(),
+                  sinkTask.sinkTask(),
                   index,
-                  speed > 0 ? lane.remainingRows() / speed : 0,
+                  speed > 0 ? sinkTask.remainingRows() / speed : 0,
                   speed,
-                  lane.movable() && speeds[index] > 0));
+                  sinkTask.movable() && speeds[index] > 0));
         }
       }
-      measured.sort(Comparator.comparingInt(task -> task.lane().vnodes().start()));
+      measured.sort(Comparator.comparingInt(task -> task.sinkTask().vnodes().start()));
       setTasks(measured);
     }
 
     /**
-     * A lane with a processor to itself may be slow because of its rows, so there the fastest
+     * A sink task with a processor to itself may be slow because of its rows, so there the fastest
      * counts.
      */
-    private void measureWorker(int index, List<MeasuredLane> own) {
+    private void measureWorker(int index, List<MeasuredSinkTask> own) {
       DoubleSummaryStatistics lagging =
           own.stream()
-              .filter(lane -> lane.remainingRows() > 0)
-              .mapToDouble(MeasuredLane::rowsPerSecond)
+              .filter(sinkTask -> sinkTask.remainingRows() > 0)
+              .mapToDouble(MeasuredSinkTask::rowsPerSecond)
               .summaryStatistics();
       if (lagging.getCount() == 0 || lagging.getMin() == 0) {
         return;
@@ -225,7 +236,7 @@ public final class CatchUpBalancer {
       WorkerIdentity worker = workers.get(index).identity();
       double speed =
           own.size() > countProcessors(index)
-              ? own.stream().mapToDouble(MeasuredLane::rowsPerSecond).sum()
+              ? own.stream().mapToDouble(MeasuredSinkTask::rowsPerSecond).sum()
                   / Math.min(lagging.getCount(), countProcessors(index))
               : lagging.getMax();
       if (settlingRounds.contains(worker)) {
@@ -271,16 +282,16 @@ public final class CatchUpBalancer {
                               givesStart ->
                                   splitTask(last, recipient, givesStart, seconds).stream())
                           .min(Comparator.comparingDouble(Step::finishSeconds)))
-              .or(() -> moveHotLane(last));
+              .or(() -> moveHotSinkTask(last));
       step.ifPresent(best -> setTasks(best.tasks()));
       return step.isPresent();
     }
 
     /**
-     * A lane that cannot be divided goes to the fastest worker. Later steps move that worker's
-     * other lanes.
+     * A sink task that cannot be divided goes to the fastest worker. Later steps move that worker's
+     * other sink tasks.
      */
-    private Optional<Step> moveHotLane(Task last) {
+    private Optional<Step> moveHotSinkTask(Task last) {
       if (last.seconds() < MIN_LATENESS * getMeanFinishSeconds()) {
         return Optional.empty();
       }
@@ -295,7 +306,7 @@ public final class CatchUpBalancer {
               .collect(Collectors.toSet());
       return streamRecipients()
           .filter(index -> !pinnedWorkers.contains(index))
-          .map(index -> createTask(last, last.lane().vnodes(), index))
+          .map(index -> createTask(last, last.sinkTask().vnodes(), index))
           .min(Comparator.comparingDouble(Task::seconds))
           .filter(moved -> isWorthwhile(last.seconds(), moved.seconds() / (1 - MIN_RELATIVE_GAIN)))
           .map(
@@ -316,28 +327,28 @@ public final class CatchUpBalancer {
 
     private Stream<Integer> streamRecipients() {
       return IntStream.range(0, speeds.length)
-          .filter(index -> speeds[index] > 0 && laneCounts[index] < maxLanesPerWorker)
+          .filter(index -> speeds[index] > 0 && sinkTaskCounts[index] < maxSinkTasksPerWorker)
           .boxed();
     }
 
     /**
-     * Gives the start or the end of a lane, or all of it, to {@code recipient}, so that both finish
-     * together.
+     * Gives the start or the end of a sink task, or all of it, to {@code recipient}, so that both
+     * finish together.
      */
     private Optional<Step> splitTask(Task last, int recipient, boolean givesStart, double seconds) {
-      VnodeRange vnodes = last.lane().vnodes();
+      VnodeRange vnodes = last.sinkTask().vnodes();
       Step best = new Step(List.of(), Double.MAX_VALUE);
       for (int givenCount = 1; givenCount <= vnodes.getSize(); givenCount++) {
-        int cut = givesStart ? vnodes.start() + givenCount : vnodes.end() - givenCount;
+        int boundary = givesStart ? vnodes.start() + givenCount : vnodes.end() - givenCount;
         Task lower =
             createTask(
                 last,
-                new VnodeRange(vnodes.start(), cut),
+                new VnodeRange(vnodes.start(), boundary),
                 givesStart ? recipient : last.workerIndex());
         Task upper =
             createTask(
                 last,
-                new VnodeRange(cut, vnodes.end()),
+                new VnodeRange(boundary, vnodes.end()),
                 givesStart ? last.workerIndex() : recipient);
         double finishSeconds = computeFinishSeconds(List.of(last), List.of(lower, upper));
 
@@ -357,8 +368,8 @@ public final class CatchUpBalancer {
     }
 
     private boolean isolatesHotVnode(Task last, Task given, double seconds) {
-      VnodeRange givenVnodes = given.lane().vnodes();
-      return backlogRows.findHotVnode(last.lane().vnodes()).stream()
+      VnodeRange givenVnodes = given.sinkTask().vnodes();
+      return backlogRows.findHotVnode(last.sinkTask().vnodes()).stream()
               .anyMatch(hot -> hot == givenVnodes.end() || hot + 1 == givenVnodes.start())
           && backlogRows.getLoad(givenVnodes) >= 1
           && 2 * getFinishSeconds(given.workerIndex(), given.seconds(), 0) + MIN_ISOLATION_SECONDS
@@ -366,16 +377,16 @@ public final class CatchUpBalancer {
     }
 
     /**
-     * Replaces {@code last} by its parts, and merges the cheapest two adjacent lanes if the shard
-     * then has too many.
+     * Replaces {@code last} by its parts, and merges the cheapest two adjacent sink tasks if the
+     * shard then has too many.
      */
     private Optional<Step> fitConnectionLimit(Task last, Step split) {
-      int shard = last.lane().shardIndex();
+      int shard = last.sinkTask().shardIndex();
       List<Task> parts =
-          split.tasks().stream().filter(part -> !part.lane().vnodes().isEmpty()).toList();
+          split.tasks().stream().filter(part -> !part.sinkTask().vnodes().isEmpty()).toList();
       List<Task> next = replaceTasks(tasks, tasks.indexOf(last), 1, parts);
-      if (next.stream().filter(task -> task.lane().shardIndex() == shard).count()
-              <= maxLanesByShard[shard]
+      if (next.stream().filter(task -> task.sinkTask().shardIndex() == shard).count()
+              <= maxSinkTasksByShard[shard]
           || parts.size() == 1) {
         return Optional.of(new Step(next, split.finishSeconds()));
       }
@@ -385,12 +396,13 @@ public final class CatchUpBalancer {
         List<Task> pair = next.subList(index, index + 2);
         if (pair.equals(parts)
             || !pair.stream()
-                .allMatch(task -> task.movable() && task.lane().shardIndex() == shard)) {
+                .allMatch(task -> task.movable() && task.sinkTask().shardIndex() == shard)) {
           continue;
         }
         VnodeRange union =
             new VnodeRange(
-                pair.getFirst().lane().vnodes().start(), pair.getLast().lane().vnodes().end());
+                pair.getFirst().sinkTask().vnodes().start(),
+                pair.getLast().sinkTask().vnodes().end());
         for (Task host : pair) {
           Task merged = mergeTasks(pair, union, host.workerIndex());
           double mergeSeconds = computeFinishSeconds(pair, List.of(merged));
@@ -410,7 +422,7 @@ public final class CatchUpBalancer {
 
     private boolean joinsHotVnode(Task merged) {
       return merged.seconds() > MIN_ISOLATION_SECONDS
-          && backlogRows.findHotVnode(merged.lane().vnodes()).isPresent();
+          && backlogRows.findHotVnode(merged.sinkTask().vnodes()).isPresent();
     }
 
     /** Returns when the last of {@code added} finishes, if they replace {@code removed}. */
@@ -433,9 +445,9 @@ public final class CatchUpBalancer {
     private Task createTask(Task source, VnodeRange vnodes, int workerIndex) {
       double speed = source.speed() * speeds[workerIndex] / speeds[source.workerIndex()];
       double seconds =
-          vnodes.isEmpty() ? 0 : RESTART_SECONDS + backlogRows.getLaneLoad(vnodes) / speed;
+          vnodes.isEmpty() ? 0 : RESTART_SECONDS + backlogRows.getSinkTaskLoad(vnodes) / speed;
       return new Task(
-          source.lane().createSuccessor(vnodes, workers.get(workerIndex).identity()),
+          source.sinkTask().createSuccessor(vnodes, workers.get(workerIndex).identity()),
           workerIndex,
           seconds,
           speed,
@@ -447,32 +459,32 @@ public final class CatchUpBalancer {
           pair.stream()
               .mapToDouble(
                   task ->
-                      createTask(task, task.lane().vnodes(), workerIndex).seconds()
+                      createTask(task, task.sinkTask().vnodes(), workerIndex).seconds()
                           - RESTART_SECONDS)
               .sum();
-      PlannedLane lane =
-          pair.getFirst().lane().createSuccessor(union, workers.get(workerIndex).identity());
+      PlannedSinkTask sinkTask =
+          pair.getFirst().sinkTask().createSuccessor(union, workers.get(workerIndex).identity());
       return new Task(
-          lane,
+          sinkTask,
           workerIndex,
           RESTART_SECONDS + seconds,
-          seconds > 0 ? backlogRows.getLaneLoad(union) / seconds : speeds[workerIndex],
+          seconds > 0 ? backlogRows.getSinkTaskLoad(union) / seconds : speeds[workerIndex],
           true);
     }
 
     private void setTasks(List<Task> next) {
       tasks = next;
       Arrays.fill(busySeconds, 0);
-      Arrays.fill(laneCounts, 0);
+      Arrays.fill(sinkTaskCounts, 0);
       for (Task task : tasks) {
         busySeconds[task.workerIndex()] += task.seconds();
-        laneCounts[task.workerIndex()]++;
+        sinkTaskCounts[task.workerIndex()]++;
       }
     }
 
     private int countProcessors(int workerIndex) {
       return Math.clamp(
-          workers.get(workerIndex).processorCount(), 1, LanePlanner.MAX_LANES_PER_WORKER);
+          workers.get(workerIndex).processorCount(), 1, SinkTaskPlanner.MAX_SINK_TASKS_PER_WORKER);
     }
   }
 

@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
  * An amount of work for each vnode, with sums over ranges in constant time. Immutable.
  *
  * <p>A block holds rows of many or all vnodes of one writer actor, and is fetched and decoded
- * whole. So a lane that ends inside such a range also pays a part of the work for its neighbour's
- * rows.
+ * whole. So a sink task that ends inside such a range also pays a part of the work for its
+ * neighbour's rows.
  */
 public final class VnodeLoads {
   /**
@@ -73,9 +73,10 @@ public final class VnodeLoads {
   }
 
   /**
-   * Returns the work of a lane for {@code range}, including that for other vnodes in its blocks.
+   * Returns the work of a sink task for {@code range}, including that for other vnodes in its
+   * blocks.
    */
-  public double getLaneLoad(VnodeRange range) {
+  public double getSinkTaskLoad(VnodeRange range) {
     if (range.isEmpty()) {
       return 0;
     }
@@ -96,45 +97,47 @@ public final class VnodeLoads {
    * Returns the ends of {@code range}, and between them every vnode or only the first of each
    * writer, if the writers are known.
    */
-  int[] listCuts(VnodeRange range, boolean betweenWriters) {
+  int[] listBoundaries(VnodeRange range, boolean betweenWriters) {
     return IntStream.rangeClosed(range.start(), range.end())
         .filter(
-            cut ->
+            boundary ->
                 !betweenWriters
                     || writerBoundaries.length == 0
-                    || cut == range.start()
-                    || cut == range.end()
-                    || Arrays.binarySearch(writerBoundaries, cut) >= 0)
+                    || boundary == range.start()
+                    || boundary == range.end()
+                    || Arrays.binarySearch(writerBoundaries, boundary) >= 0)
         .toArray();
   }
 
-  /** Returns the range between two adjacent {@code cuts} with the highest load. */
-  VnodeRange findHeaviestUnit(int[] cuts) {
+  /** Returns the range between two adjacent {@code boundaries} with the highest load. */
+  VnodeRange findHeaviestUnit(int[] boundaries) {
     int heaviest = 0;
-    for (int unit = 1; unit + 1 < cuts.length; unit++) {
+    for (int unit = 1; unit + 1 < boundaries.length; unit++) {
       heaviest =
-          getLoad(cuts[unit], cuts[unit + 1]) > getLoad(cuts[heaviest], cuts[heaviest + 1])
+          getLoad(boundaries[unit], boundaries[unit + 1])
+                  > getLoad(boundaries[heaviest], boundaries[heaviest + 1])
               ? unit
               : heaviest;
     }
-    return new VnodeRange(cuts[heaviest], cuts[heaviest + 1]);
+    return new VnodeRange(boundaries[heaviest], boundaries[heaviest + 1]);
   }
 
   /** Returns the vnode with more than half of the load of {@code range}, if there is one. */
   OptionalInt findHotVnode(VnodeRange range) {
-    VnodeRange heaviest = findHeaviestUnit(listCuts(range, false));
+    VnodeRange heaviest = findHeaviestUnit(listBoundaries(range, false));
     return 2 * getLoad(heaviest) > getLoad(range)
         ? OptionalInt.of(heaviest.start())
         : OptionalInt.empty();
   }
 
   /**
-   * Uses some of {@code cuts} for {@code partCount} ranges of about equal load, of which none is
-   * empty.
+   * Uses some of {@code boundaries} for {@code partCount} ranges of about equal load, of which none
+   * is empty.
    */
-  List<VnodeRange> divideRange(int[] cuts, int partCount) {
-    double[] loads = Arrays.stream(cuts).mapToDouble(cut -> loadBefore[cut]).toArray();
-    int last = cuts.length - 1;
+  List<VnodeRange> divideRange(int[] boundaries, int partCount) {
+    double[] loads =
+        Arrays.stream(boundaries).mapToDouble(boundary -> loadBefore[boundary]).toArray();
+    int last = boundaries.length - 1;
     List<VnodeRange> parts = new ArrayList<>();
     int start = 0;
     for (int part = 1; part <= partCount; part++) {
@@ -143,22 +146,22 @@ public final class VnodeLoads {
           part == partCount
               ? last
               : RangeBalancer.findNearestEnd(loads, start + 1, last - partCount + part, target);
-      parts.add(new VnodeRange(cuts[start], cuts[end]));
+      parts.add(new VnodeRange(boundaries[start], boundaries[end]));
       start = end;
     }
     return parts;
   }
 
-  /** Returns the share on one side of {@code cut} that shares blocks with the other side. */
-  private double getShareBeyond(int cut, boolean below) {
-    int next = -Arrays.binarySearch(writerBoundaries, cut) - 1;
+  /** Returns the share on one side of {@code boundary} that shares blocks with the other side. */
+  private double getShareBeyond(int boundary, boolean below) {
+    int next = -Arrays.binarySearch(writerBoundaries, boundary) - 1;
     if (next <= 0) {
       return 0;
     }
     int start = writerBoundaries[next - 1];
     int end = writerBoundaries[next];
     int blockCount = Math.clamp((end - start) / VNODES_PER_BLOCK, 1, MAX_BLOCKS_PER_FLUSH);
-    double sideShare = below ? getShare(start, cut) : getShare(cut, end);
+    double sideShare = below ? getShare(start, boundary) : getShare(boundary, end);
     return Math.min(sideShare, getShare(start, end) / (2 * blockCount - 1));
   }
 

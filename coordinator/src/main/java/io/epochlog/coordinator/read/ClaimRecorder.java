@@ -39,9 +39,9 @@ final class ClaimRecorder {
   }
 
   /**
-   * Like the other overload, for a lane that may get its verdict from a copy of the request.
+   * Like the other overload, for a sink task that may get its verdict from a copy of the request.
    *
-   * @param checkCurrent runs just before the review, and throws if the lane has gone on
+   * @param checkCurrent runs just before the review, and throws if the sink task has gone on
    */
   CompletableFuture<ClaimVerdict> reviewClaim(
       Generation generation, VnodeRange vnodes, ClaimReport claim, Runnable checkCurrent) {

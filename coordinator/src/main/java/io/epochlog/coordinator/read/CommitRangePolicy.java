@@ -17,12 +17,12 @@ import java.util.SequencedCollection;
  * sized so that staging one takes a bounded time.
  */
 final class CommitRangePolicy {
-  private static final long FIRST_BYTES_PER_LANE = 64 << 10;
+  private static final long FIRST_BYTES_PER_SINK_TASK = 64 << 10;
 
   /** A smaller backlog waits for the commit interval, however slowly it is staged. */
-  private static final long MIN_DUE_BYTES_PER_LANE = 32L << 20;
+  private static final long MIN_DUE_BYTES_PER_SINK_TASK = 32L << 20;
 
-  private static final long MAX_BYTES_PER_LANE = 1L << 30;
+  private static final long MAX_BYTES_PER_SINK_TASK = 1L << 30;
   private static final Duration STAGE_DURATION = Duration.ofSeconds(10);
 
   /**
@@ -65,7 +65,7 @@ final class CommitRangePolicy {
     this.term = term;
     this.log = log;
     this.sink = sink;
-    sizer = new BatchSizer(FIRST_BYTES_PER_LANE * countLanes(), STAGE_DURATION);
+    sizer = new BatchSizer(FIRST_BYTES_PER_SINK_TASK * countSinkTasks(), STAGE_DURATION);
   }
 
   /** Starts a range after {@code start} if one is due, and returns its last epoch. */
@@ -77,7 +77,7 @@ final class CommitRangePolicy {
     }
     stageStartActiveNanos = term.getActiveNanos();
     stageStartBytes = start.storedBytes();
-    long limitBytes = Math.min(sizer.getLimit(), MAX_BYTES_PER_LANE * countLanes());
+    long limitBytes = Math.min(sizer.getLimit(), MAX_BYTES_PER_SINK_TASK * countSinkTasks());
     return OptionalLong.of(
         findLastEpoch(start, MAX_OVERSIZE_FACTOR * limitBytes) < dueEpoch
             ? findLastEpoch(start, limitBytes)
@@ -113,8 +113,8 @@ final class CommitRangePolicy {
             1,
             Math.clamp(
                 sizer.getLimit(),
-                MIN_DUE_BYTES_PER_LANE * countLanes(),
-                MAX_BYTES_PER_LANE * countLanes()));
+                MIN_DUE_BYTES_PER_SINK_TASK * countSinkTasks(),
+                MAX_BYTES_PER_SINK_TASK * countSinkTasks()));
     boolean hasRows = log.getSaved().getTotalRows() > start.rowCount();
     boolean isDue =
         !waitsForInterval
@@ -131,7 +131,7 @@ final class CommitRangePolicy {
     return isDue;
   }
 
-  private int countLanes() {
+  private int countSinkTasks() {
     return sink.getReaders().getPlan().getGroupsCount();
   }
 

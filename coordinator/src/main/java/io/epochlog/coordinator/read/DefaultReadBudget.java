@@ -24,7 +24,7 @@ public final class DefaultReadBudget {
   private final ReadBudgetPool pool;
   private long lastUpdateActiveNanos = -UPDATE_INTERVAL.toNanos() - 1;
   private long sinkInputBytesPerSecond;
-  private int activeLaneCount;
+  private int activeSinkTaskCount;
 
   /** Creates the budget of one term. {@code blobNodeCount} counts the nodes that are up. */
   public DefaultReadBudget(Term term, IntSupplier blobNodeCount) {
@@ -39,12 +39,12 @@ public final class DefaultReadBudget {
         + INGEST_FACTOR * sinkInputBytesPerSecond;
   }
 
-  /** Follows the jobs' ingest, and answers waiting lanes. Called on each tick. */
+  /** Follows the jobs' ingest, and answers waiting sink tasks. Called on each tick. */
   public void advanceState() {
     if (term.hasElapsed(lastUpdateActiveNanos, UPDATE_INTERVAL)) {
       lastUpdateActiveNanos = term.getActiveNanos();
       sinkInputBytesPerSecond = 0;
-      activeLaneCount = 0;
+      activeSinkTaskCount = 0;
       term.getState().getLogs().stream()
           .filter(log -> !log.getSpec().hasHistoricalReadLimit())
           .forEach(this::addLog);
@@ -52,7 +52,7 @@ public final class DefaultReadBudget {
     pool.advanceState();
   }
 
-  /** Answers every waiting lane with no bytes. */
+  /** Answers every waiting sink task with no bytes. */
   public void stop() {
     pool.stop();
   }
@@ -61,9 +61,9 @@ public final class DefaultReadBudget {
     return pool;
   }
 
-  /** Returns the number of lanes of the jobs that have recently asked for budget. */
-  int getActiveLaneCount() {
-    return activeLaneCount;
+  /** Returns the number of sink tasks of the jobs that have recently asked for budget. */
+  int getActiveSinkTaskCount() {
+    return activeSinkTaskCount;
   }
 
   private void addLog(LogState log) {
@@ -71,7 +71,7 @@ public final class DefaultReadBudget {
         log.getSinks().stream().filter(sink -> pool.isSinkActive(sink.getId().toString())).count();
     if (activeSinkCount > 0) {
       sinkInputBytesPerSecond += activeSinkCount * computeIngestRate(log);
-      activeLaneCount += LogLocator.countLanes(log);
+      activeSinkTaskCount += LogLocator.countSinkTasks(log);
     }
   }
 

@@ -5,7 +5,7 @@ import static io.epochlog.coordinator.state.Refusals.createError;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.epochlog.coordinator.blobs.BlobNodeRegistry;
-import io.epochlog.coordinator.plan.PlannedLane;
+import io.epochlog.coordinator.plan.PlannedSinkTask;
 import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.OrderBarriers;
@@ -25,7 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Tells lanes where the committed rows of one log are. It never mentions an open epoch. */
+/** Tells sink tasks where the committed rows of one log are. It never mentions an open epoch. */
 public final class LogLocator {
   private static final int BLOBS_PER_LISTING = 1000;
 
@@ -49,7 +49,8 @@ public final class LogLocator {
     this.blobNodes = blobNodes;
     polls =
         new LongPolls(
-            term.getLoop(), () -> term.getOptions().pollTimeouts().getLogTimeout(countLanes(log)));
+            term.getLoop(),
+            () -> term.getOptions().pollTimeouts().getLogTimeout(countSinkTasks(log)));
     advanceState();
   }
 
@@ -76,13 +77,13 @@ public final class LogLocator {
     return first;
   }
 
-  static int countLanes(LogState log) {
+  static int countSinkTasks(LogState log) {
     return log.getSinks().stream()
         .mapToInt(sink -> sink.getReaders().getPlan().getGroupsCount())
         .sum();
   }
 
-  /** Wakes the lanes that wait for a new epoch. */
+  /** Wakes the sink tasks that wait for a new epoch. */
   public void announceCheckpoint() {
     polls.releaseAll();
   }
@@ -92,35 +93,37 @@ public final class LogLocator {
     polls.failAll();
   }
 
-  /** Answers the poll of a lane of {@code sink}. */
+  /** Answers the poll of a sink task of {@code sink}. */
   public CompletableFuture<PollLogResponse> pollLog(PollLogRequest poll, ReaderController sink) {
     sink.checkPosition(poll);
-    // The sink and the lane are checked again at the answer, since a removal or a schema change may
+    // The sink and the sink task are checked again at the answer, since a removal or a schema
+    // change may
     // have fenced them meanwhile.
     return polls.answerPoll(
         OrderBarriers.getLastReadableEpoch(log, getSink(poll)) > poll.getAfterEpoch(),
         () -> {
           SinkState state = getSink(poll);
-          List<PlannedLane> lanes = sink.listPollingLanes(poll);
+          List<PlannedSinkTask> sinkTasks = sink.listPollingSinkTasks(poll);
           long lastReadableEpoch = OrderBarriers.getLastReadableEpoch(log, state);
           PollLogResponse.Builder response =
               locateBlobs(
-                      Lists.transform(lanes, PlannedLane::vnodes),
+                      Lists.transform(sinkTasks, PlannedSinkTask::vnodes),
                       new Epoch(poll.getAfterEpoch()),
                       Math.max(poll.getAfterEpoch(), lastReadableEpoch))
                   .setLastReadableEpoch(lastReadableEpoch)
                   .setMinSequenceSum(OrderBarriers.computeMinSequenceSum(log, state));
-          lanes.forEach(
-              lane ->
-                  response.putGenerationsByFirstVnode(lane.vnodes().start(), lane.generation()));
+          sinkTasks.forEach(
+              sinkTask ->
+                  response.putGenerationsByFirstVnode(
+                      sinkTask.vnodes().start(), sinkTask.generation()));
           return response.build();
         });
   }
 
   private SinkState getSink(PollLogRequest poll) {
-    SinkState sink = log.findSink(poll.getLane().getSinkId());
+    SinkState sink = log.findSink(poll.getSinkTask().getSinkId());
     if (sink == null) {
-      throw createError(ErrorCode.FENCED, "sink %s was removed", poll.getLane().getSinkId());
+      throw createError(ErrorCode.FENCED, "sink %s was removed", poll.getSinkTask().getSinkId());
     }
     return sink;
   }
@@ -180,7 +183,7 @@ public final class LogLocator {
             .setGeneration(blob.getGeneration())
             .setVnodes(blob.getVnodes())
             .setCommittedLength(blob.getCommittedLength())
-            .addAllCutRuns(blob.getCutRunsList());
+            .addAllSegmentRuns(blob.getSegmentRunsList());
     return blob.hasLastIndex() ? location.setLastIndex(blob.getLastIndex()) : location;
   }
 }

@@ -17,7 +17,7 @@ final class ReadBudgetPool {
   /** Unused budget is kept for this long, which covers the time between two ticks. */
   private static final Duration BURST_DURATION = Duration.ofMillis(100);
 
-  /** Lanes that start together wait for their first grants even far below the rate. */
+  /** Sink tasks that start together wait for their first grants even far below the rate. */
   private static final Duration MIN_CEILING_DURATION = Duration.ofMillis(500);
 
   private final Term term;
@@ -34,12 +34,12 @@ final class ReadBudgetPool {
     bucket = new TokenBucket(term.getLoop().getNanoTime(), BURST_DURATION);
   }
 
-  /** Returns whether the rate has recently kept a lane waiting. */
+  /** Returns whether the rate has recently kept a sink task waiting. */
   boolean isAtCeiling() {
     return !term.hasElapsed(lastWaitActiveNanos, IDLE_TIMEOUT);
   }
 
-  /** Returns whether a lane of the sink {@code sinkId} has recently asked for budget. */
+  /** Returns whether a sink task of the sink {@code sinkId} has recently asked for budget. */
   boolean isSinkActive(String sinkId) {
     return queuesBySinkId.containsKey(sinkId);
   }
@@ -49,13 +49,13 @@ final class ReadBudgetPool {
     SinkBudgetQueue.Waiter waiter =
         new SinkBudgetQueue.Waiter(request, computeDeadlineNanos(), new CompletableFuture<>());
     queuesBySinkId
-        .computeIfAbsent(request.getLane().getSinkId(), _ -> new SinkBudgetQueue())
+        .computeIfAbsent(request.getSinkTask().getSinkId(), _ -> new SinkBudgetQueue())
         .addWaiter(waiter, lastServedBytes, term.getActiveNanos());
     grantWaiters();
     return waiter.granted();
   }
 
-  /** Answers waiting lanes. Called on each tick. */
+  /** Answers waiting sink tasks. Called on each tick. */
   void advanceState() {
     queuesBySinkId
         .values()
@@ -67,7 +67,7 @@ final class ReadBudgetPool {
     queuesBySinkId.values().forEach(queue -> queue.expireWaiters(term.getLoop().getNanoTime()));
   }
 
-  /** Answers every waiting lane with no bytes. */
+  /** Answers every waiting sink task with no bytes. */
   void stop() {
     queuesBySinkId.values().forEach(queue -> queue.expireWaiters(computeDeadlineNanos()));
   }

@@ -17,8 +17,8 @@ public final class ReadBudgetScheduler {
   private static final long MAX_READ_BYTES = 4L << 20;
   private static final int MIN_READS_PER_SECOND = 8;
 
-  /** Each lane may hold one unspent grant, so together they hold the budget of 1/4 s. */
-  private static final int MIN_READS_PER_LANE_SECOND = 4;
+  /** Each sink task may hold one unspent grant, so together they hold the budget of 1/4 s. */
+  private static final int MIN_READS_PER_SINK_TASK_SECOND = 4;
 
   private final LogState log;
   private final ReadBudgetPool jobPool;
@@ -36,12 +36,14 @@ public final class ReadBudgetScheduler {
     return Math.min(computeGrantBytes(), MAX_READ_BYTES);
   }
 
-  /** Returns whether the ceiling has recently kept a lane waiting. */
+  /** Returns whether the ceiling has recently kept a sink task waiting. */
   boolean isAtCeiling() {
     return (hasJobLimit() ? jobPool : defaultBudget.getPool()).isAtCeiling();
   }
 
-  /** Returns the bytes that a lane may read, once there is budget or its request has timed out. */
+  /**
+   * Returns the bytes that a sink task may read, once there is budget or its request has timed out.
+   */
   public CompletableFuture<Long> acquireBudget(AcquireReadBudgetRequest request) {
     require(
         request.getBytes() >= 0 && request.getBytes() <= MAX_REQUEST_BYTES,
@@ -60,12 +62,12 @@ public final class ReadBudgetScheduler {
         .thenApply(grantedBytes -> hasJobLimit() ? 0 : grantedBytes);
   }
 
-  /** Answers waiting lanes. Called on each tick. */
+  /** Answers waiting sink tasks. Called on each tick. */
   public void advanceState() {
     jobPool.advanceState();
   }
 
-  /** Answers the lanes that wait under the job's own limit with no bytes. */
+  /** Answers the sink tasks that wait under the job's own limit with no bytes. */
   public void stop() {
     jobPool.stop();
   }
@@ -77,10 +79,12 @@ public final class ReadBudgetScheduler {
   private long computeGrantBytes() {
     long bytesPerSecond =
         hasJobLimit() ? log.getSpec().getHistoricalReadLimit() : defaultBudget.getBytesPerSecond();
-    long laneCount =
+    long sinkTaskCount =
         Math.max(
-            LogLocator.countLanes(log), hasJobLimit() ? 0 : defaultBudget.getActiveLaneCount());
-    long grantsPerSecond = Math.max(MIN_READS_PER_SECOND, MIN_READS_PER_LANE_SECOND * laneCount);
+            LogLocator.countSinkTasks(log),
+            hasJobLimit() ? 0 : defaultBudget.getActiveSinkTaskCount());
+    long grantsPerSecond =
+        Math.max(MIN_READS_PER_SECOND, MIN_READS_PER_SINK_TASK_SECOND * sinkTaskCount);
     return Math.clamp(bytesPerSecond / grantsPerSecond, 1, MAX_REQUEST_BYTES);
   }
 }

@@ -14,7 +14,7 @@ import io.epochlog.coordinator.phase.PhaseTracker;
 import io.epochlog.coordinator.phase.RejectionReason;
 import io.epochlog.coordinator.phase.ReportResult;
 import io.epochlog.coordinator.plan.AvailableWorker;
-import io.epochlog.coordinator.plan.PlannedLane;
+import io.epochlog.coordinator.plan.PlannedSinkTask;
 import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.StartGeneration;
@@ -32,18 +32,18 @@ import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.CommitTask;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.FormerSinkMessage;
-import io.epochlog.rpc.proto.LaneId;
-import io.epochlog.rpc.proto.LaneState;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollCommitTaskRequest;
 import io.epochlog.rpc.proto.PollLogRequest;
-import io.epochlog.rpc.proto.ReportLaneRequest;
-import io.epochlog.rpc.proto.ReportLaneResponse;
-import io.epochlog.rpc.proto.ReportLanesRequest;
-import io.epochlog.rpc.proto.ReportLanesResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.ReportSinkTaskRequest;
+import io.epochlog.rpc.proto.ReportSinkTaskResponse;
+import io.epochlog.rpc.proto.ReportSinkTasksRequest;
+import io.epochlog.rpc.proto.ReportSinkTasksResponse;
 import io.epochlog.rpc.proto.SinkStatus;
+import io.epochlog.rpc.proto.SinkTaskId;
+import io.epochlog.rpc.proto.SinkTaskState;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import java.util.List;
 import java.util.Locale;
@@ -57,17 +57,20 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drives the lanes of one sink. Each owns a vnode range from the generation in which it started,
- * and outlives later generations that move other ranges. It also outlives a change of leader,
- * because lanes act only on committed state.
+ * Drives the sink tasks of one sink. Each owns a vnode range from the generation in which it
+ * started, and outlives later generations that move other ranges. It also outlives a change of
+ * leader, because sink tasks act only on committed state.
  */
 public final class ReaderController {
-  /** The states of lanes, in the order in which they decide the state of the sink. */
-  private static final List<LaneState> STATES_BY_SEVERITY =
-      List.of(LaneState.LANE_STOPPED, LaneState.LANE_RETRYING, LaneState.LANE_STARTING);
+  /** The states of sink tasks, in the order in which they decide the state of the sink. */
+  private static final List<SinkTaskState> STATES_BY_SEVERITY =
+      List.of(
+          SinkTaskState.SINK_TASK_STOPPED,
+          SinkTaskState.SINK_TASK_RETRYING,
+          SinkTaskState.SINK_TASK_STARTING);
 
-  private static final ReportLaneResponse FENCED =
-      ReportLaneResponse.newBuilder().setFenced(true).build();
+  private static final ReportSinkTaskResponse FENCED =
+      ReportSinkTaskResponse.newBuilder().setFenced(true).build();
 
   private final Term term;
   private final LogState log;
@@ -76,15 +79,16 @@ public final class ReaderController {
   private final CommandQueue backgroundCommands;
   private final ClaimRecorder claims;
   private final RetentionController retention;
-  private final LaneScheduler scheduler;
+  private final SinkTaskScheduler scheduler;
   private final ReadBudgetScheduler readBudget;
-  private NavigableMap<Integer, LaneSession> lanesByFirstVnode = new TreeMap<>();
-  private List<LaneSession> lanes = List.of();
-  private ListMultimap<WorkerIdentity, LaneSession> lanesByWorker = ArrayListMultimap.create();
+  private NavigableMap<Integer, SinkTaskSession> sinkTasksByFirstVnode = new TreeMap<>();
+  private List<SinkTaskSession> sinkTasks = List.of();
+  private ListMultimap<WorkerIdentity, SinkTaskSession> sinkTasksByWorker =
+      ArrayListMultimap.create();
   private List<FormerSinkMessage> formerSinks = List.of();
   private long generation;
 
-  /** Present while a coordinated sink has lanes. */
+  /** Present while a coordinated sink has sink tasks. */
   private @Nullable SinkCommitController commits;
 
   private PhaseKind nextStartKind = PhaseKind.RECOVERY;
@@ -92,7 +96,7 @@ public final class ReaderController {
   private boolean delivered;
   private boolean needsReaders = true;
 
-  /** Adopts the sink's current lanes. */
+  /** Adopts the sink's current sink tasks. */
   public ReaderController(
       Term term,
       LogState log,
@@ -108,11 +112,12 @@ public final class ReaderController {
     claims = new ClaimRecorder(term, log, sink, new CommandQueue(term));
     retention = new RetentionController(term, log, sink, backgroundCommands);
     this.readBudget = readBudget;
-    scheduler = new LaneScheduler(term, log, sink, workers.getLaneMemoryShares(), readBudget);
+    scheduler =
+        new SinkTaskScheduler(term, log, sink, workers.getSinkTaskMemoryShares(), readBudget);
     adoptPlan(/* tracksStart= */ false);
   }
 
-  /** Starts a generation if lanes have to change. Called on each tick. */
+  /** Starts a generation if sink tasks have to change. Called on each tick. */
   public void advanceState() {
     advanceCommits();
     retention.advanceState();
@@ -129,10 +134,10 @@ public final class ReaderController {
         && !commandInFlight
         && !available.isEmpty()
         && !workers.isWaitingForWorkers(sink.getReaders().getPlan())) {
-      // A sink that has all rows only confirms them, which takes one lane for each shard.
+      // A sink that has all rows only confirms them, which takes one sink task for each shard.
       scheduler
           .proposeChange(
-              lanes,
+              sinkTasks,
               available,
               delivered ? 1 : sink.getParallelism(),
               commits == null ? 0 : commits.getCommitShare())
@@ -168,21 +173,21 @@ public final class ReaderController {
     }
   }
 
-  /** Answers the long poll of a coordinated sink's lane. */
+  /** Answers the long poll of a coordinated sink's sink task. */
   public CompletableFuture<CommitTask> pollCommitTask(PollCommitTaskRequest poll) {
-    getLane(poll.getLane());
+    getSinkTask(poll.getSinkTask());
     if (commits == null) {
       throw createError(ErrorCode.INVALID_ARGUMENT, "%s is not coordinated", describeSink());
     }
-    return commits.pollTask(poll, () -> getLaneRange(poll.getLane()));
+    return commits.pollTask(poll, () -> getSinkTaskRange(poll.getSinkTask()));
   }
 
-  /** Returns the lanes that {@code worker} should run. */
+  /** Returns the sink tasks that {@code worker} should run. */
   public List<AssignmentPager.Reader> getAssignments(WorkerIdentity worker) {
     followGeneration();
     return needsReaders
-        ? lanesByWorker.get(worker).stream()
-            .map(lane -> lane.describeReader(log.getSpec(), formerSinks))
+        ? sinkTasksByWorker.get(worker).stream()
+            .map(sinkTask -> sinkTask.describeReader(log.getSpec(), formerSinks))
             .toList()
         : List.of();
   }
@@ -193,69 +198,72 @@ public final class ReaderController {
     if (report.getPhase().getKind() == PhaseKind.SINK_COMMIT && commits != null) {
       return commits.recordReport(report);
     }
-    Map.Entry<Integer, LaneSession> owner =
+    Map.Entry<Integer, SinkTaskSession> owner =
         report.getActorsCount() == 0
             ? null
-            : lanesByFirstVnode.floorEntry(report.getActors(0).getVnodes().getStart());
+            : sinkTasksByFirstVnode.floorEntry(report.getActors(0).getVnodes().getStart());
     return owner == null
         ? new ReportResult.Rejected(RejectionReason.NO_OPEN_PHASE)
         : owner.getValue().recordStart(report);
   }
 
   /**
-   * Records the lanes' states, claims and truncation points, and answers with the sink's settings.
+   * Records the sink tasks' states, claims and truncation points, and answers with the sink's
+   * settings.
    */
-  public CompletableFuture<ReportLanesResponse> reportLanes(ReportLanesRequest request) {
-    List<CompletableFuture<ReportLaneResponse>> responses =
-        request.getLanesList().stream().map(this::reportLane).toList();
+  public CompletableFuture<ReportSinkTasksResponse> reportSinkTasks(
+      ReportSinkTasksRequest request) {
+    List<CompletableFuture<ReportSinkTaskResponse>> responses =
+        request.getSinkTasksList().stream().map(this::reportSinkTask).toList();
     return CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
         .thenApply(
             _ ->
-                ReportLanesResponse.newBuilder()
-                    .addAllLanes(Lists.transform(responses, CompletableFuture::join))
+                ReportSinkTasksResponse.newBuilder()
+                    .addAllSinkTasks(Lists.transform(responses, CompletableFuture::join))
                     .setMinReportIntervalMs(
                         term.getOptions()
                             .pollTimeouts()
-                            .getLaneReportInterval(lanes.size())
+                            .getSinkTaskReportInterval(sinkTasks.size())
                             .toMillis())
                     .build());
   }
 
-  /** Returns the vnodes of a running lane, and refuses any other caller. */
-  public VnodeRange getLaneRange(LaneId lane) {
-    return getLane(lane).getRange();
+  /** Returns the vnodes of a running sink task, and refuses any other caller. */
+  public VnodeRange getSinkTaskRange(SinkTaskId sinkTask) {
+    return getSinkTask(sinkTask).getRange();
   }
 
   /**
    * Refuses a poll for truncated epochs, whose blobs may be deleted. It is a delayed request, or
-   * comes from a lane that was started with a deposed leader's truncation points.
+   * comes from a sink task that was started with a deposed leader's truncation points.
    */
   void checkPosition(PollLogRequest poll) {
-    LaneSession lane = getLane(poll.getLane());
-    Epoch truncated = sink.getTruncatedEpoch(lane.getRange());
+    SinkTaskSession sinkTask = getSinkTask(poll.getSinkTask());
+    Epoch truncated = sink.getTruncatedEpoch(sinkTask.getRange());
     boolean stale = poll.getAfterEpoch() < truncated.value();
-    lane.recordPoll(stale);
+    sinkTask.recordPoll(stale);
     require(
         !stale,
         ErrorCode.FAILED_PRECONDITION,
-        "the lane asks for epochs after %d, but its vnodes are truncated at epoch %s",
+        "the sink task asks for epochs after %d, but its vnodes are truncated at epoch %s",
         poll.getAfterEpoch(),
         truncated);
   }
 
   /**
-   * Returns the caller of {@code poll} and, if that is shared, the other lanes that could have sent
-   * it.
+   * Returns the caller of {@code poll} and, if that is shared, the other sink tasks that could have
+   * sent it.
    */
-  List<PlannedLane> listPollingLanes(PollLogRequest poll) {
-    PlannedLane caller = getLane(poll.getLane()).getLane();
-    return lanesByWorker.get(caller.worker()).stream()
-        .map(LaneSession::getLane)
+  List<PlannedSinkTask> listPollingSinkTasks(PollLogRequest poll) {
+    PlannedSinkTask caller = getSinkTask(poll.getSinkTask()).getSinkTask();
+    return sinkTasksByWorker.get(caller.worker()).stream()
+        .map(SinkTaskSession::getSinkTask)
         .filter(
-            lane ->
-                lane.equals(caller)
+            sinkTask ->
+                sinkTask.equals(caller)
                     || (poll.getShared()
-                        && poll.getAfterEpoch() >= sink.getTruncatedEpoch(lane.vnodes()).value()))
+                        && poll.getAfterEpoch()
+                            >= sink.getTruncatedEpoch(sinkTask.vnodes()).value()))
         .toList();
   }
 
@@ -279,61 +287,72 @@ public final class ReaderController {
   }
 
   private boolean isUnreachable(int shardIndex) {
-    List<LaneSession> shardLanes =
-        lanes.stream().filter(lane -> lane.getLane().shardIndex() == shardIndex).toList();
+    List<SinkTaskSession> shardSinkTasks =
+        sinkTasks.stream()
+            .filter(sinkTask -> sinkTask.getSinkTask().shardIndex() == shardIndex)
+            .toList();
     return log.needsReaders(sink)
-        && !shardLanes.isEmpty()
-        && shardLanes.stream().allMatch(LaneSession::hasConnectionFailed);
+        && !shardSinkTasks.isEmpty()
+        && shardSinkTasks.stream().allMatch(SinkTaskSession::hasConnectionFailed);
   }
 
-  /** Adds the state of the lanes to {@code status}. */
-  public void describeLanes(SinkStatus.Builder status) {
+  /** Adds the state of the sink tasks to {@code status}. */
+  public void describeSinkTasks(SinkStatus.Builder status) {
     followGeneration();
     if (log.needsReaders(sink)) {
-      describeRunningLanes(status);
+      describeRunningSinkTasks(status);
     }
     if (log.isDelivered(sink)) {
       // The error remains, because retained rows are not released while it lasts.
-      status.setState("finished").clearLaneCount();
+      status.setState("finished").clearSinkTaskCount();
       if (!status.getPausePending()) {
         status.clearWaitingFor();
       }
     }
   }
 
-  private void describeRunningLanes(SinkStatus.Builder status) {
-    status.setLaneCount(lanes.size()).setState(lanes.isEmpty() ? "starting" : "running");
-    lanes.stream().flatMap(LaneSession::describeMissingActors).forEach(status::addWaitingFor);
-    status.setFailoverSuspected(lanes.stream().anyMatch(LaneSession::isFailoverSuspected));
+  private void describeRunningSinkTasks(SinkStatus.Builder status) {
+    status
+        .setSinkTaskCount(sinkTasks.size())
+        .setState(sinkTasks.isEmpty() ? "starting" : "running");
+    sinkTasks.stream()
+        .flatMap(SinkTaskSession::describeMissingActors)
+        .forEach(status::addWaitingFor);
+    status.setFailoverSuspected(sinkTasks.stream().anyMatch(SinkTaskSession::isFailoverSuspected));
     STATES_BY_SEVERITY.stream()
-        .flatMap(state -> lanes.stream().filter(lane -> lane.getState() == state))
+        .flatMap(state -> sinkTasks.stream().filter(sinkTask -> sinkTask.getState() == state))
         .findFirst()
         .ifPresent(
-            lane ->
+            sinkTask ->
                 status
-                    .setState(lane.getState().name().replace("LANE_", "").toLowerCase(Locale.ROOT))
-                    .setLastError(lane.getError()));
+                    .setState(
+                        sinkTask
+                            .getState()
+                            .name()
+                            .replace("SINK_TASK_", "")
+                            .toLowerCase(Locale.ROOT))
+                    .setLastError(sinkTask.getError()));
     if (commits != null) {
       commits.describeCommit(status);
     }
     if (sink.isPaused()) {
-      List<String> openLanes =
-          lanes.stream()
-              .filter(lane -> !lane.isPauseConfirmed())
-              .map(lane -> lane.getLane().worker().getNodeId() + " to close the target")
+      List<String> openSinkTasks =
+          sinkTasks.stream()
+              .filter(sinkTask -> !sinkTask.isPauseConfirmed())
+              .map(sinkTask -> sinkTask.getSinkTask().worker().getNodeId() + " to close the target")
               .distinct()
               .toList();
-      // Without lanes, those of the previous generation may still be running.
+      // Without sink tasks, those of the previous generation may still be running.
       status
           .setState("paused")
-          .setPausePending(lanes.isEmpty() || !openLanes.isEmpty())
-          .addAllWaitingFor(openLanes);
+          .setPausePending(sinkTasks.isEmpty() || !openSinkTasks.isEmpty())
+          .addAllWaitingFor(openSinkTasks);
     }
   }
 
-  private CompletableFuture<ReportLaneResponse> reportLane(ReportLaneRequest report) {
+  private CompletableFuture<ReportSinkTaskResponse> reportSinkTask(ReportSinkTaskRequest report) {
     return completedFuture(report)
-        .thenCompose(this::recordLaneReport)
+        .thenCompose(this::recordSinkTaskReport)
         .exceptionallyCompose(
             failure ->
                 RpcException.convertFailure(failure).getCode() == ErrorCode.FENCED
@@ -341,57 +360,62 @@ public final class ReaderController {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private CompletableFuture<ReportLaneResponse> recordLaneReport(ReportLaneRequest report) {
-    LaneSession lane = getLane(report.getLane());
-    scheduler.recordLaneBytes(report.getMinMemoryBytes());
-    lane.recordReport(report, backgroundCommands);
-    retention.recordConfirmation(lane.getRange(), report.getConfirmedTimeMs());
+  private CompletableFuture<ReportSinkTaskResponse> recordSinkTaskReport(
+      ReportSinkTaskRequest report) {
+    SinkTaskSession sinkTask = getSinkTask(report.getSinkTask());
+    scheduler.recordSinkTaskBytes(report.getMinMemoryBytes());
+    sinkTask.recordReport(report, backgroundCommands);
+    retention.recordConfirmation(sinkTask.getRange(), report.getConfirmedTimeMs());
     if (!report.hasClaim()) {
-      return completedFuture(createLaneResponse(lane).build());
+      return completedFuture(createSinkTaskResponse(sinkTask).build());
     }
     return claims
         .reviewClaim(
-            new Generation(lane.getLane().generation()),
-            lane.getRange(),
+            new Generation(sinkTask.getSinkTask().generation()),
+            sinkTask.getRange(),
             report.getClaim(),
-            () -> lane.checkClaimIsCurrent(report.getClaim()))
+            () -> sinkTask.checkClaimIsCurrent(report.getClaim()))
         .thenApply(
             verdict ->
-                createLaneResponse(getLane(report.getLane())).setClaimVerdict(verdict).build());
+                createSinkTaskResponse(getSinkTask(report.getSinkTask()))
+                    .setClaimVerdict(verdict)
+                    .build());
   }
 
-  private ReportLaneResponse.Builder createLaneResponse(LaneSession lane) {
-    boolean isPaused = sink.isPaused() || isBetweenConfirmations(lane);
-    lane.recordDirective(isPaused);
-    return ReportLaneResponse.newBuilder()
-        .setClaimRecorded(sink.getClaims().isAccepted(lane.getRange()))
+  private ReportSinkTaskResponse.Builder createSinkTaskResponse(SinkTaskSession sinkTask) {
+    boolean isPaused = sink.isPaused() || isBetweenConfirmations(sinkTask);
+    sinkTask.recordDirective(isPaused);
+    return ReportSinkTaskResponse.newBuilder()
+        .setClaimRecorded(sink.getClaims().isAccepted(sinkTask.getRange()))
         .setRetentionTimeMs(sink.getRetention().getTimeMillis())
-        .setTruncatedEpochSum(sink.sumTruncatedEpochs(lane.getRange()))
+        .setTruncatedEpochSum(sink.sumTruncatedEpochs(sinkTask.getRange()))
         .setPaused(isPaused)
         .setIdle(isPaused && !sink.isPaused())
         .setMaxHistoricalReadBytes(readBudget.getMaxReadBytes())
-        .setRowsPerSecond(computeRateLimit(lane.getRange()));
-  }
-
-  /** The lane of a sink that has all rows holds a connection only while a confirmation is due. */
-  private boolean isBetweenConfirmations(LaneSession lane) {
-    return delivered && retention.isConfirmed(lane.getRange());
-  }
-
-  private LaneSession getLane(LaneId id) {
-    followGeneration();
-    LaneSession lane = lanesByFirstVnode.get(id.getFirstVnode());
-    if (lane == null
-        || lane.getLane().generation() != id.getGeneration()
-        || !lane.getLane().worker().equals(id.getWorker())) {
-      throw Term.createStaleCallerError(id.getGeneration(), sink.getReaders().getGeneration());
-    }
-    return lane;
+        .setRowsPerSecond(computeRateLimit(sinkTask.getRange()));
   }
 
   /**
-   * Shares the sink's rate by waiting rows, so that all lanes catch up together. A second of the
-   * rate is shared by lane, so that the shares are steady at the head.
+   * The sink task of a sink that has all rows holds a connection only while a confirmation is due.
+   */
+  private boolean isBetweenConfirmations(SinkTaskSession sinkTask) {
+    return delivered && retention.isConfirmed(sinkTask.getRange());
+  }
+
+  private SinkTaskSession getSinkTask(SinkTaskId id) {
+    followGeneration();
+    SinkTaskSession sinkTask = sinkTasksByFirstVnode.get(id.getFirstVnode());
+    if (sinkTask == null
+        || sinkTask.getSinkTask().generation() != id.getGeneration()
+        || !sinkTask.getSinkTask().worker().equals(id.getWorker())) {
+      throw Term.createStaleCallerError(id.getGeneration(), sink.getReaders().getGeneration());
+    }
+    return sinkTask;
+  }
+
+  /**
+   * Shares the sink's rate by waiting rows, so that all sink tasks catch up together. A second of
+   * the rate is shared by sink task, so that the shares are steady at the head.
    */
   private double computeRateLimit(VnodeRange range) {
     double rowsPerSecond = (double) sink.getSpec().getRowsPerSecond();
@@ -404,12 +428,12 @@ public final class ReaderController {
                 vnode -> log.getSaved().getSequence(vnode) - sink.getTruncated().getSequence(vnode))
             .sum();
     return rowsPerSecond
-        * (backlogRows + rowsPerSecond / lanes.size())
+        * (backlogRows + rowsPerSecond / sinkTasks.size())
         / (log.getBacklogRows(sink) + rowsPerSecond);
   }
 
   /** The command follows the waiting truncations, which it would fence for the ranges that move. */
-  private void startGeneration(LaneScheduler.Change change) {
+  private void startGeneration(SinkTaskScheduler.Change change) {
     StartGeneration.Builder command =
         StartGeneration.newBuilder()
             .setLogId(log.getId().toString())
@@ -430,28 +454,29 @@ public final class ReaderController {
   /** The replicated generation is the truth, whichever command changed it. */
   private void followGeneration() {
     if (generation != sink.getReaders().getGeneration().value()) {
-      Set<LaneSession> previous = Set.copyOf(lanes);
+      Set<SinkTaskSession> previous = Set.copyOf(sinkTasks);
       adoptPlan(/* tracksStart= */ true);
       term.invalidateAssignments(
-          Sets.symmetricDifference(previous, Set.copyOf(lanes)).stream()
-              .map(lane -> lane.getLane().worker().getNodeId())
+          Sets.symmetricDifference(previous, Set.copyOf(sinkTasks)).stream()
+              .map(sinkTask -> sinkTask.getSinkTask().worker().getNodeId())
               .toList());
       term.recordEvent(
-          "%s: generation %d has %d readers in %d lanes, of which %d are new"
+          "%s: generation %d has %d readers in %d sink tasks, of which %d are new"
               .formatted(
                   describeSink(),
                   generation,
                   sink.getReaders().getPlan().getParallelism(),
-                  lanes.size(),
-                  lanes.stream()
-                      .filter(lane -> lane.getLane().generation() == generation)
+                  sinkTasks.size(),
+                  sinkTasks.stream()
+                      .filter(sinkTask -> sinkTask.getSinkTask().generation() == generation)
                       .count()));
     }
   }
 
   private void adoptPlan(boolean tracksStart) {
     PlanState readers = sink.getReaders();
-    // A rewind or a change of the sink or the schema leaves a generation without lanes, and nothing
+    // A rewind or a change of the sink or the schema leaves a generation without sink tasks, and
+    // nothing
     // outlives that.
     boolean isMove =
         readers.getGeneration().value() == generation + 1 && readers.getPlan().getGroupsCount() > 0;
@@ -466,26 +491,26 @@ public final class ReaderController {
         tracksStart && readers.getPlan().getGroupsCount() > 0
             ? readers.createTracker(phase.build())
             : null;
-    NavigableMap<Integer, LaneSession> ended = lanesByFirstVnode;
-    lanesByFirstVnode = new TreeMap<>();
+    NavigableMap<Integer, SinkTaskSession> ended = sinkTasksByFirstVnode;
+    sinkTasksByFirstVnode = new TreeMap<>();
     for (ActorGroup group : readers.getPlan().getGroupsList()) {
       int firstVnode = PhasePlan.getGroupRange(group).start();
-      LaneSession continued =
+      SinkTaskSession continued =
           isMove && group.getGeneration() != 0 ? ended.remove(firstVnode) : null;
-      lanesByFirstVnode.put(
+      sinkTasksByFirstVnode.put(
           firstVnode,
           continued != null
               ? continued
-              : new LaneSession(
+              : new SinkTaskSession(
                   term,
                   sink,
                   group,
                   phase.clone().setGeneration(readers.getGroupGeneration(group)).build(),
                   tracker));
     }
-    lanes = List.copyOf(lanesByFirstVnode.values());
+    sinkTasks = List.copyOf(sinkTasksByFirstVnode.values());
     formerSinks = term.getState().listFormerSinks(log, sink);
-    lanesByWorker = Multimaps.index(lanes, lane -> lane.getLane().worker());
+    sinkTasksByWorker = Multimaps.index(sinkTasks, sinkTask -> sinkTask.getSinkTask().worker());
     if (isMove && commits != null) {
       commits.adoptPlan(phase.build(), ended.values());
       return;
@@ -493,7 +518,7 @@ public final class ReaderController {
     stop();
     retention.clearConfirmations();
     commits =
-        lanes.isEmpty() || !sink.getSpec().getCoordinated()
+        sinkTasks.isEmpty() || !sink.getSpec().getCoordinated()
             ? null
             : new SinkCommitController(
                 term, log, sink, phase.build(), backgroundCommands, claims, retention);

@@ -17,8 +17,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Advances the retention clock of one sink while it has retained rows, and replicates the lanes'
- * confirmations with each step.
+ * Advances the retention clock of one sink while it has retained rows, and replicates the sink
+ * tasks' confirmations with each step.
  */
 final class RetentionController {
   private static final int STEPS_PER_RETENTION = 12;
@@ -35,8 +35,8 @@ final class RetentionController {
   /**
    * Creates a controller.
    *
-   * @param commands the queue of the sink's truncations, so that a mark holds none that was
-   *     reported after the mark's time
+   * @param commands the queue of the sink's truncations, so that a retention snapshot holds none
+   *     that was reported after the retention snapshot's time
    */
   RetentionController(Term term, LogState log, SinkState sink, CommandQueue commands) {
     this.term = term;

@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** The lanes of one sink that wait for historical read budget. */
+/** The sink tasks of one sink that wait for historical read budget. */
 final class SinkBudgetQueue {
-  /** One grant in this many goes to the lane that has waited longest, so that none starves. */
+  /** One grant in this many goes to the sink task that has waited longest, so that none starves. */
   private static final int GRANTS_PER_FAIR_GRANT = 4;
 
   /** A request, whose future completes with the granted bytes. */
@@ -19,7 +19,7 @@ final class SinkBudgetQueue {
       AcquireReadBudgetRequest request, long deadlineNanos, CompletableFuture<Long> granted) {}
 
   private final List<Waiter> waiters = new ArrayList<>();
-  private final Map<Integer, Long> lastGrantByLane = new HashMap<>();
+  private final Map<Integer, Long> lastGrantBySinkTask = new HashMap<>();
   private long grantCount;
   private long servedBytes;
   private long lastRequestActiveNanos;
@@ -48,13 +48,15 @@ final class SinkBudgetQueue {
 
   /**
    * Grants a request and returns its bytes: first one that an open transaction waits for, and then
-   * that of the lane that is furthest behind. Lanes at the same epoch are served one after the
-   * other, so that the first commits while the others wait.
+   * that of the sink task that is furthest behind. Sink tasks at the same epoch are served one
+   * after the other, so that the first commits while the others wait.
    */
   long grantNext() {
     Comparator<Waiter> leastRecentlyServed =
         Comparator.comparingLong(
-            waiter -> lastGrantByLane.getOrDefault(waiter.request().getLane().getFirstVnode(), 0L));
+            waiter ->
+                lastGrantBySinkTask.getOrDefault(
+                    waiter.request().getSinkTask().getFirstVnode(), 0L));
     Comparator<Waiter> furthestBehind =
         Comparator.comparingLong(waiter -> waiter.request().getEpoch());
     grantCount++;
@@ -67,7 +69,7 @@ final class SinkBudgetQueue {
                         ? leastRecentlyServed
                         : furthestBehind.thenComparing(leastRecentlyServed.reversed())));
     waiters.remove(next);
-    lastGrantByLane.put(next.request().getLane().getFirstVnode(), grantCount);
+    lastGrantBySinkTask.put(next.request().getSinkTask().getFirstVnode(), grantCount);
     servedBytes += next.request().getBytes();
     next.granted().complete(next.request().getBytes());
     return next.request().getBytes();

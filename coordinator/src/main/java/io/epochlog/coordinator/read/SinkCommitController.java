@@ -45,13 +45,13 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Drives the commits of a coordinated sink, for one term and across moves of its lanes.
+ * Drives the commits of a coordinated sink, for one term and across moves of its sink tasks.
  *
- * <p>The table's cycle is idle, committing, replicating. The lanes stage the next range while one
- * commits. Nothing but the truncation is replicated: a new controller, and one whose commit was
+ * <p>The table's cycle is idle, committing, replicating. The sink tasks stage the next range while
+ * one commits. Nothing but the truncation is replicated: a new controller, and one whose commit was
  * refused, reads the table's progress and continues from there. If the table is ahead of the
- * truncation point, the lanes only count its rows. The progress is also read between commits after
- * each step of the retention clock, which confirms the table's rows.
+ * truncation point, the sink tasks only count its rows. The progress is also read between commits
+ * after each step of the retention clock, which confirms the table's rows.
  */
 final class SinkCommitController {
   private static final Duration STOPPED_RETRY_DELAY = Duration.ofSeconds(2);
@@ -61,10 +61,12 @@ final class SinkCommitController {
    */
   private static final Duration MAX_READ_INTERVAL = Duration.ofSeconds(30);
 
-  /** A lane that ends sooner after the start of its task says nothing about the size of tasks. */
+  /**
+   * A sink task that ends sooner after the start of its task says nothing about the size of tasks.
+   */
   private static final long MIN_LOST_WORK_MILLIS = 500;
 
-  /** What happens to the table. The lane of vnode 0 runs these tasks. */
+  /** What happens to the table. The sink task of vnode 0 runs these tasks. */
   private sealed interface Step {}
 
   /** The task returns the table's progress at {@code retentionTimeMillis} or later. */
@@ -95,8 +97,8 @@ final class SinkCommitController {
   /** At most two consecutive ranges after the truncation point. Only the last may be incomplete. */
   private final Deque<StagePhase> ranges = new ArrayDeque<>();
 
-  /** The first vnodes of the running lanes that have finished a stage task. */
-  private final BitSet productiveLanes = new BitSet();
+  /** The first vnodes of the running sink tasks that have finished a stage task. */
+  private final BitSet productiveSinkTasks = new BitSet();
 
   private PhaseId startPhase;
   private Step step;
@@ -105,7 +107,7 @@ final class SinkCommitController {
   private int maxTaskVnodeCount = VnodeRange.MAX_VNODE_COUNT;
   private boolean closed;
 
-  /** The timeout that ended lanes have reached, until the next range is staged. */
+  /** The timeout that ended sink tasks have reached, until the next range is staged. */
   private long callTimeoutMillis;
 
   /** The retention clock at the last accepted read, which confirms nothing during a failover. */
@@ -158,16 +160,16 @@ final class SinkCommitController {
   }
 
   /**
-   * Continues with the lanes of the next generation. If one of {@code endedLanes} did not live to
-   * finish a task, later tasks are narrower, so that every lane makes progress.
+   * Continues with the sink tasks of the next generation. If one of {@code endedSinkTasks} did not
+   * live to finish a task, later tasks are narrower, so that every sink task makes progress.
    */
-  void adoptPlan(PhaseId nextStartPhase, Collection<LaneSession> endedLanes) {
+  void adoptPlan(PhaseId nextStartPhase, Collection<SinkTaskSession> endedSinkTasks) {
     startPhase = nextStartPhase;
     int previousCount = maxTaskVnodeCount;
-    for (LaneSession lane : endedLanes) {
-      VnodeRange vnodes = lane.getRange();
-      if (!productiveLanes.get(vnodes.start())
-          && lane.getProgress().getUncommittedMs() >= MIN_LOST_WORK_MILLIS) {
+    for (SinkTaskSession sinkTask : endedSinkTasks) {
+      VnodeRange vnodes = sinkTask.getRange();
+      if (!productiveSinkTasks.get(vnodes.start())
+          && sinkTask.getProgress().getUncommittedMs() >= MIN_LOST_WORK_MILLIS) {
         maxTaskVnodeCount =
             Math.max(
                 1,
@@ -177,8 +179,8 @@ final class SinkCommitController {
                             / sink.getReaders().getPlan().getGroupsCount())
                     / BatchSizer.FAILURE_DIVISOR);
       }
-      callTimeoutMillis = Math.max(callTimeoutMillis, lane.getProgress().getCallTimeoutMs());
-      productiveLanes.clear(vnodes.start());
+      callTimeoutMillis = Math.max(callTimeoutMillis, sinkTask.getProgress().getCallTimeoutMs());
+      productiveSinkTasks.clear(vnodes.start());
     }
     ranges.forEach(StagePhase::adoptPlan);
     polls.releaseAll();
@@ -189,19 +191,19 @@ final class SinkCommitController {
     return policy.getCommitShare();
   }
 
-  /** Fails the waiting polls, because the lanes or the term have ended. */
+  /** Fails the waiting polls, because the sink tasks or the term have ended. */
   void close(RpcException cause) {
     closed = true;
     polls.failAll(cause);
   }
 
   /**
-   * Takes the result of a task on the table, and answers with the lane's next task.
+   * Takes the result of a task on the table, and answers with the sink task's next task.
    *
-   * @param laneRange returns the caller's vnodes, and throws once it is fenced
+   * @param sinkTaskRange returns the caller's vnodes, and throws once it is fenced
    */
   CompletableFuture<CommitTask> pollTask(
-      PollCommitTaskRequest poll, Supplier<VnodeRange> laneRange) {
+      PollCommitTaskRequest poll, Supplier<VnodeRange> sinkTaskRange) {
     if (step instanceof Reading(CommitTask task, long timeMillis)
         && task.getTaskId() == poll.getFinishedTaskId()) {
       reviewProgress(poll, timeMillis);
@@ -217,9 +219,9 @@ final class SinkCommitController {
     }
     return polls
         .answerPoll(
-            findTask(laneRange.get()).isPresent(),
+            findTask(sinkTaskRange.get()).isPresent(),
             () ->
-                findTask(laneRange.get())
+                findTask(sinkTaskRange.get())
                     .map(this::addSettings)
                     .orElse(CommitTask.getDefaultInstance()))
         .thenCompose(this::confirmTask);
@@ -233,7 +235,7 @@ final class SinkCommitController {
     ReportResult result = range.recordReport(report);
     if (result instanceof ReportResult.Accepted
         && report.getStaged().getEnd().getEpochsCount() > 0) {
-      productiveLanes.set(report.getActors(0).getVnodes().getStart());
+      productiveSinkTasks.set(report.getActors(0).getVnodes().getStart());
     }
     if (range.isComplete() && !range.isCountOnly()) {
       policy.recordStaging(CommitRangePolicy.Position.sumPoints(range.getEnd()));
@@ -277,7 +279,7 @@ final class SinkCommitController {
         .build();
   }
 
-  /** A deposed leader could send a lane to epochs that its successor has reclaimed. */
+  /** A deposed leader could send a sink task to epochs that its successor has reclaimed. */
   private CompletableFuture<CommitTask> confirmTask(CommitTask task) {
     return task.hasStage() ? term.readLinearizably(() -> task) : completedFuture(task);
   }

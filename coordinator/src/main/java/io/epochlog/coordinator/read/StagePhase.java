@@ -27,11 +27,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * One {@code SINK_COMMIT} phase: the lanes of a coordinated sink stage a range of epochs.
+ * One {@code SINK_COMMIT} phase: the sink tasks of a coordinated sink stage a range of epochs.
  *
- * <p>Staged rows outlive their lane, so they are kept by vnode range when lanes move. The actors of
- * the new plan then stage what is missing, and an actor counts as reported once all its vnodes are
- * staged.
+ * <p>Staged rows outlive their sink task, so they are kept by vnode range when sink tasks move. The
+ * actors of the new plan then stage what is missing, and an actor counts as reported once all its
+ * vnodes are staged.
  */
 final class StagePhase {
   private final long taskId;
@@ -75,16 +75,16 @@ final class StagePhase {
   }
 
   /**
-   * Returns a task for the first vnodes of {@code lane} that are not staged, unless the lane has
-   * reported.
+   * Returns a task for the first vnodes of {@code sinkTask} that are not staged, unless the sink
+   * task has reported.
    */
-  Optional<CommitTask> createTask(ActorGroup lane, int maxVnodeCount) {
+  Optional<CommitTask> createTask(ActorGroup sinkTask, int maxVnodeCount) {
     if (isComplete()
-        || lane.getActorsList().stream()
+        || sinkTask.getActorsList().stream()
             .allMatch(actor -> tracker.hasReported(new ActorId(actor.getActorId())))) {
       return Optional.empty();
     }
-    VnodeRange owned = PhasePlan.getGroupRange(lane);
+    VnodeRange owned = PhasePlan.getGroupRange(sinkTask);
     int first = Math.min(stagedVnodes.nextClearBit(owned.start()), owned.end());
     int nextStaged = stagedVnodes.nextSetBit(first);
     int end =
@@ -92,7 +92,7 @@ final class StagePhase {
     CommitTask.Builder task = CommitTask.newBuilder().setTaskId(taskId);
     task.getStageBuilder()
         .setPhase(tracker.getPhase())
-        .addAllActors(lane.getActorsList())
+        .addAllActors(sinkTask.getActorsList())
         .setCountOnly(countOnly)
         .getStartBuilder()
         .setVnodes(VnodeRanges.toMessage(new VnodeRange(first, end)))

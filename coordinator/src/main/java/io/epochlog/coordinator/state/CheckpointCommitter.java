@@ -40,7 +40,7 @@ final class CheckpointCommitter {
                 .setEpoch(command.getPhase().getEpoch())
                 .setGeneration(command.getPhase().getGeneration())
                 .setDueAtMs(command.getDueAtMs()),
-            command.getReportsList().stream().map(ReportPhaseRequest::getCut).toList());
+            command.getReportsList().stream().map(ReportPhaseRequest::getSegment).toList());
   }
 
   void commitCheckpoint() {
@@ -71,7 +71,7 @@ final class CheckpointCommitter {
           "the report of %s is %s",
           report.getWorker().getNodeId(),
           result);
-      new CutValidator(log, blobs, report).checkCut();
+      new SegmentValidator(log, blobs, report).checkSegment();
     }
     require(
         tracker.isComplete(),

@@ -31,14 +31,16 @@ public final class MetadataSize {
   /** A parsed specification, and its serialized copies. */
   private static final int BYTES_PER_SPEC_BYTE = 4;
 
-  /** A sink's truncations: one that waits in its lane, one that is queued and one in flight. */
+  /**
+   * A sink's truncations: one that waits in its sink task, one that is queued and one in flight.
+   */
   private static final int TRUNCATION_BYTES_PER_VNODE = 96;
 
-  /** About 6 marks of 10 bytes, in the state and in its snapshot. */
-  private static final int DEFAULT_MARK_BYTES_PER_VNODE = 120;
+  /** About 6 retention snapshots of 10 bytes, in the state and in its snapshot. */
+  private static final int DEFAULT_RETENTION_SNAPSHOT_BYTES_PER_VNODE = 120;
 
-  /** The same for about 40 marks. */
-  private static final int MARK_BYTES_PER_VNODE = 800;
+  /** The same for about 40 retention snapshots. */
+  private static final int RETENTION_SNAPSHOT_BYTES_PER_VNODE = 800;
 
   private MetadataSize() {}
 
@@ -76,21 +78,27 @@ public final class MetadataSize {
           estimateIdleSinkBytes(job, sink.getSpec())
               + (delivering ? estimateTruncationBytes(job) : 0)
               + Math.max(
-                  2 * sink.getRetention().getMarkBytes(), delivering ? estimateMarkBytes(job) : 0);
+                  2 * sink.getRetention().getRetentionSnapshotBytes(),
+                  delivering ? estimateRetentionSnapshotBytes(job) : 0);
     }
     return byteCount;
   }
 
   /** Returns the bytes that {@code sink} adds to {@code job}. */
   public static long estimateSinkBytes(JobSpec job, SinkSpec sink) {
-    return estimateIdleSinkBytes(job, sink) + estimateTruncationBytes(job) + estimateMarkBytes(job);
+    return estimateIdleSinkBytes(job, sink)
+        + estimateTruncationBytes(job)
+        + estimateRetentionSnapshotBytes(job);
   }
 
   /** Returns the bytes that a retention of {@code retentionMillis} adds to {@code log}. */
   public static long estimateRetentionBytes(LogState log, long retentionMillis) {
     JobSpec updated = log.getSpec().toBuilder().setRetentionMs(retentionMillis).build();
     return log.getSinks().size()
-        * Math.max(0, estimateMarkBytes(updated) - estimateMarkBytes(log.getSpec()));
+        * Math.max(
+            0,
+            estimateRetentionSnapshotBytes(updated)
+                - estimateRetentionSnapshotBytes(log.getSpec()));
   }
 
   private static long estimateFixedBytes(JobSpec job) {
@@ -110,10 +118,12 @@ public final class MetadataSize {
     return (long) job.getVnodeCount() * TRUNCATION_BYTES_PER_VNODE;
   }
 
-  /** A retention gathers its marks over time, so they count from the start. */
-  private static long estimateMarkBytes(JobSpec job) {
+  /** A retention gathers its retention snapshots over time, so they count from the start. */
+  private static long estimateRetentionSnapshotBytes(JobSpec job) {
     return (long) job.getVnodeCount()
-        * (Retention.exceedsDefault(job) ? MARK_BYTES_PER_VNODE : DEFAULT_MARK_BYTES_PER_VNODE);
+        * (Retention.exceedsDefault(job)
+            ? RETENTION_SNAPSHOT_BYTES_PER_VNODE
+            : DEFAULT_RETENTION_SNAPSHOT_BYTES_PER_VNODE);
   }
 
   /** Returns the bytes that new splits add. */

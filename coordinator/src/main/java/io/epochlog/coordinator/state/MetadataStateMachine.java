@@ -193,7 +193,7 @@ public final class MetadataStateMachine {
     }
   }
 
-  /** A running lane may hold rows of the lost checkpoints, so every actor is replaced. */
+  /** A running sink task may hold rows of the lost checkpoints, so every actor is replaced. */
   private void acceptMetadataLoss(long nextBlobId) {
     state.getBlobs().acceptLoss(nextBlobId);
     for (LogState log : state.getLogs()) {
@@ -223,7 +223,7 @@ public final class MetadataStateMachine {
   private void advanceRetention(AdvanceRetention command) {
     LogState log = getLog(command.getLogId());
     SinkState sink = getSink(log, command.getSinkId());
-    // The lanes of an ended generation may have confirmed rows in a store that was replaced.
+    // The sink tasks of an ended generation may have confirmed rows in a store that was replaced.
     sink.getReaders().requireCurrent(command.getGeneration());
     sink.getRetention().advanceTime(command, log.getSpec(), sink.getClaims()::isVerifiedVnode);
   }

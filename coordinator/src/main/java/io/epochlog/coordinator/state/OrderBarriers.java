@@ -27,7 +27,7 @@ public final class OrderBarriers {
 
   private OrderBarriers() {}
 
-  /** Returns the last epoch that the lanes of {@code sink} may read now. */
+  /** Returns the last epoch that the sink tasks of {@code sink} may read now. */
   public static long getLastReadableEpoch(LogState log, SinkState sink) {
     List<Long> barriers = log.getSpec().getOrderBarrierEpochsList();
     long headEpoch = log.getCommittedEpoch().value();
@@ -47,7 +47,7 @@ public final class OrderBarriers {
 
   /**
    * Returns the sum of sequences below which a store lacks rows before a retained barrier that the
-   * lanes of {@code sink} may have read past, or 0 without such a barrier.
+   * sink tasks of {@code sink} may have read past, or 0 without such a barrier.
    */
   public static long computeMinSequenceSum(LogState log, SinkState sink) {
     List<Long> barriers = log.getSpec().getOrderBarrierEpochsList();

@@ -16,8 +16,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The current generation of a log's writers or of a sink's readers. A lane whose vnodes and worker
- * stay the same keeps its own, earlier generation.
+ * The current generation of a log's writers or of a sink's readers. A sink task whose vnodes and
+ * worker stay the same keeps its own, earlier generation.
  */
 public final class PlanState {
   private static final long MAX_LOST_GENERATION_COUNT = 1_000_000;
@@ -90,7 +90,7 @@ public final class PlanState {
       require(
           group.getGeneration() == 0 || isContinued(group),
           ErrorCode.INVALID_ARGUMENT,
-          "the plan continues a lane of generation %d that is not running",
+          "the plan continues a sink task of generation %d that is not running",
           group.getGeneration());
     }
     setPlan(next, nextPlan);

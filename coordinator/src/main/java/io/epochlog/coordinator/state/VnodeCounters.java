@@ -51,7 +51,7 @@ public final class VnodeCounters {
     return totalBytes;
   }
 
-  /** Advances by the rows of one cut. Index 0 of these counters is {@code firstVnode}. */
+  /** Advances by the rows of one segment. Index 0 of these counters is {@code firstVnode}. */
   @StateMachineOnly
   public void addCounts(VnodeCounts counts, int firstVnode) {
     for (int i = 0; i < counts.getVnodesCount(); i++) {

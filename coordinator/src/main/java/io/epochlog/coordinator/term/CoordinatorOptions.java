@@ -6,12 +6,13 @@ import java.time.Duration;
  * The leader's timeouts and limits. None of them affects safety.
  *
  * @param tickInterval the period of timeout checks and of batched truncations
- * @param pollTimeouts how long the polls of workers and writers, and lanes' polls of the log, are
- *     held
- * @param readerPollTimeout how long a lane's request for budget or for a commit task is held
+ * @param pollTimeouts how long the polls of workers and writers, and sink tasks' polls of the log,
+ *     are held
+ * @param readerPollTimeout how long a sink task's request for budget or for a commit task is held
  * @param workerTimeout the silence after which a worker's actors move
  * @param blobNodeTimeout the silence after which a blob node gets no new blobs
- * @param sessionTimeout the silence after which a writer or a lane on a live worker is replaced
+ * @param sessionTimeout the silence after which a writer or a sink task on a live worker is
+ *     replaced
  * @param phaseTimeout how long a writers' phase may stay open before its generation is replaced
  * @param rebalanceDelay how long the set of workers must be stable before actors move to new ones
  * @param repairDelay how long a blob node may be down before its replicas are copied elsewhere
@@ -42,7 +43,7 @@ public record CoordinatorOptions(
       new CoordinatorOptions(
           Duration.ofMillis(50),
           new PollTimeouts(Duration.ofMillis(10)),
-          PollTimeouts.LANE_TIMEOUT,
+          PollTimeouts.SINK_TASK_TIMEOUT,
           Duration.ofMillis(1200),
           Duration.ofMillis(1500),
           Duration.ofSeconds(5),

@@ -15,8 +15,8 @@ public record PollTimeouts(Duration periodPerCaller) {
   /** For a worker's heartbeat, and for a writer that may need more credit soon. */
   public static final Duration SHORT_TIMEOUT = Duration.ofMillis(150);
 
-  /** For a lane's request. With one tick, it ends before a client starts to probe. */
-  public static final Duration LANE_TIMEOUT = Duration.ofMillis(450);
+  /** For a sink task's request. With one tick, it ends before a client starts to probe. */
+  public static final Duration SINK_TASK_TIMEOUT = Duration.ofMillis(450);
 
   /** With two ticks, it ends before a client starts to probe. */
   private static final Duration MAX_HEARTBEAT_TIMEOUT = Duration.ofMillis(310);
@@ -41,14 +41,14 @@ public record PollTimeouts(Duration periodPerCaller) {
     return isLargeGroup(writerCount);
   }
 
-  /** Returns how long a lane's poll for the next epoch is held. */
-  public Duration getLogTimeout(int laneCount) {
-    return scalePeriod(laneCount, LANE_TIMEOUT, MAX_PERIOD);
+  /** Returns how long a sink task's poll for the next epoch is held. */
+  public Duration getLogTimeout(int sinkTaskCount) {
+    return scalePeriod(sinkTaskCount, SINK_TASK_TIMEOUT, MAX_PERIOD);
   }
 
-  /** Returns the least time between a lane's periodic reports. */
-  public Duration getLaneReportInterval(int laneCount) {
-    return scalePeriod(laneCount, Duration.ZERO, MAX_PERIOD);
+  /** Returns the least time between a sink task's periodic reports. */
+  public Duration getSinkTaskReportInterval(int sinkTaskCount) {
+    return scalePeriod(sinkTaskCount, Duration.ZERO, MAX_PERIOD);
   }
 
   /** Returns the least time between a blob node's heartbeats. */

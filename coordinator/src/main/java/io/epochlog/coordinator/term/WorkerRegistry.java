@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochlog.coordinator.health.NodeHealth;
 import io.epochlog.coordinator.plan.AvailableWorker;
-import io.epochlog.coordinator.plan.LaneMemoryShares;
+import io.epochlog.coordinator.plan.SinkTaskMemoryShares;
 import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.Plan;
@@ -66,7 +66,7 @@ public final class WorkerRegistry {
   private final NodeHealth health;
   private final Set<String> registeringNodeIds = new HashSet<>();
   private final SortedMap<String, Session> sessions = new TreeMap<>();
-  private final LaneMemoryShares laneMemoryShares = new LaneMemoryShares();
+  private final SinkTaskMemoryShares sinkTaskMemoryShares = new SinkTaskMemoryShares();
   private List<AvailableWorker> availableWorkers = List.of();
   private Map<WorkerIdentity, Double> availableWeights = Map.of();
   private long lastChangeActiveNanos;
@@ -215,7 +215,7 @@ public final class WorkerRegistry {
     return new AvailableWorker(
         poll.getWorker(),
         poll.getProcessorCount(),
-        poll.getLaneMemoryBytes(),
+        poll.getSinkTaskMemoryBytes(),
         health.getWeight(nodeId));
   }
 
@@ -280,8 +280,8 @@ public final class WorkerRegistry {
         .collect(Collectors.toMap(AvailableWorker::identity, AvailableWorker::weight));
   }
 
-  public LaneMemoryShares getLaneMemoryShares() {
-    return laneMemoryShares;
+  public SinkTaskMemoryShares getSinkTaskMemoryShares() {
+    return sinkTaskMemoryShares;
   }
 
   /** Returns whether the term is old enough for every live worker to have polled. */

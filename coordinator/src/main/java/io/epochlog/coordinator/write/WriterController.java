@@ -195,13 +195,13 @@ public final class WriterController {
    * Answers a report that {@link #recordReport} has just accepted for the open checkpoint. In a
    * large cluster, the reply waits until that checkpoint has ended.
    */
-  public CompletableFuture<ReportPhaseResponse> answerAcceptedCut() {
+  public CompletableFuture<ReportPhaseResponse> answerAcceptedSegment() {
     return reportReplies.answerPoll(
         !term.getOptions().pollTimeouts().shouldHoldReportReplies(polls.getCreditHolders().size()),
         ReportPhaseResponse::getDefaultInstance);
   }
 
-  /** Returns whether a checkpoint is between the last tick before its cut and its commit. */
+  /** Returns whether a checkpoint is between the last tick before its segment and its commit. */
   public boolean isCheckpointOpen() {
     return isBarrierIssued() && getNanosUntilBarrier() < term.getOptions().tickInterval().toNanos();
   }
@@ -253,7 +253,7 @@ public final class WriterController {
     }
   }
 
-  /** A checkpoint's deadline counts from its cut, and not from its announcement. */
+  /** A checkpoint's deadline counts from its segment, and not from its announcement. */
   private void startDeadline() {
     if (!deadlineStarted && state instanceof WriterState.Cutting(WriterGeneration current)) {
       deadlineStarted = true;
@@ -424,7 +424,8 @@ public final class WriterController {
   }
 
   /**
-   * Only a cut closes a blob, and only a closed blob is repaired or moved. A pause waits for one.
+   * Only a segment closes a blob, and only a closed blob is repaired or moved. A pause waits for
+   * one.
    */
   private boolean needsEarlyBarrier(WriterGeneration current) {
     return term.getLoop().getNanoTime() - current.getBarrierCutNanos()

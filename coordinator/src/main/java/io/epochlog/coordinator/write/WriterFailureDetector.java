@@ -51,7 +51,7 @@ final class WriterFailureDetector {
   /** Records a report that the open phase has accepted. */
   void recordReport(ReportPhaseRequest report) {
     followGeneration();
-    VnodeCounts counts = report.getCut().getCounts();
+    VnodeCounts counts = report.getSegment().getCounts();
     long storedBytes = 0;
     for (int index = 0; index < counts.getStoredBytesCount(); index++) {
       storedBytes += counts.getStoredBytes(index);
@@ -104,8 +104,8 @@ final class WriterFailureDetector {
   }
 
   /**
-   * A cut that does not fit would keep its blobs open for ever, with the delivered rows in them. A
-   * recovery closes them, and the next generation cuts empty epochs until it gets credit.
+   * A segment that does not fit would keep its blobs open for ever, with the delivered rows in
+   * them. A recovery closes them, and the next generation cuts empty epochs until it gets credit.
    */
   private Optional<String> detectFullDisks(WriterGeneration current) {
     return current.hasPhaseLasted(term.getOptions().blobNodeTimeout())

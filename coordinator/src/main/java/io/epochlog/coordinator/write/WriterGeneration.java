@@ -139,21 +139,23 @@ final class WriterGeneration {
   }
 
   /**
-   * Advances the position of a writer whose cut was just accepted. A generation ends at the first
-   * accepted cut that does not commit, so that position is always the last checkpoint's.
+   * Advances the position of a writer whose segment was just accepted. A generation ends at the
+   * first accepted cut that does not commit, so that position is always the last checkpoint's.
    *
-   * @return false if the cut starts elsewhere. Workers of earlier releases name no start.
+   * @return false if the segment starts elsewhere. Workers of earlier releases name no start.
    */
   boolean tryAdvancePosition(ReportPhaseRequest report) {
     WriterPosition expected =
         requireNonNull(sessions.findWriter(report.getWorker()))
             .position()
-            .advancePosition(report.getCut());
+            .advancePosition(report.getSegment());
     return !report.hasStartPosition() || report.getStartPosition().equals(expected);
   }
 
   List<BlobExtent> listExtents() {
-    return reports.stream().flatMap(report -> report.getCut().getExtentsList().stream()).toList();
+    return reports.stream()
+        .flatMap(report -> report.getSegment().getExtentsList().stream())
+        .toList();
   }
 
   /** Replicates the open checkpoint, whose reports are complete. */
@@ -175,7 +177,7 @@ final class WriterGeneration {
   void closeCheckpoint(WriterPolls polls) {
     checkState(areReportsComplete(), "epoch %s is closed before all its reports", barrierEpoch);
     for (ReportPhaseRequest report : reports) {
-      VnodeCounts counts = report.getCut().getCounts();
+      VnodeCounts counts = report.getSegment().getCounts();
       long byteCount = 0;
       for (int i = 0; i < counts.getStoredBytesCount(); i++) {
         byteCount += counts.getStoredBytes(i);

@@ -43,7 +43,7 @@ class ConnectorHealthTest {
   }
 
   @Test
-  void doesNotTakeAnIdleLaneAsProofThatTheSinkWorks() {
+  void doesNotTakeAnIdleSinkTaskAsProofThatTheSinkWorks() {
     reportStates(
         60,
         Map.of(createUse(0, LOW), "refused", createUse(1, HIGH), ""),
@@ -53,23 +53,23 @@ class ConnectorHealthTest {
   }
 
   @Test
-  void movesTheOnlyLaneIfAProbePassesOnAnotherWorker() {
+  void movesTheOnlySinkTaskIfAProbePassesOnAnotherWorker() {
     reportStates(5, Map.of(createUse(0, LOW), "login failed"), Set.of("worker-0"));
 
     assertThat(connectors.getExcludedNodeIds("sink")).containsExactly("worker-0");
   }
 
   @Test
-  void movesAFailingLaneWhoseWorkerAlsoHasAnIdleLane() {
-    reportStates(5, createStatesWithIdleLanes(), Set.of("worker-0"));
+  void movesAFailingSinkTaskWhoseWorkerAlsoHasAnIdleSinkTask() {
+    reportStates(5, createStatesWithIdleSinkTasks(), Set.of("worker-0"));
 
     assertThat(connectors.getExcludedNodeIds("sink")).containsExactly("worker-0");
   }
 
   @Test
-  void keepsAWorkerWithAnIdleLaneUnlessOnlyItsProbesFail() {
-    reportStates(60, createStatesWithIdleLanes(), Set.of());
-    reportStates(60, createStatesWithIdleLanes(), Set.copyOf(fixture.workerIds));
+  void keepsAWorkerWithAnIdleSinkTaskUnlessOnlyItsProbesFail() {
+    reportStates(60, createStatesWithIdleSinkTasks(), Set.of());
+    reportStates(60, createStatesWithIdleSinkTasks(), Set.copyOf(fixture.workerIds));
 
     assertThat(fixture.events).isEmpty();
   }
@@ -85,8 +85,8 @@ class ConnectorHealthTest {
     assertThat(fixture.events).hasSize(2);
   }
 
-  /** Every worker has a lane without an error, and worker-0 also has a failing lane. */
-  private static Map<ConnectorUse, String> createStatesWithIdleLanes() {
+  /** Every worker has a sink task without an error, and worker-0 also has a failing sink task. */
+  private static Map<ConnectorUse, String> createStatesWithIdleSinkTasks() {
     return Map.of(
         createUse(0, LOW), "login failed",
         createUse(0, new VnodeRange(8, 10)), "",

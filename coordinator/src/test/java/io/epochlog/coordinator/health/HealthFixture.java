@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 
 /** A health model on a manual clock, with one log whose workers each own 100 vnodes. */
 final class HealthFixture {
-  static final long CUT_BYTES = 1_000_000;
+  static final long SEGMENT_BYTES = 1_000_000;
 
   final List<String> events = new ArrayList<>();
   final NodeHealth health;
@@ -33,11 +33,11 @@ final class HealthFixture {
   }
 
   static WriterSample createSample(String nodeId, long delayMillis) {
-    return new WriterSample(nodeId, delayMillis * 1_000_000, CUT_BYTES, false);
+    return new WriterSample(nodeId, delayMillis * 1_000_000, SEGMENT_BYTES, false);
   }
 
   static WriterSample createSaturatedSample(String nodeId, double relativeRate) {
-    return new WriterSample(nodeId, 20_000_000, (long) (relativeRate * CUT_BYTES), true);
+    return new WriterSample(nodeId, 20_000_000, (long) (relativeRate * SEGMENT_BYTES), true);
   }
 
   /** Divides the vnodes among the workers that are not excluded, and completes one checkpoint. */

@@ -13,7 +13,7 @@ class SuspectWorkersTest {
   @Test
   void excludesOnlyTheCutWorkerWhileASinkOutageMakesAllWorkersSuspects() {
     for (int round = 0; round < 3; round++) {
-      fixture.workerIds.forEach(id -> suspects.recordSuspicion(id, "its lane fails"));
+      fixture.workerIds.forEach(id -> suspects.recordSuspicion(id, "its sink task fails"));
       for (SuspectWorkers.Step step : suspects.listDueSteps()) {
         suspects.recordResult(step, step.nodeId().equals(CUT_WORKER_ID) ? "no reply" : "");
       }

@@ -73,7 +73,7 @@ class WriterMonitorTest {
   }
 
   @Test
-  void doesNotCompareAnUploadToSlowDisksWithEmptyCuts() {
+  void doesNotCompareAnUploadToSlowDisksWithEmptySegments() {
     fixture.health.recordDiskTime("blob-0", Duration.ofMillis(500));
     fixture.runCheckpoints(
         60,
@@ -213,7 +213,7 @@ class WriterMonitorTest {
         1200,
         id ->
             id.equals(SUSPECT)
-                ? new WriterSample(id, 250_000_000, 2 * HealthFixture.CUT_BYTES, true)
+                ? new WriterSample(id, 250_000_000, 2 * HealthFixture.SEGMENT_BYTES, true)
                 : createSample(id, 20));
 
     assertThat(fixture.events).isEmpty();

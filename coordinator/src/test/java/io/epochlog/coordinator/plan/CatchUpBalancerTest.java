@@ -38,7 +38,7 @@ class CatchUpBalancerTest {
   void movesTheHottestVnodeOffASlowWorker() {
     double[] speeds = new double[WORKER_COUNT];
     Arrays.fill(speeds, SPEED);
-    // The heaviest lane goes to the first worker after the rotation.
+    // The heaviest sink task goes to the first worker after the rotation.
     speeds[Math.floorMod(-"sink".hashCode(), WORKER_COUNT)] *= 0.15;
 
     assertThat(new CatchUpModel(speeds, 1, createCardBacklog(), 4, 64).runCatchUp(false))
@@ -48,7 +48,7 @@ class CatchUpBalancerTest {
   }
 
   @Test
-  void takesLanesFromASlowWorkerWithManyProcessors() {
+  void takesSinkTasksFromASlowWorkerWithManyProcessors() {
     double[] backlogRows = new double[4096];
     Arrays.fill(backlogRows, 16 * 20);
     CatchUpModel model = new CatchUpModel(new double[] {4096, 400, 4096}, 32, backlogRows, 1, 16);
@@ -62,7 +62,7 @@ class CatchUpBalancerTest {
     Arrays.fill(backlogRows, 1000);
     backlogRows[20] = 60_000;
     CatchUpModel model = new CatchUpModel(new double[] {1000, 1000}, 32, backlogRows, 1, 4);
-    model.planLanes(_ -> 1);
+    model.planSinkTasks(_ -> 1);
 
     assertThat(model.runCatchUp(true)).isLessThan(70);
     assertThat(Arrays.stream(model.getFinishSeconds()).filter(seconds -> seconds > 40)).hasSize(1);

@@ -20,9 +20,9 @@ import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
- * A catch-up in continuous quantities. A worker's lanes share its processors, its speed varies by
- * 20% from second to second, each lane decodes a block's rows of other vnodes too, and a new lane
- * loses time to connect and to repeat its predecessor's open transaction.
+ * A catch-up in continuous quantities. A worker's sink tasks share its processors, its speed varies
+ * by 20% from second to second, each sink task decodes a block's rows of other vnodes too, and a
+ * new sink task loses time to connect and to repeat its predecessor's open transaction.
  */
 final class CatchUpModel {
   private static final double TICK_SECONDS = 0.1;
@@ -41,34 +41,36 @@ final class CatchUpModel {
   private final Plan writers;
   private final VnodeLoads initialRows;
   private final SinkSpec sink;
-  private final LanePlanner planner;
+  private final SinkTaskPlanner planner;
   private final CatchUpBalancer balancer = new CatchUpBalancer();
-  private List<RunningLane> lanes = List.of();
+  private List<RunningSinkTask> sinkTasks = List.of();
   private int tick;
   private int reviewTick;
   private int generation;
   private int restartCount;
 
-  private final class RunningLane {
-    private final PlannedLane lane;
+  private final class RunningSinkTask {
+    private final PlannedSinkTask sinkTask;
     private final int startTick = tick;
     private final List<Double> rowsByTick = new ArrayList<>();
     private double uncommittedRows;
 
-    RunningLane(PlannedLane planned) {
-      lane = new PlannedLane(planned.vnodes(), planned.shardIndex(), planned.worker(), generation);
+    RunningSinkTask(PlannedSinkTask planned) {
+      sinkTask =
+          new PlannedSinkTask(planned.vnodes(), planned.shardIndex(), planned.worker(), generation);
     }
 
     double getRemainingRows() {
       return Math.max(
           0,
-          Arrays.stream(backlogRows, lane.vnodes().start(), lane.vnodes().end()).sum()
+          Arrays.stream(backlogRows, sinkTask.vnodes().start(), sinkTask.vnodes().end()).sum()
               - uncommittedRows);
     }
 
-    /** Returns the part of the decoded rows that belongs to this lane. */
+    /** Returns the part of the decoded rows that belongs to this sink task. */
     double getUsefulShare() {
-      return initialRows.getLoad(lane.vnodes()) / initialRows.getLaneLoad(lane.vnodes());
+      return initialRows.getLoad(sinkTask.vnodes())
+          / initialRows.getSinkTaskLoad(sinkTask.vnodes());
     }
 
     boolean isWriting() {
@@ -80,7 +82,7 @@ final class CatchUpModel {
       uncommittedRows += rowCount;
       double remainingRows = getRemainingRows();
       if (rowCount > 0 && (remainingRows == 0 || rowsByTick.size() % TICKS_PER_SECOND == 0)) {
-        for (int vnode = lane.vnodes().start(); vnode < lane.vnodes().end(); vnode++) {
+        for (int vnode = sinkTask.vnodes().start(); vnode < sinkTask.vnodes().end(); vnode++) {
           finishSeconds[vnode] =
               backlogRows[vnode] > 0 ? tick * TICK_SECONDS : finishSeconds[vnode];
           backlogRows[vnode] *= remainingRows / (remainingRows + uncommittedRows);
@@ -89,15 +91,15 @@ final class CatchUpModel {
       }
     }
 
-    CatchUpBalancer.MeasuredLane measureLane() {
+    CatchUpBalancer.MeasuredSinkTask measureSinkTask() {
       int count = rowsByTick.size();
       double rowsPerTick =
           rowsByTick.subList(Math.max(0, count - MAX_MEASURED_TICKS), count).stream()
               .mapToDouble(Double::doubleValue)
               .average()
               .orElse(0);
-      return new CatchUpBalancer.MeasuredLane(
-          lane,
+      return new CatchUpBalancer.MeasuredSinkTask(
+          sinkTask,
           getRemainingRows(),
           count < MIN_MEASURED_TICKS ? 0 : rowsPerTick / TICK_SECONDS,
           getRemainingRows() == 0
@@ -105,7 +107,7 @@ final class CatchUpModel {
                   >= MIN_MEASURED_TICKS
                       * Math.pow(
                           Double.parseDouble(System.getProperty("g", "2")),
-                          moveCounts[lane.vnodes().start()]));
+                          moveCounts[sinkTask.vnodes().start()]));
     }
   }
 
@@ -147,28 +149,28 @@ final class CatchUpModel {
             READ_SHARE);
     sink =
         SinkSpec.newBuilder().setShardCount(shardCount).setMaxConnections(maxConnections).build();
-    planner = new LanePlanner(workers, backlogRows.length, "sink", 400);
-    planLanes(vnode -> backlogRows[vnode]);
+    planner = new SinkTaskPlanner(workers, backlogRows.length, "sink", 400);
+    planSinkTasks(vnode -> backlogRows[vnode]);
   }
 
   /** Replaces the first plan, which is for the backlog. */
-  void planLanes(IntToDoubleFunction load) {
-    adoptLanes(
-        planner.planLanes(
+  void planSinkTasks(IntToDoubleFunction load) {
+    adoptSinkTasks(
+        planner.planSinkTasks(
             sink,
             new VnodeLoads(backlogRows.length, load, vnode -> shares[vnode], writers, READ_SHARE)));
   }
 
   /** Returns when the last vnode has finished. */
   double runCatchUp(boolean balances) {
-    for (; lanes.stream().anyMatch(lane -> lane.getRemainingRows() > 0); tick++) {
-      Multimaps.index(lanes, lane -> (int) lane.lane.worker().getIncarnation())
+    for (; sinkTasks.stream().anyMatch(sinkTask -> sinkTask.getRemainingRows() > 0); tick++) {
+      Multimaps.index(sinkTasks, sinkTask -> (int) sinkTask.sinkTask.worker().getIncarnation())
           .asMap()
           .forEach(this::runWorker);
       if (balances && tick >= reviewTick) {
-        List<PlannedLane> next =
-            balancer.balanceLanes(
-                lanes.stream().map(RunningLane::measureLane).toList(),
+        List<PlannedSinkTask> next =
+            balancer.balanceSinkTasks(
+                sinkTasks.stream().map(RunningSinkTask::measureSinkTask).toList(),
                 workers,
                 new VnodeLoads(
                     backlogRows.length,
@@ -176,11 +178,11 @@ final class CatchUpModel {
                     vnode -> shares[vnode],
                     writers,
                     READ_SHARE),
-                planner.countMaxLanes(sink),
+                planner.countMaxSinkTasks(sink),
                 Integer.MAX_VALUE);
         next.stream()
-            .filter(lane -> lane.generation() == 0)
-            .map(PlannedLane::vnodes)
+            .filter(sinkTask -> sinkTask.generation() == 0)
+            .map(PlannedSinkTask::vnodes)
             .forEach(
                 vnodes -> {
                   restartCount++;
@@ -189,10 +191,10 @@ final class CatchUpModel {
                 });
         reviewTick =
             tick
-                + (next.stream().anyMatch(lane -> lane.generation() == 0)
-                    ? Math.clamp(lanes.size() / 20, 5, 15)
+                + (next.stream().anyMatch(sinkTask -> sinkTask.generation() == 0)
+                    ? Math.clamp(sinkTasks.size() / 20, 5, 15)
                     : 5);
-        adoptLanes(next);
+        adoptSinkTasks(next);
       }
     }
     return Doubles.max(finishSeconds);
@@ -206,37 +208,38 @@ final class CatchUpModel {
     return restartCount;
   }
 
-  private void runWorker(int index, Collection<RunningLane> own) {
+  private void runWorker(int index, Collection<RunningSinkTask> own) {
     double noise =
         new SplittableRandom(index * 1000L + tick / TICKS_PER_SECOND).nextDouble(0.8, 1.2);
-    List<RunningLane> writing = own.stream().filter(RunningLane::isWriting).toList();
+    List<RunningSinkTask> writing = own.stream().filter(RunningSinkTask::isWriting).toList();
     double share = Math.min(1, (double) workers.get(index).processorCount() / writing.size());
-    for (RunningLane lane : own) {
-      if (writing.contains(lane) || !lane.rowsByTick.isEmpty()) {
-        lane.writeRows(
-            writing.contains(lane)
-                ? speeds[index] * noise * share * lane.getUsefulShare() * TICK_SECONDS
+    for (RunningSinkTask sinkTask : own) {
+      if (writing.contains(sinkTask) || !sinkTask.rowsByTick.isEmpty()) {
+        sinkTask.writeRows(
+            writing.contains(sinkTask)
+                ? speeds[index] * noise * share * sinkTask.getUsefulShare() * TICK_SECONDS
                 : 0);
       }
     }
   }
 
-  private void adoptLanes(List<PlannedLane> next) {
+  private void adoptSinkTasks(List<PlannedSinkTask> next) {
     assertThat(
             new PhasePlan(planner.createPlan(sink, next).build(), backlogRows.length)
                 .getActorCount())
         .isEqualTo(400);
-    assertThat(Multimaps.index(next, PlannedLane::shardIndex).asMap().values())
+    assertThat(Multimaps.index(next, PlannedSinkTask::shardIndex).asMap().values())
         .allMatch(shard -> shard.size() <= sink.getMaxConnections());
     generation++;
-    Map<PlannedLane, RunningLane> running = Maps.uniqueIndex(lanes, lane -> lane.lane);
-    lanes =
+    Map<PlannedSinkTask, RunningSinkTask> running =
+        Maps.uniqueIndex(sinkTasks, sinkTask -> sinkTask.sinkTask);
+    sinkTasks =
         next.stream()
             .map(
-                lane ->
-                    lane.generation() == 0
-                        ? new RunningLane(lane)
-                        : requireNonNull(running.get(lane)))
+                sinkTask ->
+                    sinkTask.generation() == 0
+                        ? new RunningSinkTask(sinkTask)
+                        : requireNonNull(running.get(sinkTask)))
             .toList();
   }
 }

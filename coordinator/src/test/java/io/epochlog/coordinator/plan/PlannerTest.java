@@ -77,7 +77,7 @@ class PlannerTest {
   }
 
   @Test
-  void keepsLanesWithinTheirShardAndItsConnectionLimit() {
+  void keepsSinkTasksWithinTheirShardAndItsConnectionLimit() {
     SinkSpec sink = SinkSpec.newBuilder().setShardCount(3).setMaxConnections(5).build();
 
     Plan plan = planReaders(createWorkers(60), 400, sink, new long[VNODE_COUNT]);
@@ -86,9 +86,10 @@ class PlannerTest {
     assertThat(plan.getGroupsList())
         .hasSize(15)
         .allMatch(
-            lane -> {
-              VnodeRange shard = new VnodeRange(0, VNODE_COUNT).getPart(lane.getShardIndex(), 3);
-              VnodeRange vnodes = PhasePlan.getGroupRange(lane);
+            sinkTask -> {
+              VnodeRange shard =
+                  new VnodeRange(0, VNODE_COUNT).getPart(sinkTask.getShardIndex(), 3);
+              VnodeRange vnodes = PhasePlan.getGroupRange(sinkTask);
               return vnodes.start() >= shard.start() && vnodes.end() <= shard.end();
             });
   }
@@ -128,11 +129,11 @@ class PlannerTest {
 
   private static Plan planReaders(
       List<AvailableWorker> workers, int parallelism, SinkSpec sink, long[] loads) {
-    LanePlanner planner = new LanePlanner(workers, loads.length, "sink", parallelism);
+    SinkTaskPlanner planner = new SinkTaskPlanner(workers, loads.length, "sink", parallelism);
     return planner
         .createPlan(
             sink,
-            planner.planLanes(sink, new VnodeLoads(loads.length, vnode -> 1.0 + loads[vnode])))
+            planner.planSinkTasks(sink, new VnodeLoads(loads.length, vnode -> 1.0 + loads[vnode])))
         .build();
   }
 

@@ -80,7 +80,7 @@ class CheckpointCommandsTest extends StateMachineFixture {
   @Test
   void refusesSequenceGap() {
     CommitCheckpoint.Builder checkpoint = createCheckpoint();
-    checkpoint.getReportsBuilder(0).getCutBuilder().getCountsBuilder().setFirstSequences(0, 5);
+    checkpoint.getReportsBuilder(0).getSegmentBuilder().getCountsBuilder().setFirstSequences(0, 5);
 
     assertRefused(
         Command.newBuilder().setCommitCheckpoint(checkpoint),
@@ -123,7 +123,7 @@ class CheckpointCommandsTest extends StateMachineFixture {
 
     assertThat(machine.getState().getBlobs().getBlobsAfter(0))
         .singleElement()
-        .extracting(BlobRecord::getCutRunsCount)
+        .extracting(BlobRecord::getSegmentRunsCount)
         .isEqualTo(1);
     assertThat(getLog().getHistory().getRecordsAfter(new Epoch(0)))
         .hasSize(CheckpointHistory.CAPACITY);
@@ -167,7 +167,7 @@ class CheckpointCommandsTest extends StateMachineFixture {
     CommitCheckpoint.Builder checkpoint = createCheckpoint();
     checkpoint
         .getReportsBuilder(0)
-        .getCutBuilder()
+        .getSegmentBuilder()
         .getOffsetsBuilder()
         .addSplitIndexes(splitIndex)
         .addLengths(length)

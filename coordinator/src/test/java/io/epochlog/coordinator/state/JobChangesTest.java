@@ -165,7 +165,7 @@ class JobChangesTest extends StateMachineFixture {
     CommitCheckpoint.Builder checkpoint = createCheckpoint();
     checkpoint
         .getReportsBuilder(0)
-        .getCutBuilder()
+        .getSegmentBuilder()
         .getOffsetsBuilder()
         .addSplitIndexes(0)
         .addLengths(1)

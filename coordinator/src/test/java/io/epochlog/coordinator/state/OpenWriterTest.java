@@ -106,11 +106,11 @@ class OpenWriterTest extends StateMachineFixture {
     return command;
   }
 
-  private void stageCut(long cutBlobId) {
+  private void stageCut(long segmentBlobId) {
     ReportPhaseRequest.Builder report =
         createCheckpoint().getReportsBuilder(0).clearActors().setWorker(WRITER.getWorker());
     report.getPhaseBuilder().setLogId(WRITER.getLogId()).setGeneration(WRITER.getGeneration());
-    report.getCutBuilder().getExtentsBuilder(0).setBlobId(cutBlobId);
+    report.getSegmentBuilder().getExtentsBuilder(0).setBlobId(segmentBlobId);
     applyCommand(Command.newBuilder().setStageCut(report));
   }
 }

@@ -74,11 +74,11 @@ class RetentionTest extends StateMachineFixture {
   }
 
   @Test
-  void boundsTheMarksOfALongRetentionAndRestoresThem() throws IOException {
+  void boundsTheSnapshotsOfALongRetentionAndRestoresThem() throws IOException {
     setRetention(Duration.ofDays(1));
     deliverEpochs(30_000);
     assertThat(getRetainedSeconds()).isBetween(86_400L, 86_400L * 9 / 8 + 10);
-    assertThat(getSink().toRecord().getRetention().getMarksCount()).isLessThan(60);
+    assertThat(getSink().toRecord().getRetention().getSnapshotsCount()).isLessThan(60);
 
     MetadataStateMachine restored = new MetadataStateMachine();
     restored.restoreSnapshot(new ByteArrayInputStream(writeSnapshot(machine)));

@@ -20,7 +20,6 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.Actor;
 import io.epochlog.rpc.proto.BlobExtent;
-import io.epochlog.rpc.proto.CutReport;
 import io.epochlog.rpc.proto.IndexLocation;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.NewSink;
@@ -28,6 +27,7 @@ import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.Replica;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.SegmentReport;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SourceSpec;
 import io.epochlog.rpc.proto.SubmitJobRequest;
@@ -131,9 +131,9 @@ abstract class StateMachineFixture {
             .setGeneration(getLog().getWriters().getGeneration().value())
             .setEpoch(epoch)
             .build();
-    CutReport.Builder cut =
-        CutReport.newBuilder()
-            .setCutNumber(epoch)
+    SegmentReport.Builder segment =
+        SegmentReport.newBuilder()
+            .setSegmentNumber(epoch)
             .setCounts(
                 VnodeCounts.newBuilder()
                     .addVnodes(0)
@@ -146,7 +146,7 @@ abstract class StateMachineFixture {
                     .setLength(epoch * 1000)
                     .setIndex(
                         IndexLocation.newBuilder()
-                            .setCutNumber(epoch)
+                            .setSegmentNumber(epoch)
                             .setOffset(epoch * 1000 - 50)
                             .setLength(50)));
     return CommitCheckpoint.newBuilder()
@@ -157,7 +157,7 @@ abstract class StateMachineFixture {
                 .setPhase(phase)
                 .setWorker(GROUP.getWorker())
                 .addAllActors(GROUP.getActorsList())
-                .setCut(cut));
+                .setSegment(segment));
   }
 
   void commitEpoch() {

@@ -23,7 +23,7 @@ final class BitPacking {
 
   /** Writes values at the narrowest width that holds them. */
   static void writePacked(long[] values, int count, ByteWriter output) {
-    LaneBounds bounds = LaneBounds.findBounds(values, count);
+    LongVectorBounds bounds = LongVectorBounds.findBounds(values, count);
     writePacked(values, count, bounds.minimum(), bounds.getPackedWidth(), output);
   }
 

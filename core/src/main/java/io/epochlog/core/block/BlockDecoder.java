@@ -15,7 +15,7 @@ import java.util.Arrays;
  * unchanged. Offsets are absolute buffer indexes, and a buffer's position and limit do not change.
  */
 public final class BlockDecoder {
-  /** A column takes about four scratch lanes. */
+  /** A column takes about four scratch long vectors. */
   private static final int SCRATCH_BYTES_PER_ROW = 4 * Long.BYTES;
 
   private static final VnodeRange ALL_VNODES = new VnodeRange(0, VnodeRange.MAX_VNODE_COUNT);
@@ -39,7 +39,7 @@ public final class BlockDecoder {
 
   /**
    * Verifies the frame at {@code offset} and appends the rows of {@code vnodes} to {@code rows},
-   * with sequences relative to the cut. Columns added after the block was written are null.
+   * with sequences relative to the segment. Columns added after the block was written are null.
    *
    * @return the header of the whole block
    */

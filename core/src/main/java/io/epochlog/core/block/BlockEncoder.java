@@ -50,8 +50,8 @@ public final class BlockEncoder {
    * vnode order and end at vnode boundaries, except that a large vnode spans adjacent blocks.
    *
    * @param vnodes a range that contains every row's vnode
-   * @param nextSequences each vnode's next sequence relative to the cut, at index {@code vnode -
-   *     vnodes.start()}; advanced by this call
+   * @param nextSequences each vnode's next sequence relative to the segment, at index {@code vnode
+   *     - vnodes.start()}; advanced by this call
    * @param targetBlockBytes uncompressed value bytes per block; a block exceeds it by at most a
    *     quarter, unless it is a single row
    */

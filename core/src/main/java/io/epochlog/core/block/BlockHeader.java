@@ -7,7 +7,7 @@ import io.epochlog.core.id.VnodeRange;
  * that has rows, in ascending vnode order; callers must not modify them.
  *
  * @param schemaId the number of columns that the block was written with
- * @param firstSequences each vnode's first sequence number, relative to the cut
+ * @param firstSequences each vnode's first sequence number, relative to the segment
  */
 public record BlockHeader(
     BlockTag tag,

@@ -7,18 +7,19 @@ import io.epochlog.core.row.ColumnVector;
 /** Reverses {@link BytesEncoder}. */
 final class BytesDecoder {
   private final ByteReader input;
-  private final LanePool pool;
-  private final LaneDecoder laneDecoder;
+  private final LongVectorPool pool;
+  private final LongVectorDecoder vectorDecoder;
   private final DecodeBudget budget;
   private final ByteWriter entryData = new ByteWriter();
   private final ZstdCodec zstd = new ZstdCodec();
   private int availableBytes;
 
-  BytesDecoder(ByteReader input, LanePool pool, LaneDecoder laneDecoder, DecodeBudget budget) {
+  BytesDecoder(
+      ByteReader input, LongVectorPool pool, LongVectorDecoder vectorDecoder, DecodeBudget budget) {
     this.budget = budget;
     this.input = input;
     this.pool = pool;
-    this.laneDecoder = laneDecoder;
+    this.vectorDecoder = vectorDecoder;
   }
 
   /** Resets the limit on decoded bytes, which all columns of a block share. */
@@ -33,7 +34,7 @@ final class BytesDecoder {
     Encoding encoding = Encoding.readTag(input);
     switch (encoding) {
       case PLAIN -> {
-        laneDecoder.decodeLane(lengths, 0, count, runLengths);
+        vectorDecoder.decodeLongVector(lengths, 0, count, runLengths);
         int totalBytes = sumLengths(lengths, count);
         byte[] target = reserveData(column, firstRow, totalBytes);
         decodeData(lengths, count, runLengths, totalBytes, target, column.getOffsets()[firstRow]);
@@ -44,25 +45,25 @@ final class BytesDecoder {
   }
 
   private void decodeDictionary(ColumnVector column, int firstRow, long[] lengths, int count) {
-    long[] codes = pool.acquireLane(count);
+    long[] codes = pool.acquireLongVector(count);
     int entryCount = DictionaryBuilder.readCodes(input, codes, count);
     Encoding entryEncoding = Encoding.readTag(input);
     if (entryEncoding != Encoding.PLAIN) {
       throw entryEncoding.createMisplacedError("dictionary entries");
     }
     int[] singleRun = {entryCount};
-    long[] entryLengths = pool.acquireLane(entryCount);
-    laneDecoder.decodeLane(entryLengths, 0, entryCount, singleRun);
+    long[] entryLengths = pool.acquireLongVector(entryCount);
+    vectorDecoder.decodeLongVector(entryLengths, 0, entryCount, singleRun);
     int entryBytes = sumLengths(entryLengths, entryCount);
     budget.chargeBytes(entryBytes);
     byte[] entries = entryData.reserveBytes(entryBytes);
     decodeData(entryLengths, entryCount, singleRun, entryBytes, entries, 0);
-    long[] entryOffsets = pool.acquireLane(entryCount);
+    long[] entryOffsets = pool.acquireLongVector(entryCount);
     entryOffsets[0] = 0;
     for (int entry = 0; entry < entryCount; entry++) {
       entryOffsets[entry + 1] = entryOffsets[entry] + entryLengths[entry];
     }
-    LaneDecoder.lookUpCodes(codes, entryLengths, lengths, 0, count);
+    LongVectorDecoder.lookUpCodes(codes, entryLengths, lengths, 0, count);
     byte[] target = reserveData(column, firstRow, sumLengths(lengths, count));
     int position = column.getOffsets()[firstRow];
     for (int index = 0; index < count; index++) {
@@ -102,7 +103,7 @@ final class BytesDecoder {
         int length = ByteReader.checkRange("length", lengths[0], 1, PositionalPacking.MAX_LENGTH);
         ByteReader.checkRange("total length of values", totalBytes, length * count, length * count);
         PositionalPacking.decodeValues(
-            input, laneDecoder, pool, length, count, runLengths, target, offset);
+            input, vectorDecoder, pool, length, count, runLengths, target, offset);
       }
       case ZSTD -> decompressData(totalBytes, target, offset);
       default -> throw encoding.createMisplacedError("bytes");

@@ -14,17 +14,20 @@ final class BytesEncoder {
   private static final long HASH_MULTIPLIER = 0xBF58476D1CE4E5B9L;
 
   private final ByteWriter output;
-  private final LanePool pool;
-  private final LaneEncoder laneEncoder;
+  private final LongVectorPool pool;
+  private final LongVectorEncoder vectorEncoder;
   private final DictionaryBuilder dictionary;
   private final ByteWriter gathered = new ByteWriter();
   private final ZstdCodec zstd = new ZstdCodec();
 
   BytesEncoder(
-      ByteWriter output, LanePool pool, LaneEncoder laneEncoder, DictionaryBuilder dictionary) {
+      ByteWriter output,
+      LongVectorPool pool,
+      LongVectorEncoder vectorEncoder,
+      DictionaryBuilder dictionary) {
     this.output = output;
     this.pool = pool;
-    this.laneEncoder = laneEncoder;
+    this.vectorEncoder = vectorEncoder;
     this.dictionary = dictionary;
   }
 
@@ -32,7 +35,7 @@ final class BytesEncoder {
     int count = selection.count();
     int[] rows = selection.rows();
     int[] offsets = column.getOffsets();
-    long[] lengths = pool.acquireLane(count);
+    long[] lengths = pool.acquireLongVector(count);
     int firstLength = column.getLength(rows[0]);
     int lengthDifferences = 0;
     int totalBytes = 0;
@@ -47,7 +50,7 @@ final class BytesEncoder {
       return;
     }
     Encoding.PLAIN.writeTag(output);
-    laneEncoder.encodeLane(lengths, count, selection.runLengths(), candidates);
+    vectorEncoder.encodeLongVector(lengths, count, selection.runLengths(), candidates);
     boolean positional =
         Encoding.POSITIONAL.isIn(candidates)
             && lengthDifferences == 0
@@ -55,7 +58,7 @@ final class BytesEncoder {
             && firstLength <= PositionalPacking.MAX_LENGTH
             && count >= 8
             && PositionalPacking.tryEncode(
-                column, selection, firstLength, candidates, pool, laneEncoder, output);
+                column, selection, firstLength, candidates, pool, vectorEncoder, output);
     if (!positional) {
       writeConcatenated(column, selection, totalBytes, candidates);
     }
@@ -67,7 +70,7 @@ final class BytesEncoder {
     if (count < 2 || meanBytes > MAX_DICTIONARY_MEAN_BYTES) {
       return false;
     }
-    long[] hashes = pool.acquireLane(count);
+    long[] hashes = pool.acquireLongVector(count);
     int prefixLength = DictionaryBuilder.getPrefixLength(count);
     hashValues(column, selection.rows(), 0, prefixLength, hashes);
     // Without a dictionary, text usually compresses to about half of its size.

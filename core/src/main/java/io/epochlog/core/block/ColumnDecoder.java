@@ -9,23 +9,23 @@ import io.epochlog.core.schema.ColumnType.Kind;
 /** Reverses {@link ColumnEncoder}. */
 final class ColumnDecoder {
   private final ByteReader input;
-  private final LanePool pool = new LanePool();
-  private final LaneDecoder laneDecoder;
+  private final LongVectorPool pool = new LongVectorPool();
+  private final LongVectorDecoder vectorDecoder;
   private final BytesDecoder bytesDecoder;
 
   ColumnDecoder(ByteReader input, DecodeBudget budget) {
     this.input = input;
-    laneDecoder = new LaneDecoder(input, pool);
-    bytesDecoder = new BytesDecoder(input, pool, laneDecoder, budget);
+    vectorDecoder = new LongVectorDecoder(input, pool);
+    bytesDecoder = new BytesDecoder(input, pool, vectorDecoder, budget);
   }
 
   /** Fills the operations and columns of the rows that are reserved from {@code firstRow} on. */
   void decodeColumns(BlockHeader header, RowBatch batch, int firstRow) {
-    pool.releaseLanes();
+    pool.releaseLongVectors();
     bytesDecoder.beginBlock();
     decodeOperations(batch.getOperationCodes(), firstRow, header.rowCount());
     for (int columnIndex = 0; columnIndex < header.schemaId(); columnIndex++) {
-      pool.releaseLanes();
+      pool.releaseLongVectors();
       ColumnVector column = batch.getColumn(columnIndex);
       try {
         decodeColumn(column, firstRow, header.rowCount(), header.vnodeRowCounts());
@@ -42,7 +42,7 @@ final class ColumnDecoder {
   }
 
   private void decodeOperations(byte[] operationCodes, int firstRow, int count) {
-    long[] values = pool.acquireLane(count);
+    long[] values = pool.acquireLongVector(count);
     BitPacking.readPacked(input, values, 0, count);
     long bitUnion = 0;
     for (int index = 0; index < count; index++) {
@@ -55,28 +55,28 @@ final class ColumnDecoder {
   private void decodeColumn(ColumnVector column, int firstRow, int count, int[] vnodeRowCounts) {
     int presentCount = count - input.readCount("null count", 0, count);
     boolean hasNulls = presentCount < count;
-    long[] flags = pool.acquireLane(hasNulls ? count : 0);
+    long[] flags = pool.acquireLongVector(hasNulls ? count : 0);
     if (hasNulls) {
-      int setCount = laneDecoder.readFlags(flags, count);
+      int setCount = vectorDecoder.readFlags(flags, count);
       ByteReader.checkRange("non-null flag count", setCount, presentCount, presentCount);
     }
     int[] runLengths = hasNulls ? new int[] {presentCount} : vnodeRowCounts;
-    if (column.getLaneCount() == 0) {
-      long[] lengths = pool.acquireLane(count);
+    if (column.getLongVectorCount() == 0) {
+      long[] lengths = pool.acquireLongVector(count);
       if (presentCount > 0) {
         bytesDecoder.decodeValues(column, firstRow, lengths, presentCount, runLengths);
       }
       if (hasNulls) {
-        LaneDecoder.expandValues(lengths, 0, count, flags, presentCount, 0);
+        LongVectorDecoder.expandValues(lengths, 0, count, flags, presentCount, 0);
       }
       storeOffsets(lengths, count, column.getOffsets(), firstRow);
     } else if (presentCount > 0) {
-      decodeLanes(column, firstRow, presentCount, runLengths);
+      decodeLongVectors(column, firstRow, presentCount, runLengths);
     }
     if (hasNulls) {
-      for (int laneIndex = 0; laneIndex < column.getLaneCount(); laneIndex++) {
-        LaneDecoder.expandValues(
-            column.getLane(laneIndex), firstRow, count, flags, presentCount, 0);
+      for (int vectorIndex = 0; vectorIndex < column.getLongVectorCount(); vectorIndex++) {
+        LongVectorDecoder.expandValues(
+            column.getLongVector(vectorIndex), firstRow, count, flags, presentCount, 0);
       }
       column.setNullFlags(firstRow, flags, count);
     }
@@ -90,18 +90,25 @@ final class ColumnDecoder {
     }
   }
 
-  private void decodeLanes(ColumnVector column, int firstRow, int count, int[] runLengths) {
+  private void decodeLongVectors(ColumnVector column, int firstRow, int count, int[] runLengths) {
     Kind kind = column.getDefinition().type().kind();
     if (kind == Kind.FLOAT32 || kind == Kind.FLOAT64) {
       FloatTransform.decodeFloats(
-          input, laneDecoder, kind == Kind.FLOAT64, column.getLane(0), firstRow, count, runLengths);
+          input,
+          vectorDecoder,
+          kind == Kind.FLOAT64,
+          column.getLongVector(0),
+          firstRow,
+          count,
+          runLengths);
       return;
     }
-    Encoding encoding = column.getLaneCount() == 1 ? Encoding.PLAIN : Encoding.readTag(input);
+    Encoding encoding = column.getLongVectorCount() == 1 ? Encoding.PLAIN : Encoding.readTag(input);
     switch (encoding) {
       case PLAIN -> {
-        for (int laneIndex = 0; laneIndex < column.getLaneCount(); laneIndex++) {
-          laneDecoder.decodeLane(column.getLane(laneIndex), firstRow, count, runLengths);
+        for (int vectorIndex = 0; vectorIndex < column.getLongVectorCount(); vectorIndex++) {
+          vectorDecoder.decodeLongVector(
+              column.getLongVector(vectorIndex), firstRow, count, runLengths);
         }
       }
       case DICTIONARY -> decodePairDictionary(column, firstRow, count);
@@ -110,12 +117,13 @@ final class ColumnDecoder {
   }
 
   private void decodePairDictionary(ColumnVector column, int firstRow, int count) {
-    long[] codes = pool.acquireLane(count);
+    long[] codes = pool.acquireLongVector(count);
     int entryCount = DictionaryBuilder.readCodes(input, codes, count);
-    long[] entries = pool.acquireLane(entryCount);
-    for (int laneIndex = 0; laneIndex < column.getLaneCount(); laneIndex++) {
-      laneDecoder.decodeLane(entries, 0, entryCount, new int[] {entryCount});
-      LaneDecoder.lookUpCodes(codes, entries, column.getLane(laneIndex), firstRow, count);
+    long[] entries = pool.acquireLongVector(entryCount);
+    for (int vectorIndex = 0; vectorIndex < column.getLongVectorCount(); vectorIndex++) {
+      vectorDecoder.decodeLongVector(entries, 0, entryCount, new int[] {entryCount});
+      LongVectorDecoder.lookUpCodes(
+          codes, entries, column.getLongVector(vectorIndex), firstRow, count);
     }
   }
 }

@@ -11,24 +11,24 @@ final class ColumnEncoder {
 
   private final ByteWriter output;
   private final int candidates;
-  private final LanePool pool = new LanePool();
+  private final LongVectorPool pool = new LongVectorPool();
   private final DictionaryBuilder dictionary = new DictionaryBuilder();
-  private final LaneEncoder laneEncoder;
+  private final LongVectorEncoder vectorEncoder;
   private final BytesEncoder bytesEncoder;
   private int[] presentRows = new int[0];
 
   ColumnEncoder(ByteWriter output, int candidates) {
     this.output = output;
     this.candidates = candidates;
-    laneEncoder = new LaneEncoder(output, pool, dictionary);
-    bytesEncoder = new BytesEncoder(output, pool, laneEncoder, dictionary);
+    vectorEncoder = new LongVectorEncoder(output, pool, dictionary);
+    bytesEncoder = new BytesEncoder(output, pool, vectorEncoder, dictionary);
   }
 
   void encodeColumns(RowBatch batch, RowSelection selection) {
-    pool.releaseLanes();
+    pool.releaseLongVectors();
     encodeOperations(batch.getOperationCodes(), selection);
     for (int columnIndex = 0; columnIndex < batch.getSchema().getColumnCount(); columnIndex++) {
-      pool.releaseLanes();
+      pool.releaseLongVectors();
       ColumnVector column = batch.getColumn(columnIndex);
       RowSelection present = encodeNulls(column, selection);
       if (present.count() > 0) {
@@ -38,7 +38,7 @@ final class ColumnEncoder {
   }
 
   private void encodeOperations(byte[] operationCodes, RowSelection selection) {
-    long[] values = pool.acquireLane(selection.count());
+    long[] values = pool.acquireLongVector(selection.count());
     int[] rows = selection.rows();
     for (int index = 0; index < selection.count(); index++) {
       values[index] = operationCodes[rows[index]];
@@ -56,7 +56,7 @@ final class ColumnEncoder {
     if (presentRows.length < count) {
       presentRows = new int[selection.rows().length];
     }
-    long[] flags = pool.acquireLane(count);
+    long[] flags = pool.acquireLongVector(count);
     int presentCount = 0;
     for (int index = 0; index < count; index++) {
       int row = selection.rows()[index];
@@ -74,74 +74,80 @@ final class ColumnEncoder {
   }
 
   private void encodeValues(ColumnVector column, RowSelection selection) {
-    switch (column.getLaneCount()) {
+    switch (column.getLongVectorCount()) {
       case 0 -> bytesEncoder.encodeValues(column, selection, candidates);
-      case 1 -> encodeSingleLane(column, selection);
-      default -> encodeLanePair(column.getLane(0), column.getLane(1), selection);
+      case 1 -> encodeSingleLongVector(column, selection);
+      default -> encodeLongVectorPair(column.getLongVector(0), column.getLongVector(1), selection);
     }
   }
 
-  private void encodeSingleLane(ColumnVector column, RowSelection selection) {
-    long[] values = selection.gatherLane(column.getLane(0), pool);
+  private void encodeSingleLongVector(ColumnVector column, RowSelection selection) {
+    long[] values = selection.gatherLongVector(column.getLongVector(0), pool);
     Kind kind = column.getDefinition().type().kind();
     if (kind == Kind.FLOAT32 || kind == Kind.FLOAT64) {
       values =
           FloatTransform.applyTransform(
               values, selection.count(), kind == Kind.FLOAT64, candidates, pool, output);
     }
-    laneEncoder.encodeLane(values, selection.count(), selection.runLengths(), candidates);
+    vectorEncoder.encodeLongVector(values, selection.count(), selection.runLengths(), candidates);
   }
 
-  private void encodeLanePair(long[] highLane, long[] lowLane, RowSelection selection) {
+  private void encodeLongVectorPair(long[] highVector, long[] lowVector, RowSelection selection) {
     RowSelection entries =
-        Encoding.DICTIONARY.isIn(candidates) ? buildDictionary(highLane, lowLane, selection) : null;
+        Encoding.DICTIONARY.isIn(candidates)
+            ? buildDictionary(highVector, lowVector, selection)
+            : null;
     if (entries == null) {
       Encoding.PLAIN.writeTag(output);
     } else {
       dictionary.writeCodes(selection.count(), output);
     }
     RowSelection stored = entries == null ? selection : entries;
-    for (long[] lane : new long[][] {highLane, lowLane}) {
-      long[] values = stored.gatherLane(lane, pool);
-      laneEncoder.encodeLane(values, stored.count(), stored.runLengths(), candidates);
+    for (long[] vector : new long[][] {highVector, lowVector}) {
+      long[] values = stored.gatherLongVector(vector, pool);
+      vectorEncoder.encodeLongVector(values, stored.count(), stored.runLengths(), candidates);
     }
   }
 
   /** Returns the rows with distinct values, or null if a dictionary does not pay. */
   private @Nullable RowSelection buildDictionary(
-      long[] highLane, long[] lowLane, RowSelection selection) {
+      long[] highVector, long[] lowVector, RowSelection selection) {
     int count = selection.count();
     int prefixLength = DictionaryBuilder.getPrefixLength(count);
-    long[] hashes = pool.acquireLane(count);
-    long highDifferences = hashPairs(highLane, lowLane, selection.rows(), 0, prefixLength, hashes);
-    // With a constant high lane, as in most wide decimals, the low lane's own encodings suffice.
+    long[] hashes = pool.acquireLongVector(count);
+    long highDifferences =
+        hashPairs(highVector, lowVector, selection.rows(), 0, prefixLength, hashes);
+    // With a constant high long vector, as in most wide decimals, the low long vector's own
+    // encodings suffice.
     if (highDifferences == 0 || !dictionary.probePrefix(hashes, count, 2 * Long.SIZE)) {
       return null;
     }
-    hashPairs(highLane, lowLane, selection.rows(), prefixLength, count, hashes);
+    hashPairs(highVector, lowVector, selection.rows(), prefixLength, count, hashes);
     if (!dictionary.completeCodes(hashes, count)) {
       return null;
     }
-    // Equal hashes and equal high lanes imply equal low lanes.
+    // Equal hashes and equal high long vectors imply equal low long vectors.
     RowSelection entries = dictionary.selectEntryRows(selection);
     int[] entryRows = entries.rows();
     long[] codes = dictionary.getCodes();
     int[] rows = selection.rows();
     long collisions = 0;
     for (int index = 0; index < count; index++) {
-      collisions |= highLane[rows[index]] ^ highLane[entryRows[(int) codes[index]]];
+      collisions |= highVector[rows[index]] ^ highVector[entryRows[(int) codes[index]]];
     }
     return collisions == 0 ? entries : null;
   }
 
-  /** Hashes the selected rows {@code [from, to)} and returns the high lane's varying bits. */
+  /**
+   * Hashes the selected rows {@code [from, to)} and returns the high long vector's varying bits.
+   */
   private static long hashPairs(
-      long[] highLane, long[] lowLane, int[] rows, int from, int to, long[] hashes) {
-    long firstHigh = highLane[rows[0]];
+      long[] highVector, long[] lowVector, int[] rows, int from, int to, long[] hashes) {
+    long firstHigh = highVector[rows[0]];
     long highDifferences = 0;
     for (int index = from; index < to; index++) {
-      long high = highLane[rows[index]];
-      hashes[index] = Long.rotateLeft(high * HASH_MULTIPLIER, 32) + lowLane[rows[index]];
+      long high = highVector[rows[index]];
+      hashes[index] = Long.rotateLeft(high * HASH_MULTIPLIER, 32) + lowVector[rows[index]];
       highDifferences |= high ^ firstHigh;
     }
     return highDifferences;

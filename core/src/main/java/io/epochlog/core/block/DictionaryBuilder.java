@@ -1,8 +1,8 @@
 package io.epochlog.core.block;
 
 /**
- * Assigns dictionary codes to 64-bit keys, in two steps so that a lane with few repeats costs only
- * a short prefix: {@link #probePrefix}, then {@link #completeCodes}.
+ * Assigns dictionary codes to 64-bit keys, in two steps so that a long vector with few repeats
+ * costs only a short prefix: {@link #probePrefix}, then {@link #completeCodes}.
  *
  * <p>The hash table is direct-mapped, so there is no probe loop. A key that a collision evicted
  * gets a second code, which costs space but not correctness. Stale slots need no clearing, because
@@ -99,7 +99,7 @@ final class DictionaryBuilder {
   static int readCodes(ByteReader input, long[] codes, int count) {
     int entryCount = input.readCount("dictionary size", 1, count);
     BitPacking.readPacked(input, codes, 0, count);
-    LaneBounds bounds = LaneBounds.findBounds(codes, count);
+    LongVectorBounds bounds = LongVectorBounds.findBounds(codes, count);
     ByteReader.checkRange("dictionary code", bounds.minimum(), 0, entryCount - 1);
     ByteReader.checkRange("dictionary code", bounds.maximum(), 0, entryCount - 1);
     return entryCount;

@@ -1,6 +1,6 @@
 package io.epochlog.core.block;
 
-/** Reversible maps from float bits to integers that the lane encodings can narrow. */
+/** Reversible maps from float bits to integers that the long vector encodings can narrow. */
 final class FloatTransform {
   private static final double[] POWERS_OF_TEN = {1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6};
   private static final int SAMPLE_SIZE = 16;
@@ -12,13 +12,19 @@ final class FloatTransform {
   private FloatTransform() {}
 
   /**
-   * Writes the tag of a transform and returns the transformed lane, possibly {@code bits} itself.
+   * Writes the tag of a transform and returns the transformed long vector, possibly {@code bits}
+   * itself.
    */
   static long[] applyTransform(
-      long[] bits, int count, boolean float64, int candidates, LanePool pool, ByteWriter output) {
+      long[] bits,
+      int count,
+      boolean float64,
+      int candidates,
+      LongVectorPool pool,
+      ByteWriter output) {
     int digits = Encoding.DECIMAL_FLOAT.isIn(candidates) ? findDigits(bits, count, float64) : -1;
     if (digits >= 0) {
-      long[] integers = pool.acquireLane(count);
+      long[] integers = pool.acquireLongVector(count);
       if (convertToIntegers(bits, count, float64, POWERS_OF_TEN[digits], integers)) {
         Encoding.DECIMAL_FLOAT.writeTag(output);
         output.writeVarint(digits);
@@ -43,10 +49,10 @@ final class FloatTransform {
     return bits;
   }
 
-  /** Reads a transform and its lane, and stores the float bits from index {@code start}. */
+  /** Reads a transform and its long vector, and stores the float bits from index {@code start}. */
   static void decodeFloats(
       ByteReader input,
-      LaneDecoder laneDecoder,
+      LongVectorDecoder vectorDecoder,
       boolean float64,
       long[] target,
       int start,
@@ -55,7 +61,7 @@ final class FloatTransform {
     Encoding encoding = Encoding.readTag(input);
     boolean decimal = encoding == Encoding.DECIMAL_FLOAT;
     int digits = decimal ? input.readCount("decimal digits", 0, POWERS_OF_TEN.length - 1) : 0;
-    laneDecoder.decodeLane(target, start, count, runLengths);
+    vectorDecoder.decodeLongVector(target, start, count, runLengths);
     switch (encoding) {
       case PLAIN -> {}
       case DECIMAL_FLOAT -> convertToBits(target, start, count, float64, POWERS_OF_TEN[digits]);

@@ -18,7 +18,7 @@ final class HeaderCodec {
     output.writeWord(header.tag().logId().value().getMostSignificantBits());
     output.writeWord(header.tag().logId().value().getLeastSignificantBits());
     output.writeVarint(header.tag().generation().value());
-    output.writeVarint(header.tag().cutNumber());
+    output.writeVarint(header.tag().segmentNumber());
     output.writeVarint(header.schemaId());
     output.writeVarint(header.rowCount());
     int[] vnodes = header.vnodes();
@@ -52,7 +52,7 @@ final class HeaderCodec {
     int[] vnodes = readVnodes(input, values);
     int[] vnodeRowCounts = readRowCounts(input, values, rowCount);
     BitPacking.readPacked(input, values, 0, vnodeCount);
-    long minSequence = LaneBounds.findBounds(values, vnodeCount).minimum();
+    long minSequence = LongVectorBounds.findBounds(values, vnodeCount).minimum();
     if (minSequence < 0) {
       throw new CorruptDataException("first sequence " + minSequence + " is negative");
     }

@@ -3,9 +3,9 @@ package io.epochlog.core.block;
 import io.epochlog.core.row.ColumnVector;
 
 /**
- * Turns byte sequences of one length into integer lanes, one for each 8 bytes. A lane keeps only
- * the low bits of each byte that vary, such as 4 for digits, with the first byte most significant,
- * so that common prefixes and counters suit the lane encodings.
+ * Turns byte sequences of one length into integer long vectors, one for each 8 bytes. A long vector
+ * keeps only the low bits of each byte that vary, such as 4 for digits, with the first byte most
+ * significant, so that common prefixes and counters suit the long vector encodings.
  */
 final class PositionalPacking {
   static final int MAX_LENGTH = 64;
@@ -27,15 +27,15 @@ final class PositionalPacking {
       RowSelection selection,
       int length,
       int candidates,
-      LanePool pool,
-      LaneEncoder laneEncoder,
+      LongVectorPool pool,
+      LongVectorEncoder vectorEncoder,
       ByteWriter output) {
-    long[][] lanes = new long[(length + 7) / 8][];
-    int[] keptBits = new int[lanes.length];
+    long[][] vectors = new long[(length + 7) / 8][];
+    int[] keptBits = new int[vectors.length];
     int retainedBits = 0;
-    for (int word = 0; word < lanes.length; word++) {
-      lanes[word] = pool.acquireLane(selection.count());
-      long varyingBits = gatherWords(column, selection, word * 8, length, lanes[word]);
+    for (int word = 0; word < vectors.length; word++) {
+      vectors[word] = pool.acquireLongVector(selection.count());
+      long varyingBits = gatherWords(column, selection, word * 8, length, vectors[word]);
       long byteUnion = varyingBits | (varyingBits >>> 32);
       byteUnion |= byteUnion >>> 16;
       keptBits[word] = Words.getBitWidth((byteUnion | (byteUnion >>> 8)) & 0xFF);
@@ -45,15 +45,15 @@ final class PositionalPacking {
       }
     }
     Encoding.POSITIONAL.writeTag(output);
-    for (int word = 0; word < lanes.length; word++) {
-      long[] lane = lanes[word];
+    for (int word = 0; word < vectors.length; word++) {
+      long[] vector = vectors[word];
       int bits = keptBits[word];
       output.writeVarint(bits);
-      output.writeVarint(lane[0] & ~(BYTE_ONES * ((1L << bits) - 1)));
+      output.writeVarint(vector[0] & ~(BYTE_ONES * ((1L << bits) - 1)));
       for (int index = 0; index < selection.count(); index++) {
-        lane[index] = compressBytes(lane[index], bits);
+        vector[index] = compressBytes(vector[index], bits);
       }
-      laneEncoder.encodeLane(lane, selection.count(), selection.runLengths(), candidates);
+      vectorEncoder.encodeLongVector(vector, selection.count(), selection.runLengths(), candidates);
     }
     return true;
   }
@@ -61,31 +61,31 @@ final class PositionalPacking {
   /** Reads {@code count} values into {@code target}, which has 8 spare bytes after them. */
   static void decodeValues(
       ByteReader input,
-      LaneDecoder laneDecoder,
-      LanePool pool,
+      LongVectorDecoder vectorDecoder,
+      LongVectorPool pool,
       int length,
       int count,
       int[] runLengths,
       byte[] target,
       int offset) {
-    long[][] lanes = new long[(length + 7) / 8][];
-    for (int word = 0; word < lanes.length; word++) {
+    long[][] vectors = new long[(length + 7) / 8][];
+    for (int word = 0; word < vectors.length; word++) {
       int bits = input.readCount("bits per byte", 0, Byte.SIZE);
       long constantBits = input.readVarint();
-      long[] lane = pool.acquireLane(count);
-      laneDecoder.decodeLane(lane, 0, count, runLengths);
+      long[] vector = pool.acquireLongVector(count);
+      vectorDecoder.decodeLongVector(vector, 0, count, runLengths);
       for (int index = 0; index < count; index++) {
-        lane[index] = expandBytes(lane[index], bits) | constantBits;
+        vector[index] = expandBytes(vector[index], bits) | constantBits;
       }
-      lanes[word] = lane;
+      vectors[word] = vector;
     }
     // The last word goes first: if partial, it overruns into bytes that are written afterwards.
-    for (int word = lanes.length - 1; word >= 0; word--) {
-      long[] lane = lanes[word];
+    for (int word = vectors.length - 1; word >= 0; word--) {
+      long[] vector = vectors[word];
       int shift = Long.SIZE - Byte.SIZE * Math.min(Long.BYTES, length - word * 8);
       for (int index = 0; index < count; index++) {
         int position = offset + index * length + word * 8;
-        Words.writeWord(target, position, Long.reverseBytes(lane[index] << shift));
+        Words.writeWord(target, position, Long.reverseBytes(vector[index] << shift));
       }
     }
   }
@@ -94,7 +94,7 @@ final class PositionalPacking {
    * Gathers up to 8 bytes of each value as a big-endian integer, and returns the bits that vary.
    */
   private static long gatherWords(
-      ColumnVector column, RowSelection selection, int byteIndex, int length, long[] lane) {
+      ColumnVector column, RowSelection selection, int byteIndex, int length, long[] vector) {
     byte[] data = column.getData();
     int[] offsets = column.getOffsets();
     int[] rows = selection.rows();
@@ -103,9 +103,9 @@ final class PositionalPacking {
     long bitIntersection = -1;
     for (int index = 0; index < selection.count(); index++) {
       long word = Words.readPartialWord(data, offsets[rows[index]] + byteIndex, byteCount);
-      lane[index] = Long.reverseBytes(word) >>> (Long.SIZE - Byte.SIZE * byteCount);
-      bitUnion |= lane[index];
-      bitIntersection &= lane[index];
+      vector[index] = Long.reverseBytes(word) >>> (Long.SIZE - Byte.SIZE * byteCount);
+      bitUnion |= vector[index];
+      bitIntersection &= vector[index];
     }
     return bitUnion ^ bitIntersection;
   }

@@ -16,30 +16,30 @@ record RowSelection(int[] rows, int count, int[] runLengths, boolean contiguous)
     return new RowSelection(rows, count, new int[] {count}, false);
   }
 
-  /** Copies the selected values of {@code lane} into a scratch lane. */
-  long[] gatherLane(long[] lane, LanePool pool) {
-    long[] values = pool.acquireLane(count);
+  /** Copies the selected values of {@code vector} into a scratch long vector. */
+  long[] gatherLongVector(long[] vector, LongVectorPool pool) {
+    long[] values = pool.acquireLongVector(count);
     if (contiguous) {
-      System.arraycopy(lane, rows[0], values, 0, count);
+      System.arraycopy(vector, rows[0], values, 0, count);
     } else {
-      values[count] = prefetchLane(lane);
+      values[count] = prefetchLongVector(vector);
       for (int index = 0; index < count; index++) {
-        values[index] = lane[rows[index]];
+        values[index] = vector[rows[index]];
       }
     }
     return values;
   }
 
   /**
-   * Reads a densely selected lane in address order, because buffered rows have usually left the
-   * cache and the hardware cannot prefetch a gather. The caller stores the result to keep the
+   * Reads a densely selected long vector in address order, because buffered rows have usually left
+   * the cache and the hardware cannot prefetch a gather. The caller stores the result to keep the
    * loads.
    */
-  private long prefetchLane(long[] lane) {
+  private long prefetchLongVector(long[] vector) {
     long sum = 0;
-    if (lane.length <= MAX_PREFETCH_RATIO * count) {
-      for (int index = 0; index < lane.length; index += LONGS_PER_CACHE_LINE) {
-        sum += lane[index];
+    if (vector.length <= MAX_PREFETCH_RATIO * count) {
+      for (int index = 0; index < vector.length; index += LONGS_PER_CACHE_LINE) {
+        sum += vector[index];
       }
     }
     return sum;

@@ -4,8 +4,8 @@ package io.epochlog.core.frame;
 public enum FrameType {
   /** Encoded rows. */
   BLOCK(1),
-  /** The index that ends a cut. */
-  CUT_INDEX(2),
+  /** The index that ends a segment. */
+  SEGMENT_INDEX(2),
   /** Filler without meaning, for alignment. */
   PADDING(3);
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The values of one column of a {@link RowBatch}. {@link ColumnType.Kind} gives each type's
- * representation. A null is stored as zero lanes or as zero bytes.
+ * representation. A null is stored as zero long vectors or as zero bytes.
  *
  * <p>The typed getters check neither the column's type nor for null. The raw arrays may be longer
  * than the batch, and are replaced when the batch grows.
@@ -26,7 +26,7 @@ public final class ColumnVector {
   private final Column column;
   private final Runnable firstNullListener;
   private final boolean variableWidth;
-  private final long[][] lanes;
+  private final long[][] vectors;
   private int[] offsets = new int[1];
   private byte[] data = new byte[0];
   private int rowCapacity;
@@ -40,7 +40,7 @@ public final class ColumnVector {
     this.column = column;
     this.firstNullListener = firstNullListener;
     this.variableWidth = column.type().isVariableWidth();
-    this.lanes = new long[column.type().getLaneCount()][0];
+    this.vectors = new long[column.type().getLongVectorCount()][0];
   }
 
   /** Returns the column's name and type. */
@@ -60,47 +60,48 @@ public final class ColumnVector {
 
   /** Returns an integer, a date in days, a timestamp in microseconds or an unscaled decimal(18). */
   public long getLong(int row) {
-    return lanes[0][row];
+    return vectors[0][row];
   }
 
   /** Returns a boolean value. */
   public boolean getBoolean(int row) {
-    return lanes[0][row] != 0;
+    return vectors[0][row] != 0;
   }
 
   /** Returns a float32 value. */
   public float getFloat(int row) {
-    return Float.intBitsToFloat((int) lanes[0][row]);
+    return Float.intBitsToFloat((int) vectors[0][row]);
   }
 
   /** Returns a float64 value. */
   public double getDouble(int row) {
-    return Double.longBitsToDouble(lanes[0][row]);
+    return Double.longBitsToDouble(vectors[0][row]);
   }
 
   /** Returns a decimal value with the column's scale. */
   public BigDecimal getDecimal(int row) {
     int scale = column.type().scale();
-    if (lanes.length == 1) {
-      return BigDecimal.valueOf(lanes[0][row], scale);
+    if (vectors.length == 1) {
+      return BigDecimal.valueOf(vectors[0][row], scale);
     }
-    byte[] unscaled = ByteBuffer.allocate(16).putLong(lanes[0][row]).putLong(lanes[1][row]).array();
+    byte[] unscaled =
+        ByteBuffer.allocate(16).putLong(vectors[0][row]).putLong(vectors[1][row]).array();
     return new BigDecimal(new BigInteger(unscaled), scale);
   }
 
   /** Returns a uuid value. */
   public UUID getUuid(int row) {
-    return new UUID(lanes[0][row], lanes[1][row]);
+    return new UUID(vectors[0][row], vectors[1][row]);
   }
 
   /** Returns a date value. */
   public LocalDate getDate(int row) {
-    return LocalDate.ofEpochDay(lanes[0][row]);
+    return LocalDate.ofEpochDay(vectors[0][row]);
   }
 
   /** Returns a timestamp value. */
   public Instant getTimestamp(int row) {
-    return Instant.EPOCH.plus(lanes[0][row], ChronoUnit.MICROS);
+    return Instant.EPOCH.plus(vectors[0][row], ChronoUnit.MICROS);
   }
 
   /** Returns a string or json value. */
@@ -140,14 +141,14 @@ public final class ColumnVector {
     };
   }
 
-  /** Returns the number of lanes: 0 for variable width, otherwise 1 or 2. */
-  public int getLaneCount() {
-    return lanes.length;
+  /** Returns the number of long vectors: 0 for variable width, otherwise 1 or 2. */
+  public int getLongVectorCount() {
+    return vectors.length;
   }
 
-  /** Returns a raw lane, indexed by row. */
-  public long[] getLane(int laneIndex) {
-    return lanes[laneIndex];
+  /** Returns a raw long vector, indexed by row. */
+  public long[] getLongVector(int vectorIndex) {
+    return vectors[vectorIndex];
   }
 
   /** Returns the raw offsets: a row's bytes are {@code data[offsets[row], offsets[row + 1])}. */
@@ -179,8 +180,8 @@ public final class ColumnVector {
   public void setNull(int row) {
     enableNullFlags();
     nullFlags[row] = true;
-    for (long[] lane : lanes) {
-      lane[row] = 0;
+    for (long[] vector : vectors) {
+      vector[row] = 0;
     }
     if (variableWidth) {
       offsets[row + 1] = offsets[row];
@@ -189,7 +190,7 @@ public final class ColumnVector {
 
   /**
    * Flags each reserved row whose element of {@code presentFlags} is even as null. The caller
-   * stores zero lanes or zero bytes in those rows.
+   * stores zero long vectors or zero bytes in those rows.
    */
   public void setNullFlags(int firstRow, long[] presentFlags, int rowCount) {
     enableNullFlags();
@@ -222,8 +223,8 @@ public final class ColumnVector {
 
   void growRows(int newRowCapacity) {
     rowCapacity = newRowCapacity;
-    for (int laneIndex = 0; laneIndex < lanes.length; laneIndex++) {
-      lanes[laneIndex] = Arrays.copyOf(lanes[laneIndex], rowCapacity);
+    for (int vectorIndex = 0; vectorIndex < vectors.length; vectorIndex++) {
+      vectors[vectorIndex] = Arrays.copyOf(vectors[vectorIndex], rowCapacity);
     }
     if (variableWidth) {
       offsets = Arrays.copyOf(offsets, rowCapacity + 1);
@@ -235,8 +236,9 @@ public final class ColumnVector {
 
   /** Copies rows to {@code targetRow}. The source may be this vector if rows move downwards. */
   void copyRows(ColumnVector source, int sourceRow, int targetRow, int rowCount) {
-    for (int laneIndex = 0; laneIndex < lanes.length; laneIndex++) {
-      System.arraycopy(source.lanes[laneIndex], sourceRow, lanes[laneIndex], targetRow, rowCount);
+    for (int vectorIndex = 0; vectorIndex < vectors.length; vectorIndex++) {
+      System.arraycopy(
+          source.vectors[vectorIndex], sourceRow, vectors[vectorIndex], targetRow, rowCount);
     }
     if (variableWidth) {
       int sourceOffset = source.offsets[sourceRow];
@@ -260,7 +262,7 @@ public final class ColumnVector {
   }
 
   long getAllocatedBytes() {
-    return (long) Long.BYTES * lanes.length * rowCapacity
+    return (long) Long.BYTES * vectors.length * rowCapacity
         + (long) Integer.BYTES * offsets.length
         + data.length
         + nullFlags.length;

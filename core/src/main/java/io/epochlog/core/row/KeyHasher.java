@@ -11,11 +11,11 @@ import java.util.stream.IntStream;
 /**
  * Maps a row's key to a vnode. Per-key order depends on this function, so it never changes.
  *
- * <p>The key is a sequence of 64-bit words: for each key column, its lanes; or its length followed
- * by its bytes as little-endian words, the last one padded with zeros. Negative zero counts as zero
- * and every NaN as the canonical one. From 0, each word updates {@code hash = mixBits(hash ^
- * word)}. The vnode is {@code start + ((hash >>> 32) * (end - start) >>> 32)}. A schema without a
- * key hashes all columns. Thread-safe.
+ * <p>The key is a sequence of 64-bit words: for each key column, its long vectors; or its length
+ * followed by its bytes as little-endian words, the last one padded with zeros. Negative zero
+ * counts as zero and every NaN as the canonical one. From 0, each word updates {@code hash =
+ * mixBits(hash ^ word)}. The vnode is {@code start + ((hash >>> 32) * (end - start) >>> 32)}. A
+ * schema without a key hashes all columns. Thread-safe.
  */
 public final class KeyHasher {
   private static final VarHandle LONG_VIEW =
@@ -64,12 +64,12 @@ public final class KeyHasher {
     if (kind == Kind.FLOAT64) {
       return mixBits(seed ^ Double.doubleToLongBits(column.getDouble(row) + 0.0));
     }
-    if (column.getLaneCount() == 0) {
+    if (column.getLongVectorCount() == 0) {
       return hashBytes(seed, column.getData(), column.getOffsets()[row], column.getLength(row));
     }
     long hash = seed;
-    for (int laneIndex = 0; laneIndex < column.getLaneCount(); laneIndex++) {
-      hash = mixBits(hash ^ column.getLane(laneIndex)[row]);
+    for (int vectorIndex = 0; vectorIndex < column.getLongVectorCount(); vectorIndex++) {
+      hash = mixBits(hash ^ column.getLongVector(vectorIndex)[row]);
     }
     return hash;
   }

@@ -44,13 +44,16 @@ public final class RowBatch {
             .map(column -> new ColumnVector(column, () -> mayHaveNulls = true))
             .toArray(ColumnVector[]::new);
     variableWidthColumns =
-        Arrays.stream(columns).filter(c -> c.getLaneCount() == 0).toArray(ColumnVector[]::new);
+        Arrays.stream(columns)
+            .filter(c -> c.getLongVectorCount() == 0)
+            .toArray(ColumnVector[]::new);
     int valueBytes = 0;
     int memoryBytes = METADATA_BYTES_PER_ROW;
     for (ColumnVector column : columns) {
       ColumnType type = column.getDefinition().type();
       valueBytes += type.getFixedWidthBytes();
-      memoryBytes += type.isVariableWidth() ? Integer.BYTES : Long.BYTES * type.getLaneCount();
+      memoryBytes +=
+          type.isVariableWidth() ? Integer.BYTES : Long.BYTES * type.getLongVectorCount();
     }
     fixedValueBytesPerRow = valueBytes;
     fixedMemoryBytesPerRow = memoryBytes;
@@ -268,7 +271,7 @@ public final class RowBatch {
       column.growRows(rowCapacity);
     }
     if (builder != null) {
-      builder.refreshLanes();
+      builder.refreshLongVectors();
     }
   }
 }

@@ -29,8 +29,10 @@ public final class RowBuilder {
   private final int[] keyIndexes;
   private final ColumnType[] types;
 
-  /** The lane of each column that accepts every long value, and null for the other columns. */
-  private final long[] @Nullable [] longLanes;
+  /**
+   * The long vector of each column that accepts every long value, and null for the other columns.
+   */
+  private final long[] @Nullable [] longVectors;
 
   /** A column is assigned while its element equals {@link #rowVersion}, so no row resets them. */
   private final long[] columnVersions;
@@ -45,17 +47,17 @@ public final class RowBuilder {
     keyHasher = new KeyHasher(batch.getSchema());
     keyIndexes = batch.getSchema().getKeyIndexes();
     types = batch.getSchema().columns().stream().map(c -> c.type()).toArray(ColumnType[]::new);
-    longLanes = new long[types.length][];
+    longVectors = new long[types.length][];
     columnVersions = new long[types.length];
-    refreshLanes();
+    refreshLongVectors();
   }
 
   /** Must be called after the batch has replaced its arrays. */
-  void refreshLanes() {
+  void refreshLongVectors() {
     for (int column = 0; column < types.length; column++) {
       Kind kind = types[column].kind();
       if (kind == Kind.INT64 || kind == Kind.TIMESTAMP) {
-        longLanes[column] = batch.getColumn(column).getLane(0);
+        longVectors[column] = batch.getColumn(column).getLongVector(0);
       }
     }
   }
@@ -83,17 +85,17 @@ public final class RowBuilder {
   /** Sets a boolean column. */
   public RowBuilder setBoolean(int column, boolean value) {
     checkKind(column, Kind.BOOLEAN);
-    return setLane(column, 0, value ? 1 : 0);
+    return setLongVector(column, 0, value ? 1 : 0);
   }
 
   /** Sets an integer column, a date in days or a timestamp in microseconds since 1970 UTC. */
   public RowBuilder setLong(int column, long value) {
-    long[] lane = longLanes[column];
-    if (lane == null) {
+    long[] vector = longVectors[column];
+    if (vector == null) {
       return setNarrowInteger(column, value);
     }
     checkRowIsOpen();
-    lane[row] = value;
+    vector[row] = value;
     return markAssigned(column);
   }
 
@@ -108,19 +110,19 @@ public final class RowBuilder {
     if (!fits) {
       throw createError(column, "the value is out of range");
     }
-    return setLane(column, 0, value);
+    return setLongVector(column, 0, value);
   }
 
   /** Sets a float32 column. */
   public RowBuilder setFloat(int column, float value) {
     checkKind(column, Kind.FLOAT32);
-    return setLane(column, 0, Integer.toUnsignedLong(Float.floatToRawIntBits(value)));
+    return setLongVector(column, 0, Integer.toUnsignedLong(Float.floatToRawIntBits(value)));
   }
 
   /** Sets a float64 column. */
   public RowBuilder setDouble(int column, double value) {
     checkKind(column, Kind.FLOAT64);
-    return setLane(column, 0, Double.doubleToRawLongBits(value));
+    return setLongVector(column, 0, Double.doubleToRawLongBits(value));
   }
 
   /** Sets a decimal column. A value that would need rounding is rejected. */
@@ -136,10 +138,10 @@ public final class RowBuilder {
       throw createError(column, "the value has more than " + type.scale() + " fractional digits");
     }
     BigInteger unscaled = value.setScale(type.scale()).unscaledValue();
-    if (type.getLaneCount() == 2) {
-      setLane(column, 0, unscaled.shiftRight(Long.SIZE).longValue());
+    if (type.getLongVectorCount() == 2) {
+      setLongVector(column, 0, unscaled.shiftRight(Long.SIZE).longValue());
     }
-    return setLane(column, type.getLaneCount() - 1, unscaled.longValue());
+    return setLongVector(column, type.getLongVectorCount() - 1, unscaled.longValue());
   }
 
   /** Sets a decimal column to {@code unscaled} units of the column's last fractional digit. */
@@ -150,10 +152,10 @@ public final class RowBuilder {
     if (unscaled >= limit || unscaled <= -limit) {
       return setDecimal(column, BigDecimal.valueOf(unscaled, type.scale()));
     }
-    if (type.getLaneCount() == 2) {
-      setLane(column, 0, unscaled < 0 ? -1 : 0);
+    if (type.getLongVectorCount() == 2) {
+      setLongVector(column, 0, unscaled < 0 ? -1 : 0);
     }
-    return setLane(column, type.getLaneCount() - 1, unscaled);
+    return setLongVector(column, type.getLongVectorCount() - 1, unscaled);
   }
 
   /** Sets a uuid column. */
@@ -164,8 +166,8 @@ public final class RowBuilder {
   /** Sets a uuid column from its most and least significant 64 bits. */
   public RowBuilder setUuid(int column, long highBits, long lowBits) {
     checkKind(column, Kind.UUID);
-    setLane(column, 0, highBits);
-    return setLane(column, 1, lowBits);
+    setLongVector(column, 0, highBits);
+    return setLongVector(column, 1, lowBits);
   }
 
   /** Sets a date column. */
@@ -184,7 +186,7 @@ public final class RowBuilder {
       throw createError(column, "the value is out of range");
     }
     long micros = value.getEpochSecond() * MICROS_PER_SECOND + value.getNano() / NANOS_PER_MICRO;
-    return setLane(column, 0, micros);
+    return setLongVector(column, 0, micros);
   }
 
   /** Sets a string or json column. The caller validates JSON syntax. */
@@ -269,9 +271,9 @@ public final class RowBuilder {
     row = NO_ROW;
   }
 
-  private RowBuilder setLane(int column, int laneIndex, long value) {
+  private RowBuilder setLongVector(int column, int vectorIndex, long value) {
     checkRowIsOpen();
-    batch.getColumn(column).getLane(laneIndex)[row] = value;
+    batch.getColumn(column).getLongVector(vectorIndex)[row] = value;
     return markAssigned(column);
   }
 

@@ -15,8 +15,8 @@ import java.util.stream.Collectors;
 public record ColumnType(Kind kind, int precision, int scale) {
   public static final int MAX_DECIMAL_PRECISION = 38;
 
-  /** The largest precision whose unscaled values fit one 64-bit lane. */
-  public static final int MAX_SINGLE_LANE_PRECISION = 18;
+  /** The largest precision whose unscaled values fit one 64-bit long vector. */
+  public static final int MAX_SINGLE_LONG_VECTOR_PRECISION = 18;
 
   public static final ColumnType BOOLEAN = new ColumnType(Kind.BOOLEAN, 0, 0);
   public static final ColumnType INT8 = new ColumnType(Kind.INT8, 0, 0);
@@ -37,39 +37,42 @@ public record ColumnType(Kind kind, int precision, int scale) {
 
   /** A type without its parameters. Each comment gives the representation in a row batch. */
   public enum Kind {
-    /** One lane: 0 or 1. */
+    /** One long vector: 0 or 1. */
     BOOLEAN(1),
-    /** One lane, sign-extended. */
+    /** One long vector, sign-extended. */
     INT8(1),
-    /** One lane, sign-extended. */
+    /** One long vector, sign-extended. */
     INT16(2),
-    /** One lane, sign-extended. */
+    /** One long vector, sign-extended. */
     INT32(4),
-    /** One lane. */
+    /** One long vector. */
     INT64(8),
-    /** One lane: the IEEE 754 bits, zero-extended. */
+    /** One long vector: the IEEE 754 bits, zero-extended. */
     FLOAT32(4),
-    /** One lane: the IEEE 754 bits. */
+    /** One long vector: the IEEE 754 bits. */
     FLOAT64(8),
-    /** The unscaled value in two's complement: one lane up to 18 digits, otherwise high and low. */
+    /**
+     * The unscaled value in two's complement: one long vector up to 18 digits, otherwise high and
+     * low.
+     */
     DECIMAL(8),
     /** Variable width, UTF-8. */
     STRING(0),
     /** Variable width. */
     BYTES(0),
-    /** Two lanes: the most and the least significant bits. */
+    /** Two long vectors: the most and the least significant bits. */
     UUID(8),
-    /** One lane: days since 1970-01-01, within 32 bits. */
+    /** One long vector: days since 1970-01-01, within 32 bits. */
     DATE(4),
-    /** One lane: microseconds since 1970-01-01T00:00Z. */
+    /** One long vector: microseconds since 1970-01-01T00:00Z. */
     TIMESTAMP(8),
     /** Variable width, UTF-8 JSON text. */
     JSON(0);
 
-    private final int laneBytes;
+    private final int vectorBytes;
 
-    Kind(int laneBytes) {
-      this.laneBytes = laneBytes;
+    Kind(int vectorBytes) {
+      this.vectorBytes = vectorBytes;
     }
 
     private String getTypeName() {
@@ -122,12 +125,14 @@ public record ColumnType(Kind kind, int precision, int scale) {
 
   /** Returns whether values are byte sequences: string, bytes or json. */
   public boolean isVariableWidth() {
-    return kind.laneBytes == 0;
+    return kind.vectorBytes == 0;
   }
 
-  /** Returns the number of 64-bit lanes per value: 0 for variable width, otherwise 1 or 2. */
-  public int getLaneCount() {
-    if (kind == Kind.UUID || precision > MAX_SINGLE_LANE_PRECISION) {
+  /**
+   * Returns the number of 64-bit long vectors per value: 0 for variable width, otherwise 1 or 2.
+   */
+  public int getLongVectorCount() {
+    if (kind == Kind.UUID || precision > MAX_SINGLE_LONG_VECTOR_PRECISION) {
       return 2;
     }
     return isVariableWidth() ? 0 : 1;
@@ -135,7 +140,7 @@ public record ColumnType(Kind kind, int precision, int scale) {
 
   /** Returns the uncompressed size of a value, or 0 for variable width. */
   public int getFixedWidthBytes() {
-    return kind.laneBytes * getLaneCount();
+    return kind.vectorBytes * getLongVectorCount();
   }
 
   /** Returns the name that {@link #parse} accepts. */

@@ -50,11 +50,11 @@ final class BlockFixtures {
     for (int index = 0; index < rows.getSchema().getColumnCount(); index++) {
       ColumnVector column = rows.getColumn(index);
       fields.add(column.isNull(row));
-      if (column.getLaneCount() == 0) {
+      if (column.getLongVectorCount() == 0) {
         fields.add(HexFormat.of().formatHex(column.getBytes(row)));
       }
-      for (int lane = 0; lane < column.getLaneCount(); lane++) {
-        fields.add(column.getLane(lane)[row]);
+      for (int vectorIndex = 0; vectorIndex < column.getLongVectorCount(); vectorIndex++) {
+        fields.add(column.getLongVector(vectorIndex)[row]);
       }
     }
     return fields;

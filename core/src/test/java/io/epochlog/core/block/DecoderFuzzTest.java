@@ -64,7 +64,7 @@ class DecoderFuzzTest {
       int rowCount = new BlockDecoder().decodeBlock(frame, 0, rows).rowCount();
       assertThat(rows.getRowCount()).isEqualTo(rowCount);
       for (int column = 0; column < RandomRows.ALL_TYPES.getColumnCount(); column++) {
-        if (rows.getColumn(column).getLaneCount() == 0) {
+        if (rows.getColumn(column).getLongVectorCount() == 0) {
           assertThat(rows.getColumn(column).getBytes(rowCount - 1)).isNotNull();
         }
       }

@@ -128,7 +128,8 @@ final class RandomRows {
   private static BigDecimal createDecimal(long value, ColumnType type) {
     BigInteger limit = BigInteger.TEN.pow(type.precision());
     return new BigDecimal(
-        BigInteger.valueOf(value).pow(type.getLaneCount() * 2 - 1).remainder(limit), type.scale());
+        BigInteger.valueOf(value).pow(type.getLongVectorCount() * 2 - 1).remainder(limit),
+        type.scale());
   }
 
   private static byte[] createBytes(long value, int variant, int length) {

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class FramesTest {
   private static final ByteBuffer PAYLOAD = ByteBuffer.wrap(new byte[] {1, 2, 3, 4, 5});
 
-  private final ByteBuffer frame = Frames.createFrame(FrameType.CUT_INDEX, PAYLOAD);
+  private final ByteBuffer frame = Frames.createFrame(FrameType.SEGMENT_INDEX, PAYLOAD);
 
   @Test
   void iteratesFramesInDirectBufferOfEitherByteOrder() {
@@ -20,15 +20,15 @@ class FramesTest {
 
     assertThat(Frames.verifyFrames(blob))
         .extracting(FrameHeader::type)
-        .containsExactly(FrameType.CUT_INDEX, FrameType.PADDING);
-    assertThat(Frames.readPayload(blob, 3, FrameType.CUT_INDEX)).isEqualTo(PAYLOAD);
+        .containsExactly(FrameType.SEGMENT_INDEX, FrameType.PADDING);
+    assertThat(Frames.readPayload(blob, 3, FrameType.SEGMENT_INDEX)).isEqualTo(PAYLOAD);
     assertThat(blob.position()).isEqualTo(3);
   }
 
   @Test
   void detectsEveryFlippedBitAndEveryTruncation() {
     for (int bit = 0; bit < frame.limit() * Byte.SIZE; bit++) {
-      ByteBuffer damaged = Frames.createFrame(FrameType.CUT_INDEX, PAYLOAD);
+      ByteBuffer damaged = Frames.createFrame(FrameType.SEGMENT_INDEX, PAYLOAD);
       damaged.put(bit / 8, (byte) (damaged.get(bit / 8) ^ (1 << (bit % 8))));
       ByteBuffer truncated = frame.slice(0, bit / 8);
       assertThatThrownBy(() -> Frames.verifyFrame(damaged, 0))

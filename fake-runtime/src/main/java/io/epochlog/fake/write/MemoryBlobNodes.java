@@ -17,11 +17,11 @@ import io.epochlog.rpc.proto.AppendBlobRequest;
 import io.epochlog.rpc.proto.BlobConstraint;
 import io.epochlog.rpc.proto.BlobExtent;
 import io.epochlog.rpc.proto.BlobPlacement;
-import io.epochlog.rpc.proto.CutIndex;
-import io.epochlog.rpc.proto.CutReport;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.Replica;
 import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.SegmentIndex;
+import io.epochlog.rpc.proto.SegmentReport;
 import io.epochlog.rpc.proto.VnodeCounts;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -87,8 +87,8 @@ public final class MemoryBlobNodes {
     return requireNonNull(placements.get(blobId));
   }
 
-  /** Returns the index of a non-empty cut. */
-  public CutIndex readIndex(CutReport report) {
+  /** Returns the index of a non-empty segment. */
+  public SegmentIndex readIndex(SegmentReport report) {
     BlobExtent extent = findExtent(report, BlobExtent::hasIndex);
     ByteBuffer frame =
         readFrame(
@@ -97,19 +97,19 @@ public final class MemoryBlobNodes {
             extent.getIndex().getOffset(),
             extent.getIndex().getLength());
     try {
-      return CutIndex.parseFrom(Frames.readPayload(frame, 0, FrameType.CUT_INDEX));
+      return SegmentIndex.parseFrom(Frames.readPayload(frame, 0, FrameType.SEGMENT_INDEX));
     } catch (InvalidProtocolBufferException failure) {
       throw new AssertionError(failure);
     }
   }
 
-  /** Decodes a cut through its index, and checks its tags, checksums, counts and replicas. */
-  public RowBatch readRows(CutReport report, Schema schema) {
+  /** Decodes a segment through its index, and checks its tags, checksums, counts and replicas. */
+  public RowBatch readRows(SegmentReport report, Schema schema) {
     RowBatch rows = new RowBatch(schema);
     if (report.getExtentsCount() == 0) {
       return rows;
     }
-    CutIndex index = readIndex(report);
+    SegmentIndex index = readIndex(report);
     verify(index.getCounts().equals(report.getCounts()), "index and report counts differ");
     for (int block = 0; block < index.getBlockOffsetsCount(); block++) {
       ByteBuffer frame =
@@ -121,8 +121,9 @@ public final class MemoryBlobNodes {
       verify(
           Frames.readHeader(frame, 0).checksum() == index.getBlockChecksums(block),
           "checksums differ");
-      long cutNumber = new BlockDecoder().decodeBlock(frame, 0, rows).tag().cutNumber();
-      verify(cutNumber == report.getCutNumber(), "a block belongs to cut %s", cutNumber);
+      long segmentNumber = new BlockDecoder().decodeBlock(frame, 0, rows).tag().segmentNumber();
+      verify(
+          segmentNumber == report.getSegmentNumber(), "a block belongs to cut %s", segmentNumber);
     }
     Map<Integer, Long> rowCounts = new TreeMap<>();
     for (int row = 0; row < rows.getRowCount(); row++) {
@@ -160,7 +161,7 @@ public final class MemoryBlobNodes {
     return Optional.of(placement.build());
   }
 
-  private static BlobExtent findExtent(CutReport report, Predicate<BlobExtent> predicate) {
+  private static BlobExtent findExtent(SegmentReport report, Predicate<BlobExtent> predicate) {
     return report.getExtentsList().stream().filter(predicate).findFirst().orElseThrow();
   }
 
@@ -168,7 +169,7 @@ public final class MemoryBlobNodes {
     return values.stream().mapToLong(Number::longValue).sum();
   }
 
-  private ByteBuffer readFrame(CutReport report, long blobId, long offset, int length) {
+  private ByteBuffer readFrame(SegmentReport report, long blobId, long offset, int length) {
     BlobExtent extent = findExtent(report, other -> other.getBlobId() == blobId);
     verify(
         offset + length <= extent.getLength(), "a frame lies beyond the extent of blob %s", blobId);

@@ -111,7 +111,7 @@ public final class ScriptedCoordinator {
   public List<ReportPhaseRequest> getCheckpointReports(long epoch) {
     return getRequests(Request.BodyCase.REPORT_PHASE).stream()
         .map(Request::getReportPhase)
-        .filter(report -> report.hasCut() && report.getPhase().getEpoch() == epoch)
+        .filter(report -> report.hasSegment() && report.getPhase().getEpoch() == epoch)
         .toList();
   }
 

@@ -49,7 +49,7 @@ public enum Role {
           PING_LEADER,
           POLL_LOG,
           ACQUIRE_READ_BUDGET,
-          REPORT_LANES,
+          REPORT_SINK_TASKS,
           POLL_COMMIT_TASK ->
           this == WORKER;
       case SUBMIT_JOB, UPDATE_JOB, UPDATE_SINK, ADD_SINK, REWIND_SINK, REMOVE_SINK, DROP_JOB ->

@@ -60,7 +60,7 @@ public final class BacklogStaysWithinCap extends Invariant {
     }
     CommitCheckpoint commit = command.getCommitCheckpoint();
     if (commit.getReportsList().stream()
-        .anyMatch(report -> report.getCut().getExtentsCount() > 0)) {
+        .anyMatch(report -> report.getSegment().getExtentsCount() > 0)) {
       String logId = commit.getPhase().getLogId();
       LogState log = world.getJob(logId).getLog();
       long backlogBytes = log.getBacklogBytes();

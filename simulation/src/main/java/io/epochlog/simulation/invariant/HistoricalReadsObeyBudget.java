@@ -84,7 +84,7 @@ public final class HistoricalReadsObeyBudget extends Invariant {
   public void observeResponse(FakeNode server, Request request, Response response) {
     long grantedBytes = response.getAcquireReadBudget().getGrantedBytes();
     if (grantedBytes > 0) {
-      String logId = request.getAcquireReadBudget().getLane().getLogId();
+      String logId = request.getAcquireReadBudget().getSinkTask().getLogId();
       unspentBytesByLogId.merge(logId, grantedBytes, Long::sum);
       checkCeiling(logId, grantedBytes);
     }

@@ -4,12 +4,12 @@ import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.CommandResult;
 import io.epochlog.fake.FakeNode;
 import io.epochlog.rpc.proto.ErrorCode;
-import io.epochlog.rpc.proto.LaneId;
-import io.epochlog.rpc.proto.LaneState;
-import io.epochlog.rpc.proto.ReportLaneRequest;
+import io.epochlog.rpc.proto.ReportSinkTaskRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.RpcError;
+import io.epochlog.rpc.proto.SinkTaskId;
+import io.epochlog.rpc.proto.SinkTaskState;
 import io.epochlog.simulation.model.SimulatedSource;
 import io.epochlog.simulation.model.World;
 
@@ -33,13 +33,14 @@ public final class NoInternalErrors extends Invariant {
     if (response.hasError()) {
       checkError(request.getBodyCase().name(), response.getError());
     }
-    for (ReportLaneRequest report : request.getReportLanes().getLanesList()) {
+    for (ReportSinkTaskRequest report : request.getReportSinkTasks().getSinkTasksList()) {
       require(
-          report.getState() != LaneState.LANE_STOPPED
+          report.getState() != SinkTaskState.SINK_TASK_STOPPED
               || report.getError().contains(SimulatedSource.INJECTED_FAULT)
               || report.getError().startsWith("waiting for a replica")
-              || (report.getError().contains("sink rewind") && mayNeedOperator(report.getLane())),
-          "a lane stopped: %s",
+              || (report.getError().contains("sink rewind")
+                  && mayNeedOperator(report.getSinkTask())),
+          "a sink task stopped: %s",
           report.getError());
     }
     String writerError = request.getPollWriter().getError();
@@ -51,8 +52,12 @@ public final class NoInternalErrors extends Invariant {
         writerError);
   }
 
-  private boolean mayNeedOperator(LaneId lane) {
-    return world.getJob(lane.getLogId()).getSink(lane.getSinkId()).getReplicas().mayNeedOperator();
+  private boolean mayNeedOperator(SinkTaskId sinkTask) {
+    return world
+        .getJob(sinkTask.getLogId())
+        .getSink(sinkTask.getSinkId())
+        .getReplicas()
+        .mayNeedOperator();
   }
 
   private void checkError(String operation, RpcError error) {

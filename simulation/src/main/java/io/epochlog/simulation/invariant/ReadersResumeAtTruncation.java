@@ -8,19 +8,19 @@ import io.epochlog.coordinator.proto.StartGeneration;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.fake.FakeNode;
-import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.simulation.model.World;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 
-/** A lane never asks for an epoch that was truncated when its generation started. */
+/** A sink task never asks for an epoch that was truncated when its generation started. */
 public final class ReadersResumeAtTruncation extends Invariant {
-  private record LaneKey(String sinkId, long generation, int firstVnode) {}
+  private record SinkTaskKey(String sinkId, long generation, int firstVnode) {}
 
-  private final Map<LaneKey, Long> startEpochs = new HashMap<>();
+  private final Map<SinkTaskKey, Long> startEpochs = new HashMap<>();
 
   /** Creates the invariant. */
   public ReadersResumeAtTruncation(World world) {
@@ -47,7 +47,7 @@ public final class ReadersResumeAtTruncation extends Invariant {
     for (ActorGroup group : plan.getGroupsList()) {
       VnodeRange vnodes = PhasePlan.getGroupRange(group);
       startEpochs.merge(
-          new LaneKey(sinkId, sink.getReaders().getGroupGeneration(group), vnodes.start()),
+          new SinkTaskKey(sinkId, sink.getReaders().getGroupGeneration(group), vnodes.start()),
           sink.getTruncatedEpoch(vnodes).value(),
           (first, current) -> hasLostCommits ? Long.valueOf(Math.min(first, current)) : first);
     }
@@ -56,15 +56,17 @@ public final class ReadersResumeAtTruncation extends Invariant {
   @Override
   public void observeResponse(FakeNode server, Request request, Response response) {
     if (response.hasPollLog()) {
-      LaneId lane = request.getPollLog().getLane();
+      SinkTaskId sinkTask = request.getPollLog().getSinkTask();
       long startEpoch =
           startEpochs.getOrDefault(
-              new LaneKey(lane.getSinkId(), lane.getGeneration(), lane.getFirstVnode()), 0L);
+              new SinkTaskKey(
+                  sinkTask.getSinkId(), sinkTask.getGeneration(), sinkTask.getFirstVnode()),
+              0L);
       require(
           request.getPollLog().getAfterEpoch() >= startEpoch,
-          "the lane of vnode %d in generation %d polled after epoch %d; its truncation point is epoch %d",
-          lane.getFirstVnode(),
-          lane.getGeneration(),
+          "the sink task of vnode %d in generation %d polled after epoch %d; its truncation point is epoch %d",
+          sinkTask.getFirstVnode(),
+          sinkTask.getGeneration(),
           request.getPollLog().getAfterEpoch(),
           startEpoch);
     }

@@ -67,7 +67,7 @@ public final class ReleaseFollowsRetention extends Invariant {
     for (Confirmation confirmation : step.getConfirmationsList()) {
       if (streamVnodes(confirmation)
           .allMatch(vnode -> confirmedTimesMillis[vnode] == confirmation.getTimeMs())) {
-        checkLane(history, released, confirmation);
+        checkSinkTask(history, released, confirmation);
       }
     }
   }
@@ -77,7 +77,7 @@ public final class ReleaseFollowsRetention extends Invariant {
   }
 
   /** Vnodes that were confirmed together are released up to one step. */
-  private void checkLane(
+  private void checkSinkTask(
       List<TruncationPoints> history, TruncationPoints released, Confirmation confirmation) {
     int start = confirmation.getVnodes().getStart();
     int end = confirmation.getVnodes().getEnd();
@@ -93,7 +93,7 @@ public final class ReleaseFollowsRetention extends Invariant {
                         vnode ->
                             require(
                                 released.getEpochs(vnode) >= points.getEpochs(vnode),
-                                "vnode %d is released to epoch %d, and the rows of its lane to epoch %d",
+                                "vnode %d is released to epoch %d, and the rows of its sink task to epoch %d",
                                 vnode,
                                 released.getEpochs(vnode),
                                 points.getEpochs(vnode))));

@@ -24,10 +24,10 @@ public final class SavedRowsAreDurable extends Invariant {
   @Override
   public void observeAppliedCommand(Command command) {
     for (ReportPhaseRequest report : command.getCommitCheckpoint().getReportsList()) {
-      report.getCut().getExtentsList().forEach(extent -> checkReplicas(extent.getBlobId()));
+      report.getSegment().getExtentsList().forEach(extent -> checkReplicas(extent.getBlobId()));
     }
     // A repeated request may name a blob that is deleted by now.
-    command.getStageCut().getCut().getExtentsList().stream()
+    command.getStageCut().getSegment().getExtentsList().stream()
         .map(BlobExtent::getBlobId)
         .filter(blobId -> !world.getMetadata().getBlobs().isDeleted(blobId))
         .forEach(this::checkReplicas);

@@ -5,11 +5,11 @@ import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.fake.FakeNode;
 import io.epochlog.rpc.proto.JobStatus;
-import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.RewindSinkRequest;
 import io.epochlog.rpc.proto.SinkStatus;
+import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.simulation.model.SimulatedSink;
 import io.epochlog.simulation.model.StoreReplicas;
 import io.epochlog.simulation.model.World;
@@ -48,17 +48,17 @@ public final class SinksStopOnlyForALoss extends Invariant {
 
   @Override
   public void observeResponse(FakeNode server, Request request, Response response) {
-    for (int index = 0; index < response.getReportLanes().getLanesCount(); index++) {
-      LaneId lane = request.getReportLanes().getLanes(index).getLane();
+    for (int index = 0; index < response.getReportSinkTasks().getSinkTasksCount(); index++) {
+      SinkTaskId sinkTask = request.getReportSinkTasks().getSinkTasks(index).getSinkTask();
       checkStop(
-          lane.getLogId(),
-          lane.getSinkId(),
-          lane.getGeneration(),
-          response.getReportLanes().getLanes(index).getClaimVerdict().getStopReason());
+          sinkTask.getLogId(),
+          sinkTask.getSinkId(),
+          sinkTask.getGeneration(),
+          response.getReportSinkTasks().getSinkTasks(index).getClaimVerdict().getStopReason());
     }
     for (JobStatus job : response.getGetStatus().getJobsList()) {
       for (SinkStatus sink : job.getSinksList()) {
-        // A coordinated sink's verdict goes to no lane.
+        // A coordinated sink's verdict goes to no sink task.
         if (world.getJob(job.getLogId()).getSink(sink.getSinkId()).isCoordinated()) {
           checkStop(job.getLogId(), sink.getSinkId(), sink.getGeneration(), sink.getLastError());
         }

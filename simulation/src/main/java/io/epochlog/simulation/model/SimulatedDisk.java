@@ -6,7 +6,7 @@ import io.epochlog.blob.disk.BlobDisk.StoredBlob;
 import io.epochlog.blob.disk.BlobDisk.Writer;
 import io.epochlog.blob.disk.DiskFullException;
 import io.epochlog.core.id.BlobId;
-import io.epochlog.rpc.proto.CheckpointMark;
+import io.epochlog.rpc.proto.CheckpointWatermark;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -45,7 +45,7 @@ public final class SimulatedDisk implements BlobDisk {
   private final Set<Long> deletedBlobIds = new HashSet<>();
   private SortedMap<Long, SimulatedFile> backup = new TreeMap<>();
   private @Nullable String metadataId;
-  private Optional<CheckpointMark> checkpointMark = Optional.empty();
+  private Optional<CheckpointWatermark> checkpointWatermark = Optional.empty();
   private int formatCount;
   private int powerLossCount;
   private long busyUntilNanos;
@@ -141,7 +141,7 @@ public final class SimulatedDisk implements BlobDisk {
   public void wipeDisk() {
     formatCount++;
     metadataId = null;
-    checkpointMark = Optional.empty();
+    checkpointWatermark = Optional.empty();
     backup = new TreeMap<>();
     restoreBackup();
   }
@@ -264,13 +264,13 @@ public final class SimulatedDisk implements BlobDisk {
   }
 
   @Override
-  public Optional<CheckpointMark> loadCheckpointMark() {
-    return checkpointMark;
+  public Optional<CheckpointWatermark> loadCheckpointWatermark() {
+    return checkpointWatermark;
   }
 
   @Override
-  public void storeCheckpointMark(CheckpointMark mark) {
-    checkpointMark = Optional.of(mark);
+  public void storeCheckpointWatermark(CheckpointWatermark watermark) {
+    checkpointWatermark = Optional.of(watermark);
   }
 
   @Override

@@ -142,7 +142,7 @@ final class BlobWatcher {
         FrameHeader frame = Frames.verifyFrame(bytes, offset);
         if (frame.type() == FrameType.BLOCK) {
           rows.clear();
-          long epoch = decoder.decodeBlock(bytes, offset, rows).tag().cutNumber();
+          long epoch = decoder.decodeBlock(bytes, offset, rows).tag().segmentNumber();
           BitSet vnodes = new BitSet();
           IntStream.range(0, rows.getRowCount()).map(rows::getVnode).forEach(vnodes::set);
           Block block = new Block(epoch, frame.checksum(), vnodes);

@@ -5,8 +5,8 @@ import com.google.common.io.Closer;
 import io.epochlog.cli.cluster.LocalClusterOptions;
 import io.epochlog.cli.cluster.LocalNode;
 import io.epochlog.cli.common.Polling;
+import io.epochlog.cli.report.Annotation;
 import io.epochlog.cli.report.HealthPeriod;
-import io.epochlog.cli.report.Mark;
 import io.epochlog.cli.verify.TemporaryCluster;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
@@ -70,7 +70,7 @@ final class DegradedRun implements AutoCloseable {
   }
 
   void endWarmUp() throws IOException {
-    Mark.appendMark(recordingDirectory, Mark.Kind.START, "end of warm-up");
+    Annotation.appendAnnotation(recordingDirectory, Annotation.Kind.START, "end of warm-up");
   }
 
   List<LocalNode> getNodes(Role role) {
@@ -85,7 +85,7 @@ final class DegradedRun implements AutoCloseable {
   HealthPeriod degradeNodes(
       String label, List<LocalNode> nodes, Degradation degradation, Duration duration)
       throws IOException {
-    Mark.appendMark(recordingDirectory, Mark.Kind.DEGRADE, label);
+    Annotation.appendAnnotation(recordingDirectory, Annotation.Kind.DEGRADE, label);
     try (Closer repairs = Closer.create()) {
       for (LocalNode node : nodes) {
         repairs.register(degradation.applyTo(node, cluster)::close);
@@ -106,7 +106,7 @@ final class DegradedRun implements AutoCloseable {
             .map(node -> node.getId().value())
             .collect(Collectors.toSet());
     String label = zone + " lost";
-    Mark.appendMark(recordingDirectory, Mark.Kind.DEGRADE, label);
+    Annotation.appendAnnotation(recordingDirectory, Annotation.Kind.DEGRADE, label);
     try (FaultProxy.Removal _ =
         cluster
             .proxy()
@@ -140,7 +140,7 @@ final class DegradedRun implements AutoCloseable {
   }
 
   private HealthPeriod waitForReturn(String label) throws IOException {
-    Mark.appendMark(recordingDirectory, Mark.Kind.REPAIR, label);
+    Annotation.appendAnnotation(recordingDirectory, Annotation.Kind.REPAIR, label);
     Polling.waitUntil(
         RETURN_TIMEOUT,
         Duration.ofMillis(500),

@@ -24,7 +24,7 @@ class MemoryBudgetIT {
   private static final int JOB_COUNT = 3;
   private static final int SINKS_PER_JOB = 4;
 
-  /** Rows of 1 KiB, of which each of a sink's 8 lanes gets about one default buffer. */
+  /** Rows of 1 KiB, of which each of a sink's 8 sink tasks gets about one default buffer. */
   private static final long ROW_COUNT = 32_768;
 
   @RegisterExtension

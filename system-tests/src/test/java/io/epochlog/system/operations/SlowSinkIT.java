@@ -20,7 +20,7 @@ class SlowSinkIT extends WarehouseFixture {
       "SELECT pid FROM pg_stat_activity WHERE application_name LIKE 'epochlog/%' AND datname = current_database()";
 
   @Test
-  void commitsPartsOfAnEpochAndKeepsOtherLanesWhenAWorkerRestarts() throws Exception {
+  void commitsPartsOfAnEpochAndKeepsOtherSinkTasksWhenAWorkerRestarts() throws Exception {
     createSlowTable("0.01");
     submitRows(6000, 4, formatWarehouse());
     JobStatus first = cluster.waitForJob("a commit", job -> job.getSinks(0).getCommittedRows() > 0);
@@ -77,7 +77,7 @@ class SlowSinkIT extends WarehouseFixture {
   }
 
   @Test
-  void commitsToIcebergAlthoughNoLaneLivesToStageItsRange() throws Exception {
+  void commitsToIcebergAlthoughNoSinkTaskLivesToStageItsRange() throws Exception {
     submitRows(
         200_000,
         2,

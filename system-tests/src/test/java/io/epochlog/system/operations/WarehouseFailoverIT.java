@@ -75,7 +75,7 @@ class WarehouseFailoverIT {
     }
   }
 
-  /** The lanes of a sink's first generation are assigned before any timeline is recorded. */
+  /** The sink tasks of a sink's first generation are assigned before any timeline is recorded. */
   @Test
   void leavesAFormerPrimaryThatWasReplacedBeforeTheJobStarted() throws Exception {
     try (PostgresServer primary = PostgresServer.startNew();

@@ -26,7 +26,7 @@ class WorkerLoginFailureIT {
   WorkerLoginFailureIT() throws IOException {}
 
   @Test
-  void movesItsLanesAndNamesItUntilItIsRepaired() throws Exception {
+  void movesItsSinkTasksAndNamesItUntilItIsRepaired() throws Exception {
     postgres.executeSql("CREATE ROLE loader SUPERUSER LOGIN PASSWORD 'correct'");
     restartSuspect("wrong");
     Files.write(

@@ -26,11 +26,11 @@ final class KeyIndex {
   private int keyCount;
 
   KeyIndex(Schema schema) {
-    int[] laneCounts =
+    int[] longVectorCounts =
         Arrays.stream(schema.getKeyIndexes())
-            .map(index -> schema.getColumn(index).type().getLaneCount())
+            .map(index -> schema.getColumn(index).type().getLongVectorCount())
             .toArray();
-    fixedWordCount = Ints.contains(laneCounts, 0) ? 0 : Arrays.stream(laneCounts).sum();
+    fixedWordCount = Ints.contains(longVectorCounts, 0) ? 0 : Arrays.stream(longVectorCounts).sum();
   }
 
   /**

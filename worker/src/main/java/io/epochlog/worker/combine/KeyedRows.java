@@ -12,7 +12,8 @@ import java.util.function.IntFunction;
 
 /**
  * A batch of rows with their encoded keys, and the scratch arrays with which tables process it. A
- * key is a sequence of 64-bit words: for each column its lanes, or its length and then its bytes.
+ * key is a sequence of 64-bit words: for each column its long vectors, or its length and then its
+ * bytes.
  */
 public final class KeyedRows {
   private static final VarHandle LONG_VIEW =
@@ -62,13 +63,13 @@ public final class KeyedRows {
     System.arraycopy(offsets, 0, positions, 0, rowCount);
     for (int index : keyIndexes) {
       ColumnVector column = rows.getColumn(index);
-      for (int lane = 0; lane < column.getLaneCount(); lane++) {
-        long[] values = column.getLane(lane);
+      for (int vectorIndex = 0; vectorIndex < column.getLongVectorCount(); vectorIndex++) {
+        long[] values = column.getLongVector(vectorIndex);
         for (int row = 0; row < rowCount; row++) {
           words[positions[row]++] = values[row];
         }
       }
-      for (int row = 0; column.getLaneCount() == 0 && row < rowCount; row++) {
+      for (int row = 0; column.getLongVectorCount() == 0 && row < rowCount; row++) {
         positions[row] = encodeBytes(column, row, positions[row]);
       }
     }
@@ -88,11 +89,11 @@ public final class KeyedRows {
 
   /** Writes the value at {@code start} to a reserved row, and returns the index after it. */
   static int decodeValue(long[] words, int start, ColumnVector output, int row) {
-    for (int lane = 0; lane < output.getLaneCount(); lane++) {
-      output.getLane(lane)[row] = words[start + lane];
+    for (int vectorIndex = 0; vectorIndex < output.getLongVectorCount(); vectorIndex++) {
+      output.getLongVector(vectorIndex)[row] = words[start + vectorIndex];
     }
-    if (output.getLaneCount() > 0) {
-      return start + output.getLaneCount();
+    if (output.getLongVectorCount() > 0) {
+      return start + output.getLongVectorCount();
     }
     int length = (int) words[start];
     byte[] data = output.reserveData(row, length);
@@ -117,16 +118,16 @@ public final class KeyedRows {
       offsets = new int[entries.length + 1];
     }
     Arrays.fill(offsets, 0, rowCount + 1, 0);
-    int laneCount = 0;
+    int vectorCount = 0;
     for (int index : keyIndexes) {
       ColumnVector column = rows.getColumn(index);
-      laneCount += column.getLaneCount();
-      for (int row = 0; column.getLaneCount() == 0 && row < rowCount; row++) {
+      vectorCount += column.getLongVectorCount();
+      for (int row = 0; column.getLongVectorCount() == 0 && row < rowCount; row++) {
         offsets[row + 1] += countWords(column.getLength(row));
       }
     }
     for (int row = 0; row < rowCount; row++) {
-      offsets[row + 1] += offsets[row] + laneCount;
+      offsets[row + 1] += offsets[row] + vectorCount;
     }
     int wordCount = offsets[rowCount];
     // The second case frees what a batch of large keys needed.

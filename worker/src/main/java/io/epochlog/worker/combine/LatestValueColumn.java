@@ -15,23 +15,23 @@ final class LatestValueColumn implements CombinedColumn {
   private static final int ARRAY_OVERHEAD_BYTES = 20;
 
   private final boolean skipsNullsAndRetractions;
-  private final PackedLongs[] lanes;
+  private final PackedLongs[] vectors;
   private final BitSet nonNullEntries = new BitSet();
   private byte[] @Nullable [] variableValues = new byte[0][];
   private long variableBytes;
 
   LatestValueColumn(ColumnType type, boolean skipsNullsAndRetractions) {
     this.skipsNullsAndRetractions = skipsNullsAndRetractions;
-    lanes = new PackedLongs[type.getLaneCount()];
-    Arrays.setAll(lanes, _ -> PackedLongs.createUninitialized());
+    vectors = new PackedLongs[type.getLongVectorCount()];
+    Arrays.setAll(vectors, _ -> PackedLongs.createUninitialized());
   }
 
   @Override
   public void growCapacity(int entryCapacity) {
-    for (PackedLongs lane : lanes) {
-      lane.growCapacity(entryCapacity);
+    for (PackedLongs vector : vectors) {
+      vector.growCapacity(entryCapacity);
     }
-    if (lanes.length == 0) {
+    if (vectors.length == 0) {
       variableValues = Arrays.copyOf(variableValues, entryCapacity);
     }
   }
@@ -48,12 +48,12 @@ final class LatestValueColumn implements CombinedColumn {
         continue;
       }
       nonNullEntries.set(entry, !isNull);
-      if (lanes.length == 0) {
+      if (vectors.length == 0) {
         setVariableValue(entry, values, row);
       } else if (!isNull) {
-        lanes[0].setValue(entry, values.getLong(row));
-        if (lanes.length > 1) {
-          lanes[1].setValue(entry, values.getLane(1)[row]);
+        vectors[0].setValue(entry, values.getLong(row));
+        if (vectors.length > 1) {
+          vectors[1].setValue(entry, values.getLongVector(1)[row]);
         }
       }
     }
@@ -66,10 +66,10 @@ final class LatestValueColumn implements CombinedColumn {
       column.setNull(row);
       return;
     }
-    for (int lane = 0; lane < lanes.length; lane++) {
-      column.getLane(lane)[row] = lanes[lane].getValue(entry);
+    for (int vectorIndex = 0; vectorIndex < vectors.length; vectorIndex++) {
+      column.getLongVector(vectorIndex)[row] = vectors[vectorIndex].getValue(entry);
     }
-    if (lanes.length == 0) {
+    if (vectors.length == 0) {
       byte[] value = requireNonNull(variableValues[entry]);
       int offset = column.getOffsets()[row];
       System.arraycopy(value, 0, column.reserveData(row, value.length), offset, value.length);
@@ -83,8 +83,8 @@ final class LatestValueColumn implements CombinedColumn {
         nonNullEntries.size() / Byte.SIZE
             + (long) Integer.BYTES * variableValues.length
             + variableBytes;
-    for (PackedLongs lane : lanes) {
-      byteCount += lane.getAllocatedBytes();
+    for (PackedLongs vectorIndex : vectors) {
+      byteCount += vectorIndex.getAllocatedBytes();
     }
     return byteCount;
   }

@@ -35,9 +35,9 @@ final class SumColumn implements CombinedColumn {
   @Override
   public void addValues(
       ColumnVector values, byte[] operationCodes, int[] entries, int fromRow, int toRow) {
-    long[] highBits = values.getLane(0);
-    long[] lowBits = values.getLane(values.getLaneCount() - 1);
-    boolean hasOneLane = values.getLaneCount() == 1;
+    long[] highBits = values.getLongVector(0);
+    long[] lowBits = values.getLongVector(values.getLongVectorCount() - 1);
+    boolean hasOneLongVector = values.getLongVectorCount() == 1;
     for (int row = fromRow; row < toRow; row++) {
       if (values.isNull(row)) {
         continue;
@@ -48,7 +48,7 @@ final class SumColumn implements CombinedColumn {
       long value = lowBits[row];
       if (!isFloat
           && value != Long.MIN_VALUE
-          && (hasOneLane || highBits[row] == value >> (Long.SIZE - 1))) {
+          && (hasOneLongVector || highBits[row] == value >> (Long.SIZE - 1))) {
         addUnscaled(entry, subtracts ? -value : value);
       } else {
         BigDecimal decimal =
@@ -71,8 +71,8 @@ final class SumColumn implements CombinedColumn {
       output.setWideSum(columnIndex, row, widePart.add(BigDecimal.valueOf(unscaled, type.scale())));
       unscaled = 0;
     }
-    column.getLane(0)[row] = unscaled >> (Long.SIZE - 1);
-    column.getLane(column.getLaneCount() - 1)[row] = unscaled;
+    column.getLongVector(0)[row] = unscaled >> (Long.SIZE - 1);
+    column.getLongVector(column.getLongVectorCount() - 1)[row] = unscaled;
   }
 
   @Override

@@ -137,8 +137,8 @@ final class UpsertLayout implements EntryLayout {
       return;
     }
     highVersions.setValue(entry, highBits);
-    if (versions.getLaneCount() > 1) {
-      lowVersions.setValue(entry, versions.getLane(1)[row] ^ Long.MIN_VALUE);
+    if (versions.getLongVectorCount() > 1) {
+      lowVersions.setValue(entry, versions.getLongVector(1)[row] ^ Long.MIN_VALUE);
     }
   }
 

@@ -23,8 +23,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Times rounds that each resemble a cut: computation, an upload to three blob nodes, which discard
- * it, a few small round trips to each of them, and one to the leader. Confined to the probes' loop.
+ * Times rounds that each resemble a segment: computation, an upload to three blob nodes, which
+ * discard it, a few small round trips to each of them, and one to the leader. Confined to the
+ * probes' loop.
  */
 final class LoadProbe {
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);

@@ -7,14 +7,14 @@ import io.epochlog.client.connector.CombiningRule;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.core.runtime.ScheduledTask;
-import io.epochlog.rpc.proto.LaneProgress;
-import io.epochlog.rpc.proto.LaneState;
+import io.epochlog.rpc.proto.SinkTaskProgress;
+import io.epochlog.rpc.proto.SinkTaskState;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.worker.combine.ChangeReader;
 import io.epochlog.worker.sink.backlog.CombinedBacklog;
 import io.epochlog.worker.sink.backlog.Combiner;
 import io.epochlog.worker.sink.backlog.CombinerPool;
-import io.epochlog.worker.sink.stream.LaneFailure;
+import io.epochlog.worker.sink.stream.SinkTaskFailure;
 import io.epochlog.worker.sink.stream.StreamRange;
 import java.time.Duration;
 import java.util.List;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * become stopped, and stopped becomes detached.
  */
 final class CombiningCommitter implements Committer {
-  /** A lane whose oldest table is younger than this counts as caught up. */
+  /** A sink task whose oldest table is younger than this counts as caught up. */
   private static final Duration MAX_CURRENT_TABLE_AGE = Duration.ofSeconds(2);
 
   private sealed interface State {}
@@ -60,7 +60,7 @@ final class CombiningCommitter implements Committer {
       long startNanos,
       boolean leavesTables) {}
 
-  private final Lane lane;
+  private final SinkTask sinkTask;
   private final GuardedLoop loop;
   private final CombiningRule rule;
   private final CombinerPool pool;
@@ -80,30 +80,31 @@ final class CombiningCommitter implements Committer {
   private boolean closed;
 
   CombiningCommitter(
-      Lane lane,
+      SinkTask sinkTask,
       CombiningRule rule,
       CombinerPool pool,
       RowRateLimiter rateLimiter,
       Listener listener) {
-    this.lane = lane;
+    this.sinkTask = sinkTask;
     this.rule = rule;
     this.pool = pool;
     this.rateLimiter = rateLimiter;
     this.listener = listener;
-    loop = lane.getLoop();
-    commitInterval = lane.getCommitInterval();
+    loop = sinkTask.getLoop();
+    commitInterval = sinkTask.getCommitInterval();
     policy =
-        new CombiningPolicy(lane.getOptions(), rateLimiter, commitInterval, loop.getNanoTime());
-    gapCommitter = new TransactionalCommitter(lane, Duration.ZERO, rateLimiter, new GapListener());
+        new CombiningPolicy(sinkTask.getOptions(), rateLimiter, commitInterval, loop.getNanoTime());
+    gapCommitter =
+        new TransactionalCommitter(sinkTask, Duration.ZERO, rateLimiter, new GapListener());
     meter = new ProgressMeter(loop);
-    publishedPoints = lane.assignment().getTruncation();
+    publishedPoints = sinkTask.assignment().getTruncation();
   }
 
   @Override
   public void attachSink(
       SinkCaller sink, TruncationPoints truncation, List<VnodeProgress> progress) {
     Preconditions.checkState(
-        state instanceof Detached, "%s gets a connection in state %s", lane.name(), state);
+        state instanceof Detached, "%s gets a connection in state %s", sinkTask.name(), state);
     StreamRange claim = new StreamRange(truncation, progress, Long.MAX_VALUE, false);
     claim.checkHeldRows();
     publishedPoints = truncation;
@@ -129,7 +130,7 @@ final class CombiningCommitter implements Committer {
           continueTransaction(sink, transaction);
       default -> {}
     }
-    // The stream of a gap has the lane's shares of memory until it is detached.
+    // The stream of a gap has the sink task's shares of memory until it is detached.
     if (!closed && !gapCommitter.hasStream()) {
       combiner.resumeReading();
     }
@@ -167,7 +168,7 @@ final class CombiningCommitter implements Committer {
   }
 
   @Override
-  public @Nullable LaneFailure getReadFailure() {
+  public @Nullable SinkTaskFailure getReadFailure() {
     if (state instanceof DeliveringGap) {
       return gapCommitter.getReadFailure();
     }
@@ -181,18 +182,18 @@ final class CombiningCommitter implements Committer {
   }
 
   /**
-   * Only a lane that is reading older rows has a speed, since a move cannot help it to write
+   * Only a sink task that is reading older rows has a speed, since a move cannot help it to write
    * sooner.
    */
   @Override
-  public LaneProgress measureProgress() {
+  public SinkTaskProgress measureProgress() {
     if (combiner == null) {
-      return LaneProgress.getDefaultInstance();
+      return SinkTaskProgress.getDefaultInstance();
     }
     Duration tableAge = combiner.getTableAge();
     boolean isReading = state instanceof Active && combiner.isCatchingUp();
     boolean isCurrent = tableAge.compareTo(MAX_CURRENT_TABLE_AGE.plus(commitInterval)) < 0;
-    LaneProgress.Builder progress = meter.measureProgress();
+    SinkTaskProgress.Builder progress = meter.measureProgress();
     return (isReading ? progress : progress.clearRowsPerSecond())
         .setCaughtUp(
             state instanceof Active
@@ -210,8 +211,8 @@ final class CombiningCommitter implements Committer {
       combiner =
           new Combiner(
               pool,
-              lane.log(),
-              lane.schema(),
+              sinkTask.log(),
+              sinkTask.schema(),
               rule,
               publishedPoints,
               rowCount -> {
@@ -258,7 +259,7 @@ final class CombiningCommitter implements Committer {
     } else {
       state = new Idle(sink, null, idle.mayYield() || !current.hasUnreadRows());
       publishProgress();
-      LaneFailure scanFailure = current.takeScanFailure();
+      SinkTaskFailure scanFailure = current.takeScanFailure();
       if (scanFailure != null) {
         listener.handleFailure(scanFailure, false);
       }
@@ -286,7 +287,7 @@ final class CombiningCommitter implements Committer {
     Transaction transaction =
         new Transaction(
             selection,
-            new ChangeReader(lane.schema(), selection.tables()),
+            new ChangeReader(sinkTask.schema(), selection.tables()),
             loop.getNanoTime(),
             getBacklog().countTables() > selection.tables().size());
     state = new Writing(sink, transaction);
@@ -338,7 +339,7 @@ final class CombiningCommitter implements Committer {
   }
 
   /**
-   * After the lane has closed, its tables may belong to its successor, whose claim finds the
+   * After the sink task has closed, its tables may belong to its successor, whose claim finds the
    * outcome.
    */
   private <T> void handleCall(
@@ -356,8 +357,9 @@ final class CombiningCommitter implements Committer {
 
   private void failTransaction(SinkCaller sink, Transaction transaction, Throwable cause) {
     CombinedBacklog.Selection selection = transaction.selection();
-    LaneFailure failure = sink.convertFailure(cause, "combined rows of vnodes " + lane.vnodes());
-    boolean isRejected = failure.getState() == LaneState.LANE_STOPPED;
+    SinkTaskFailure failure =
+        sink.convertFailure(cause, "combined rows of vnodes " + sinkTask.vnodes());
+    boolean isRejected = failure.getState() == SinkTaskState.SINK_TASK_STOPPED;
     boolean needsRows =
         isRejected
             ? policy.recordRefusal(selection)
@@ -389,7 +391,9 @@ final class CombiningCommitter implements Committer {
     timer = loop.schedule(Duration.ofNanos(delayNanos), this::advanceState);
   }
 
-  /** Merges the progress of a gap, which has only some of the vnodes, into that of the lane. */
+  /**
+   * Merges the progress of a gap, which has only some of the vnodes, into that of the sink task.
+   */
   private final class GapListener implements Listener {
     @Override
     public void handleProgress(TruncationPoints points) {
@@ -405,7 +409,7 @@ final class CombiningCommitter implements Committer {
     }
 
     @Override
-    public void handleFailure(LaneFailure failure, boolean retrySoon) {
+    public void handleFailure(SinkTaskFailure failure, boolean retrySoon) {
       listener.handleFailure(failure, retrySoon);
     }
 

@@ -7,7 +7,7 @@ import io.epochlog.worker.sink.backlog.Combiner;
 import io.epochlog.worker.sink.stream.ReaderOptions;
 import java.time.Duration;
 
-/** Decides when a lane commits combined tables, and how many. It outlives connections. */
+/** Decides when a sink task commits combined tables, and how many. It outlives connections. */
 final class CombiningPolicy {
   /** The smallest transaction is one table. PostgreSQL needs about 10 s for one of this size. */
   private static final long MAX_TABLE_CHANGE_COUNT = 1 << 19;
@@ -17,7 +17,7 @@ final class CombiningPolicy {
    */
   private static final long MIN_SAMPLE_FACTOR = 512;
 
-  /** A table may have this many times the changes that the lane has committed so far. */
+  /** A table may have this many times the changes that the sink task has committed so far. */
   private static final int TABLE_GROWTH_FACTOR = 16;
 
   /**
@@ -88,7 +88,8 @@ final class CombiningPolicy {
   }
 
   /**
-   * A new lane starts with small tables, so that it commits some before a crash or a move ends it.
+   * A new sink task starts with small tables, so that it commits some before a crash or a move ends
+   * it.
    */
   long getMaxTableChangeCount(boolean isConnected) {
     long provenCount = Math.max(committedChangeCount, options.firstTransactionRows());

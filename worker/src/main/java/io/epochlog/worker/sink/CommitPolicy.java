@@ -5,7 +5,8 @@ import io.epochlog.worker.sink.stream.ReaderOptions;
 import java.time.Duration;
 
 /**
- * Decides when a lane's transactions start, and how many rows they take. It outlives connections.
+ * Decides when a sink task's transactions start, and how many rows they take. It outlives
+ * connections.
  *
  * <p>A crash or a move loses the open transaction, so the first is small and later ones are sized
  * by the sink's measured speed. One that has failed is repeated with a quarter of its rows, down to
@@ -40,7 +41,7 @@ final class CommitPolicy {
     nextStartNanos = nowNanos;
   }
 
-  /** Returns the time until a lane at the head may start a transaction. */
+  /** Returns the time until a sink task at the head may start a transaction. */
   long computeStartDelayNanos(long nowNanos) {
     return Math.max(0, nextStartNanos - nowNanos);
   }

@@ -3,17 +3,17 @@ package io.epochlog.worker.sink;
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.id.Epoch;
-import io.epochlog.rpc.proto.LaneProgress;
+import io.epochlog.rpc.proto.SinkTaskProgress;
 import io.epochlog.rpc.proto.TruncationPoints;
-import io.epochlog.worker.sink.stream.LaneFailure;
+import io.epochlog.worker.sink.stream.SinkTaskFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves a lane's rows from an {@link EpochStream} into its sink. It outlives connections, of each
- * of which it gets {@link #attachSink}, {@link #stopDelivery} and {@link #detachSink}. Confined to
- * the reader loop.
+ * Moves a sink task's rows from an {@link EpochStream} into its sink. It outlives connections, of
+ * each of which it gets {@link #attachSink}, {@link #stopDelivery} and {@link #detachSink}.
+ * Confined to the reader loop.
  */
 sealed interface Committer
     permits TransactionalCommitter, CombiningCommitter, CoordinatedCommitter {
@@ -29,7 +29,7 @@ sealed interface Committer
      * The connection must be closed. With {@code retrySoon}, even a failure that needs an operator
      * is retried at once.
      */
-    void handleFailure(LaneFailure failure, boolean retrySoon);
+    void handleFailure(SinkTaskFailure failure, boolean retrySoon);
 
     /**
      * A call has returned. The listener may use the connection, and then calls {@link
@@ -65,7 +65,7 @@ sealed interface Committer
   /**
    * Starts to use a connection whose claim the coordinator has accepted.
    *
-   * @throws LaneFailure if {@code progress} contradicts {@code truncation}
+   * @throws SinkTaskFailure if {@code progress} contradicts {@code truncation}
    */
   void attachSink(SinkCaller sink, TruncationPoints truncation, List<VnodeProgress> progress);
 
@@ -78,7 +78,7 @@ sealed interface Committer
   /** Frees what was read for the connection, which is idle. */
   void detachSink();
 
-  /** Frees what outlives connections. The lane gets no further one. */
+  /** Frees what outlives connections. The sink task gets no further one. */
   default void closeCommitter() {}
 
   /**
@@ -88,11 +88,11 @@ sealed interface Committer
   long @Nullable [] findCommittedSequences();
 
   /** Returns why reads of the log are failing, if they are. */
-  @Nullable LaneFailure getReadFailure();
+  @Nullable SinkTaskFailure getReadFailure();
 
   /** Returns whether closing the connection now would discard no work that progress depends on. */
   boolean canYield();
 
-  /** Returns what the coordinator needs to know before it moves the lane. */
-  LaneProgress measureProgress();
+  /** Returns what the coordinator needs to know before it moves the sink task. */
+  SinkTaskProgress measureProgress();
 }

@@ -17,18 +17,18 @@ import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.CommitStagedTask;
 import io.epochlog.rpc.proto.CommitTask;
 import io.epochlog.rpc.proto.ErrorCode;
-import io.epochlog.rpc.proto.LaneProgress;
 import io.epochlog.rpc.proto.PollCommitTaskRequest;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.SinkTaskProgress;
 import io.epochlog.rpc.proto.StageTask;
 import io.epochlog.rpc.proto.StagedRows;
 import io.epochlog.rpc.proto.TableProgressMessage;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.worker.sink.stream.DecodeStep;
 import io.epochlog.worker.sink.stream.EpochStream;
-import io.epochlog.worker.sink.stream.LaneFailure;
+import io.epochlog.worker.sink.stream.SinkTaskFailure;
 import io.epochlog.worker.sink.stream.StepLimits;
 import io.epochlog.worker.sink.stream.StreamRange;
 import java.time.Duration;
@@ -40,15 +40,15 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the coordinator's tasks for one lane of a coordinated sink, one at a time.
+ * Runs the coordinator's tasks for one sink task of a coordinated sink, one at a time.
  *
  * <p>A connection takes it from detached to idle, and from there it polls for a task. A stage task
  * goes through streaming and calling, and any other through calling, back to idle. Any of those may
  * become stopped, and stopped becomes detached.
  *
- * <p>Each stage task has its own stream, so a lane between tasks holds no frame and no read budget.
- * The last results outlive the connection, so a task whose result may have arrived is never run
- * again.
+ * <p>Each stage task has its own stream, so a sink task between tasks holds no frame and no read
+ * budget. The last results outlive the connection, so a task whose result may have arrived is never
+ * run again.
  */
 final class CoordinatedCommitter implements Committer {
   private sealed interface State {}
@@ -73,7 +73,7 @@ final class CoordinatedCommitter implements Committer {
     }
   }
 
-  private final Lane lane;
+  private final SinkTask sinkTask;
   private final GuardedLoop loop;
   private final RowRateLimiter rateLimiter;
   private final Listener listener;
@@ -91,27 +91,28 @@ final class CoordinatedCommitter implements Committer {
   /** The commit that the table has refused, which is not tried again. */
   private long fencedTaskId;
 
-  /** Why the coordinator's task or this lane's report does not get through. */
-  private @Nullable LaneFailure requestFailure;
+  /** Why the coordinator's task or this sink task's report does not get through. */
+  private @Nullable SinkTaskFailure requestFailure;
 
   private long requestCount;
   private long taskStartNanos;
   private long callTimeoutMillis;
   private ScheduledTask timer = () -> {};
 
-  CoordinatedCommitter(Lane lane, RowRateLimiter rateLimiter, Listener listener) {
-    this.lane = lane;
+  CoordinatedCommitter(SinkTask sinkTask, RowRateLimiter rateLimiter, Listener listener) {
+    this.sinkTask = sinkTask;
     this.rateLimiter = rateLimiter;
     this.listener = listener;
-    loop = lane.getLoop();
-    backoff = lane.context().createBackoff();
-    poll = PollCommitTaskRequest.newBuilder().setLane(lane.id());
+    loop = sinkTask.getLoop();
+    backoff = sinkTask.context().createBackoff();
+    poll = PollCommitTaskRequest.newBuilder().setSinkTask(sinkTask.id());
   }
 
   @Override
   public void attachSink(
       SinkCaller sink, TruncationPoints truncation, List<VnodeProgress> progress) {
-    checkState(state instanceof Detached, "%s gets a connection in state %s", lane.name(), state);
+    checkState(
+        state instanceof Detached, "%s gets a connection in state %s", sinkTask.name(), state);
     state = new Idle(sink);
   }
 
@@ -138,7 +139,8 @@ final class CoordinatedCommitter implements Committer {
 
   @Override
   public void detachSink() {
-    checkState(state instanceof Stopped, "%s loses its connection in state %s", lane.name(), state);
+    checkState(
+        state instanceof Stopped, "%s loses its connection in state %s", sinkTask.name(), state);
     ((Stopped) state).releaseMemory().run();
     state = new Detached();
   }
@@ -150,7 +152,7 @@ final class CoordinatedCommitter implements Committer {
   }
 
   @Override
-  public @Nullable LaneFailure getReadFailure() {
+  public @Nullable SinkTaskFailure getReadFailure() {
     return state instanceof Streaming streaming
         ? streaming.stream().getReadFailure()
         : requestFailure;
@@ -162,9 +164,9 @@ final class CoordinatedCommitter implements Committer {
   }
 
   @Override
-  public LaneProgress measureProgress() {
+  public SinkTaskProgress measureProgress() {
     boolean hasTask = state instanceof Streaming || state instanceof Calling;
-    return LaneProgress.newBuilder()
+    return SinkTaskProgress.newBuilder()
         .setCallTimeoutMs(callTimeoutMillis)
         .setUncommittedMs(
             hasTask ? Duration.ofNanos(loop.getNanoTime() - taskStartNanos).toMillis() : 0)
@@ -196,13 +198,14 @@ final class CoordinatedCommitter implements Committer {
   }
 
   /**
-   * An oversized message has one of these codes. The others end with a change of leader or lane.
+   * An oversized message has one of these codes. The others end with a change of leader or sink
+   * task.
    */
   private void recordRequestFailure(RpcException failure) {
     if (failure.getCode() == ErrorCode.INTERNAL
         || failure.getCode() == ErrorCode.INVALID_ARGUMENT) {
       requestFailure =
-          LaneFailure.createStopped(
+          SinkTaskFailure.createStopped(
               "cannot exchange the descriptions of staged rows with the coordinator: "
                   + failure.getMessage());
     }
@@ -221,8 +224,8 @@ final class CoordinatedCommitter implements Committer {
     StageTask stage = unreportedTask;
     unreportedTask = null;
     return stage == null
-        ? lane.context().sendRequest(Request.newBuilder().setPollCommitTask(poll))
-        : lane.reportPhase(
+        ? sinkTask.context().sendRequest(Request.newBuilder().setPollCommitTask(poll))
+        : sinkTask.reportPhase(
             ReportPhaseRequest.newBuilder()
                 .setPhase(stage.getPhase())
                 .addAllActors(stage.getActorsList())
@@ -267,7 +270,8 @@ final class CoordinatedCommitter implements Committer {
     } else {
       StreamRange range = StreamRange.startAt(stage.getStart(), stage.getPhase().getEpoch());
       EpochStream stream =
-          lane.openStream(stage.getCountOnly() ? range.withoutRows() : range, this::advanceState);
+          sinkTask.openStream(
+              stage.getCountOnly() ? range.withoutRows() : range, this::advanceState);
       state = new Streaming(sink, task, stream);
       if (!stage.getCountOnly() && !stream.isComplete()) {
         CompletableFuture<Boolean> preparation =
@@ -288,7 +292,7 @@ final class CoordinatedCommitter implements Committer {
   private void writeRows(Streaming streaming) {
     EpochStream stream = streaming.stream();
     stream.skipEmptyEpochs();
-    LaneFailure scanFailure = stream.getScanFailure();
+    SinkTaskFailure scanFailure = stream.getScanFailure();
     DecodeStep step =
         stream.takeStep(new StepLimits(Long.MAX_VALUE, true, rateLimiter.getBurstRowCount()));
     long delayNanos = rateLimiter.computeDelayNanos();
@@ -310,9 +314,9 @@ final class CoordinatedCommitter implements Committer {
               failCall(
                   streaming.sink(),
                   failure,
-                  LaneFailure.describeEpochs(step.getFirstEpoch(), step.getLastEpoch())
+                  SinkTaskFailure.describeEpochs(step.getFirstEpoch(), step.getLastEpoch())
                       + " of vnodes "
-                      + lane.vnodes()));
+                      + sinkTask.vnodes()));
     }
   }
 
@@ -366,7 +370,7 @@ final class CoordinatedCommitter implements Committer {
           listener.handleIdleSink();
         },
         failure -> {
-          if (LaneFailure.unwrapFailure(failure) instanceof SinkException refusal
+          if (SinkTaskFailure.unwrapFailure(failure) instanceof SinkException refusal
               && refusal.getKind() == SinkException.Kind.FENCED) {
             fencedTaskId = task.getTaskId();
           }

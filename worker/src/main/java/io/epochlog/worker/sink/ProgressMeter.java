@@ -1,21 +1,21 @@
 package io.epochlog.worker.sink;
 
 import io.epochlog.core.runtime.EventLoop;
-import io.epochlog.rpc.proto.LaneProgress;
+import io.epochlog.rpc.proto.SinkTaskProgress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
- * Measures how fast a lane delivers rows, from which the coordinator balances a catch-up. Confined
- * to the reader loop.
+ * Measures how fast a sink task delivers rows, from which the coordinator balances a catch-up.
+ * Confined to the reader loop.
  */
 final class ProgressMeter {
   private static final long MIN_WINDOW_NANOS = Duration.ofMillis(1500).toNanos();
   private static final long WINDOW_NANOS = Duration.ofSeconds(3).toNanos();
 
-  /** A lane that follows the head is behind it for a part of every epoch. */
+  /** A sink task that follows the head is behind it for a part of every epoch. */
   private static final long MAX_LAG_NANOS = Duration.ofSeconds(1).toNanos();
 
   private record Sample(long timeNanos, long rowCount, long sinkNanos) {}
@@ -49,17 +49,18 @@ final class ProgressMeter {
     dropOldSamples();
   }
 
-  /** Sets whether the lane has no rows that are due. */
+  /** Sets whether the sink task has no rows that are due. */
   void setAtHead(boolean isAtHead) {
     headLeftNanos = atHead ? loop.getNanoTime() : headLeftNanos;
     atHead = isAtHead;
   }
 
-  /** Returns the rate and whether the lane has caught up. */
-  LaneProgress.Builder measureProgress() {
+  /** Returns the rate and whether the sink task has caught up. */
+  SinkTaskProgress.Builder measureProgress() {
     long nowNanos = loop.getNanoTime();
-    LaneProgress.Builder progress =
-        LaneProgress.newBuilder().setCaughtUp(atHead || nowNanos - headLeftNanos < MAX_LAG_NANOS);
+    SinkTaskProgress.Builder progress =
+        SinkTaskProgress.newBuilder()
+            .setCaughtUp(atHead || nowNanos - headLeftNanos < MAX_LAG_NANOS);
     dropOldSamples();
     if (samples.size() < 2) {
       return progress;

@@ -12,18 +12,18 @@ import io.epochlog.client.isolation.ConnectorThreads;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.CoordinatorClient;
 import io.epochlog.rpc.Endpoint;
-import io.epochlog.rpc.LaneMessages;
 import io.epochlog.rpc.NodeRuntime;
-import io.epochlog.rpc.proto.LaneId;
+import io.epochlog.rpc.SinkTaskMessages;
 import io.epochlog.rpc.proto.ReaderAssignment;
+import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.worker.sink.backlog.CombinerPool;
-import io.epochlog.worker.sink.stream.CutSchedule;
-import io.epochlog.worker.sink.stream.LaneClient;
 import io.epochlog.worker.sink.stream.ReadMemory;
 import io.epochlog.worker.sink.stream.ReadThrottle;
 import io.epochlog.worker.sink.stream.ReaderContext;
 import io.epochlog.worker.sink.stream.ReaderOptions;
+import io.epochlog.worker.sink.stream.SegmentSchedule;
+import io.epochlog.worker.sink.stream.SinkTaskClient;
 import io.epochlog.worker.sink.stream.TailCache;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,15 +35,15 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Keeps a worker's running lanes equal to the assigned ones, on a loop of its own. Thread-safe; no
- * method blocks.
+ * Keeps a worker's running sink tasks equal to the assigned ones, on a loop of its own.
+ * Thread-safe; no method blocks.
  */
 public final class ReaderHost {
   /**
-   * What the lanes of one sink share, so that the coordinator's load grows with workers and not
-   * with lanes.
+   * What the sink tasks of one sink share, so that the coordinator's load grows with workers and
+   * not with sink tasks.
    */
-  private record SinkClients(LaneReporter reporter, LaneClient.SharedPolls polls) {}
+  private record SinkClients(SinkTaskReporter reporter, SinkTaskClient.SharedPolls polls) {}
 
   private final NodeRuntime runtime;
   private final WorkerIdentity worker;
@@ -51,7 +51,7 @@ public final class ReaderHost {
   private final ReaderContext context;
   private final ConnectorThreads threads;
   private final CombinerPool combiners;
-  private final Map<LaneId, LaneController> lanesById = new LinkedHashMap<>();
+  private final Map<SinkTaskId, SinkTaskController> sinkTasksById = new LinkedHashMap<>();
   private final Map<String, SinkClients> clientsBySinkId = new HashMap<>();
 
   /**
@@ -59,7 +59,7 @@ public final class ReaderHost {
    * {@code clientFactory}.
    *
    * @param failureHandler receives a bug or an {@link OutOfMemoryError} on the reader loop, which
-   *     has stopped every lane
+   *     has stopped every sink task
    */
   public ReaderHost(
       NodeRuntime runtime,
@@ -67,7 +67,7 @@ public final class ReaderHost {
       WorkerIdentity worker,
       ReaderOptions options,
       ConnectorRegistry connectors,
-      CutSchedule cuts,
+      SegmentSchedule segments,
       Consumer<Throwable> failureHandler) {
     this.runtime = runtime;
     this.worker = worker;
@@ -83,7 +83,7 @@ public final class ReaderHost {
             blobClient,
             new TailCache(loop, blobClient),
             memory,
-            new ReadThrottle(loop, cuts, memory, runtime.getProcessorCount()),
+            new ReadThrottle(loop, segments, memory, runtime.getProcessorCount()),
             options,
             runtime.createRandom());
     threads = new ConnectorThreads(loop);
@@ -91,16 +91,19 @@ public final class ReaderHost {
   }
 
   /**
-   * Closes the lanes that are not in {@code assignments}, starts the new ones, and leaves the
+   * Closes the sink tasks that are not in {@code assignments}, starts the new ones, and leaves the
    * others alone.
    */
   public void applyAssignments(List<ReaderAssignment> assignments) {
-    context.loop().execute(() -> updateLanes(assignments));
+    context.loop().execute(() -> updateSinkTasks(assignments));
   }
 
-  /** Closes all lanes, and returns a future that completes once every sink connection is closed. */
+  /**
+   * Closes all sink tasks, and returns a future that completes once every sink connection is
+   * closed.
+   */
   public CompletableFuture<Void> stopReaders() {
-    return CompletableFuture.supplyAsync(() -> updateLanes(List.of()), context.loop())
+    return CompletableFuture.supplyAsync(() -> updateSinkTasks(List.of()), context.loop())
         .thenCompose(Function.identity());
   }
 
@@ -109,42 +112,45 @@ public final class ReaderHost {
   }
 
   /** Called on the reader loop. */
-  LaneController startLane(ReaderAssignment assignment, Function<Lane, Sink> sinkCreator) {
+  SinkTaskController startSinkTask(
+      ReaderAssignment assignment, Function<SinkTask, Sink> sinkCreator) {
     SinkClients clients =
         clientsBySinkId.computeIfAbsent(
             assignment.getStartPhase().getSinkId(),
-            _ -> new SinkClients(new LaneReporter(context), new LaneClient.SharedPolls()));
-    Lane lane = Lane.create(context, worker, assignment, clients.polls());
-    LaneController controller =
-        new LaneController(
-            lane,
-            new LaneSink(lane, () -> sinkCreator.apply(lane), runtime, threads),
+            _ -> new SinkClients(new SinkTaskReporter(context), new SinkTaskClient.SharedPolls()));
+    SinkTask sinkTask = SinkTask.create(context, worker, assignment, clients.polls());
+    SinkTaskController controller =
+        new SinkTaskController(
+            sinkTask,
+            new TaskSink(sinkTask, () -> sinkCreator.apply(sinkTask), runtime, threads),
             clients.reporter(),
             combiners);
-    controller.startLane();
+    controller.startSinkTask();
     return controller;
   }
 
-  /** Returns the termination of the closed lanes. */
-  private CompletableFuture<Void> updateLanes(List<ReaderAssignment> assignments) {
-    Map<LaneId, ReaderAssignment> assignmentsById =
-        Maps.uniqueIndex(assignments, assignment -> LaneMessages.createLaneId(assignment, worker));
+  /** Returns the termination of the closed sink tasks. */
+  private CompletableFuture<Void> updateSinkTasks(List<ReaderAssignment> assignments) {
+    Map<SinkTaskId, ReaderAssignment> assignmentsById =
+        Maps.uniqueIndex(
+            assignments, assignment -> SinkTaskMessages.createSinkTaskId(assignment, worker));
     List<CompletableFuture<Void>> terminations = new ArrayList<>();
-    // Old lanes close first, because they hold the locks and connections that new ones need.
-    for (LaneId id : List.copyOf(Sets.difference(lanesById.keySet(), assignmentsById.keySet()))) {
-      LaneController lane = requireNonNull(lanesById.remove(id));
-      lane.closeLane();
-      terminations.add(lane.getTermination());
+    // Old sink tasks close first, because they hold the locks and connections that new ones need.
+    for (SinkTaskId id :
+        List.copyOf(Sets.difference(sinkTasksById.keySet(), assignmentsById.keySet()))) {
+      SinkTaskController sinkTask = requireNonNull(sinkTasksById.remove(id));
+      sinkTask.closeSinkTask();
+      terminations.add(sinkTask.getTermination());
     }
     clientsBySinkId.values().removeIf(clients -> !clients.reporter().hasMembers());
     assignmentsById.forEach(
         (id, assignment) ->
-            lanesById.computeIfAbsent(id, _ -> startLane(assignment, this::createSink)));
+            sinkTasksById.computeIfAbsent(id, _ -> startSinkTask(assignment, this::createSink)));
     return CompletableFuture.allOf(terminations.toArray(CompletableFuture<?>[]::new));
   }
 
-  private Sink createSink(Lane lane) {
-    ConnectorOptions options = new ConnectorOptions(lane.assignment().getSink().getConnector());
-    return connectors.getSinkFactory(options.getType()).createSink(options, lane.schema());
+  private Sink createSink(SinkTask sinkTask) {
+    ConnectorOptions options = new ConnectorOptions(sinkTask.assignment().getSink().getConnector());
+    return connectors.getSinkFactory(options.getType()).createSink(options, sinkTask.schema());
   }
 }

@@ -11,7 +11,7 @@ import io.epochlog.client.isolation.IsolatedExecutor;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.worker.sink.stream.DecodeStep;
-import io.epochlog.worker.sink.stream.LaneFailure;
+import io.epochlog.worker.sink.stream.SinkTaskFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -47,11 +47,11 @@ final class SinkCaller {
     void produceRows(DecodeStep.RowConsumer sink) throws SinkException;
   }
 
-  private final Lane lane;
-  private final LaneSink sink;
+  private final SinkTask sinkTask;
+  private final TaskSink sink;
   private final SinkTimeouts timeouts;
   private final IsolatedExecutor executor;
-  private final LaneLease lease;
+  private final SinkTaskLease lease;
   private volatile @Nullable SinkConnection connection;
   private volatile long callStartNanos;
   private volatile long batchBytes;
@@ -67,18 +67,21 @@ final class SinkCaller {
   private String callName = "";
   private long timeoutNanos;
   private long errorDelayNanos;
-  private @Nullable LaneFailure timeoutFailure;
+  private @Nullable SinkTaskFailure timeoutFailure;
   private boolean aborted;
   private long abortNanos;
 
-  SinkCaller(Lane lane, LaneSink sink) {
-    this.lane = lane;
+  SinkCaller(SinkTask sinkTask, TaskSink sink) {
+    this.sinkTask = sinkTask;
     this.sink = sink;
     this.timeouts = sink.getTimeouts();
     this.executor =
         new IsolatedExecutor(
-            lane.getLoop(), lane.name(), sink::createExecutor, LaneFailure::copySinkFailure);
-    this.lease = new LaneLease(lane, sink);
+            sinkTask.getLoop(),
+            sinkTask.name(),
+            sink::createExecutor,
+            SinkTaskFailure::copySinkFailure);
+    this.lease = new SinkTaskLease(sinkTask, sink);
   }
 
   /** Creates the sink if necessary, and returns what a connection needs. */
@@ -86,12 +89,12 @@ final class SinkCaller {
     Optional<String> refusal = sink.findRefusal();
     if (refusal.isPresent()) {
       return CompletableFuture.failedFuture(
-          LaneFailure.createRetrying("this worker does not call the sink: " + refusal.get()));
+          SinkTaskFailure.createRetrying("this worker does not call the sink: " + refusal.get()));
     }
     return runTask("request to start", timeouts.getCallTimeoutNanos(), this::readMemoryDemand);
   }
 
-  /** Creates the sink if necessary, and calls {@link LaneSink#prepareForRestore}. */
+  /** Creates the sink if necessary, and calls {@link TaskSink#prepareForRestore}. */
   CompletableFuture<?> prepareForRestore() {
     return createSink()
         .thenCompose(
@@ -191,7 +194,8 @@ final class SinkCaller {
             "commit",
             () -> {
               SinkConnection opened = Objects.requireNonNull(connection);
-              // A restore can keep the connection, and take no commit from this lane's own vnodes.
+              // A restore can keep the connection, and take no commit from this sink task's own
+              // vnodes.
               if (minSequenceSum > 0
                   && opened.readSequenceSum().orElse(minSequenceSum) < minSequenceSum) {
                 throw new SinkException(
@@ -234,7 +238,7 @@ final class SinkCaller {
     CompletableFuture<?> closure =
         executor.isAbandoned()
             ? CompletableFuture.completedFuture(true)
-            : runTask("close", lane.getOptions().claimTimeout().toNanos(), this::closeOnce);
+            : runTask("close", sinkTask.getOptions().claimTimeout().toNanos(), this::closeOnce);
     return closure.whenComplete(
         (result, failure) -> {
           executor.close();
@@ -251,7 +255,7 @@ final class SinkCaller {
     executor.runAfterAbandonedCall(action);
   }
 
-  /** Returns whether other lanes need this connection's memory, so that it must be closed. */
+  /** Returns whether other sink tasks need this connection's memory, so that it must be closed. */
   boolean tryYieldMemory() {
     return lease.tryYield();
   }
@@ -267,7 +271,7 @@ final class SinkCaller {
 
   /** Makes the running task fail soon. The watchdog repeats this until the task returns. */
   void abortTask() {
-    abortNanos = aborted ? abortNanos : lane.getLoop().getNanoTime();
+    abortNanos = aborted ? abortNanos : sinkTask.getLoop().getNanoTime();
     aborted = true;
     if (connection != null) {
       executor.requestAbort(
@@ -282,29 +286,29 @@ final class SinkCaller {
   }
 
   /** Describes the running call or the wait for memory, if it is slow enough for the status. */
-  @Nullable LaneFailure getSlowCallFailure() {
+  @Nullable SinkTaskFailure getSlowCallFailure() {
     return isBusy() && getCallNanos() >= errorDelayNanos
         ? describeSlowCall()
         : lease.getWaitFailure();
   }
 
-  /** See {@link LaneLease#getLeakFailure}. */
-  @Nullable LaneFailure getLeakFailure() {
+  /** See {@link SinkTaskLease#getLeakFailure}. */
+  @Nullable SinkTaskFailure getLeakFailure() {
     return lease.getLeakFailure();
   }
 
   /** Classifies a task's failure. {@code position} says which rows the task was about. */
-  LaneFailure convertFailure(Throwable failure, String position) {
+  SinkTaskFailure convertFailure(Throwable failure, String position) {
     if (timeoutFailure != null) {
       return timeoutFailure;
     }
-    if (!(LaneFailure.unwrapFailure(failure) instanceof SinkException sinkFailure)) {
-      return LaneFailure.convertFailure(failure);
+    if (!(SinkTaskFailure.unwrapFailure(failure) instanceof SinkException sinkFailure)) {
+      return SinkTaskFailure.convertFailure(failure);
     }
     return sinkFailure.getKind() == SinkException.Kind.REJECTED
-        ? LaneFailure.createStopped(
+        ? SinkTaskFailure.createStopped(
             "the sink rejected " + position + ": " + sinkFailure.getMessage())
-        : LaneFailure.createRetrying(String.valueOf(sinkFailure.getMessage()));
+        : SinkTaskFailure.createRetrying(String.valueOf(sinkFailure.getMessage()));
   }
 
   private void recordCommit() {
@@ -314,7 +318,7 @@ final class SinkCaller {
 
   /** Called on the executor. */
   private void writeBatch(RowBatch rows) throws SinkException {
-    callStartNanos = lane.getLoop().getNanoTime();
+    callStartNanos = sinkTask.getLoop().getNanoTime();
     batchBytes = rows.getAllocatedBytes();
     executor.setUsingSharedMemory(false);
     Objects.requireNonNull(connection).writeRows(rows);
@@ -326,7 +330,7 @@ final class SinkCaller {
     try {
       return Objects.requireNonNull(sink.getSink().getMemoryDemand());
     } catch (Throwable failure) {
-      throw LaneFailure.createStopped(
+      throw SinkTaskFailure.createStopped(
           "the sink cannot be created on this worker: "
               + ConnectorFailures.describeWithMessages(failure));
     }
@@ -366,7 +370,7 @@ final class SinkCaller {
   /** Counts a step of the running call as a call of its own. Called on any thread. */
   private void restartTimeout() {
     slowestCallNanos.accumulateAndGet(getCallNanos(), Math::max);
-    callStartNanos = lane.getLoop().getNanoTime();
+    callStartNanos = sinkTask.getLoop().getNanoTime();
   }
 
   private <T> CompletableFuture<T> runTransactionTask(String name, Callable<T> task) {
@@ -382,10 +386,10 @@ final class SinkCaller {
 
   private <T> CompletableFuture<T> runTask(String name, long taskTimeoutNanos, Callable<T> task) {
     callName = name;
-    abortNanos = lane.getLoop().getNanoTime();
+    abortNanos = sinkTask.getLoop().getNanoTime();
     timeoutNanos = taskTimeoutNanos;
     errorDelayNanos = timeouts.getErrorDelayNanos();
-    callStartNanos = lane.getLoop().getNanoTime();
+    callStartNanos = sinkTask.getLoop().getNanoTime();
     scheduleCheck();
     return executor
         .submitCall(task)
@@ -397,8 +401,8 @@ final class SinkCaller {
   }
 
   private void scheduleCheck() {
-    Duration interval = lane.getOptions().claimTimeout().dividedBy(CHECKS_PER_TIMEOUT);
-    watchdog = lane.getLoop().schedule(interval, this::checkCall);
+    Duration interval = sinkTask.getOptions().claimTimeout().dividedBy(CHECKS_PER_TIMEOUT);
+    watchdog = sinkTask.getLoop().schedule(interval, this::checkCall);
   }
 
   private void checkCall() {
@@ -408,19 +412,19 @@ final class SinkCaller {
     }
     if (aborted || timeoutFailure != null) {
       abortTask();
-      if (lane.getLoop().getNanoTime() - abortNanos >= timeouts.getAbortTimeoutNanos()) {
+      if (sinkTask.getLoop().getNanoTime() - abortNanos >= timeouts.getAbortTimeoutNanos()) {
         executor.abandonCall(describeSlowCall(), this::closeOnce);
       }
     }
   }
 
-  private LaneFailure describeSlowCall() {
-    return LaneFailure.createRetrying(
+  private SinkTaskFailure describeSlowCall() {
+    return SinkTaskFailure.createRetrying(
         "the sink has not answered a %s for %d s"
             .formatted(callName, Duration.ofNanos(getCallNanos()).toSeconds()));
   }
 
   private long getCallNanos() {
-    return lane.getLoop().getNanoTime() - callStartNanos;
+    return sinkTask.getLoop().getNanoTime() - callStartNanos;
   }
 }

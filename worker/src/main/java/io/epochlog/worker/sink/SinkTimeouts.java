@@ -27,8 +27,8 @@ final class SinkTimeouts {
 
   /**
    * Most claims of an outage get the short timeout, so that a sink that is back is noticed soon.
-   * Every 8th gets twice as long, every 64th four times, and so on. A lane's first claim also loads
-   * the driver, so it gets the timeout of a write.
+   * Every 8th gets twice as long, every 64th four times, and so on. A sink task's first claim also
+   * loads the driver, so it gets the timeout of a write.
    */
   long getClaimTimeoutNanos() {
     if (firstClaim) {
@@ -76,7 +76,7 @@ final class SinkTimeouts {
     callTimeoutNanos = Math.min(2 * callTimeoutNanos, MAX_TIMEOUT_NANOS);
   }
 
-  /** Continues with the timeout that an earlier lane has reached. */
+  /** Continues with the timeout that an earlier sink task has reached. */
   void raiseCallTimeout(long minTimeoutNanos) {
     callTimeoutNanos =
         Math.clamp(

@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
- * What a lane has found in its sink's store, with one progress for each of its vnodes.
+ * What a sink task has found in its sink's store, with one progress for each of its vnodes.
  *
  * @param sequenceSum see {@link SinkConnection#readSequenceSum}; only a claim reads it
  * @param hasRowsWithoutProgress see {@link SinkConnection#hasRowsWithoutProgress}

@@ -7,12 +7,12 @@ import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.runtime.BatchSizer;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.core.runtime.ScheduledTask;
-import io.epochlog.rpc.proto.LaneProgress;
-import io.epochlog.rpc.proto.LaneState;
+import io.epochlog.rpc.proto.SinkTaskProgress;
+import io.epochlog.rpc.proto.SinkTaskState;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.worker.sink.stream.DecodeStep;
 import io.epochlog.worker.sink.stream.EpochStream;
-import io.epochlog.worker.sink.stream.LaneFailure;
+import io.epochlog.worker.sink.stream.SinkTaskFailure;
 import io.epochlog.worker.sink.stream.StepLimits;
 import io.epochlog.worker.sink.stream.StreamRange;
 import java.time.Duration;
@@ -22,7 +22,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Commits a lane's rows together with their progress, in transactions of its own.
+ * Commits a sink task's rows together with their progress, in transactions of its own.
  *
  * <p>A connection takes it from detached to idle. Each transaction goes from there through writing
  * and committing back to idle. Any of those three may become stopped, and stopped becomes detached.
@@ -72,7 +72,7 @@ final class TransactionalCommitter implements Committer {
     }
   }
 
-  private final Lane lane;
+  private final SinkTask sinkTask;
   private final GuardedLoop loop;
   private final RowRateLimiter rateLimiter;
   private final Listener listener;
@@ -81,13 +81,14 @@ final class TransactionalCommitter implements Committer {
   private @Nullable ScheduledTask timer;
 
   TransactionalCommitter(
-      Lane lane, Duration commitInterval, RowRateLimiter rateLimiter, Listener listener) {
-    this.lane = lane;
+      SinkTask sinkTask, Duration commitInterval, RowRateLimiter rateLimiter, Listener listener) {
+    this.sinkTask = sinkTask;
     this.rateLimiter = rateLimiter;
     this.listener = listener;
-    loop = lane.getLoop();
+    loop = sinkTask.getLoop();
 
-    policy = new CommitPolicy(lane.getOptions(), rateLimiter, commitInterval, loop.getNanoTime());
+    policy =
+        new CommitPolicy(sinkTask.getOptions(), rateLimiter, commitInterval, loop.getNanoTime());
   }
 
   @Override
@@ -98,8 +99,9 @@ final class TransactionalCommitter implements Committer {
 
   /** Delivers only {@code range}, and reports the progress of only its vnodes. */
   void attachSink(SinkCaller sink, StreamRange range) {
-    checkState(state instanceof Detached, "%s gets a connection in state %s", lane.name(), state);
-    EpochStream stream = lane.openStream(range, this::advanceState);
+    checkState(
+        state instanceof Detached, "%s gets a connection in state %s", sinkTask.name(), state);
+    EpochStream stream = sinkTask.openStream(range, this::advanceState);
     long[] sequences = range.held().stream().mapToLong(VnodeProgress::nextSequence).toArray();
     state =
         new Idle(
@@ -132,7 +134,7 @@ final class TransactionalCommitter implements Committer {
   @Override
   public void detachSink() {
     checkState(
-        !(state instanceof Active), "%s loses its connection in state %s", lane.name(), state);
+        !(state instanceof Active), "%s loses its connection in state %s", sinkTask.name(), state);
     if (state instanceof Stopped(Session session)) {
       session.stream().releaseMemory(session.sink()::runAfterAbandonedCall);
     }
@@ -145,11 +147,13 @@ final class TransactionalCommitter implements Committer {
   }
 
   @Override
-  public @Nullable LaneFailure getReadFailure() {
+  public @Nullable SinkTaskFailure getReadFailure() {
     return state instanceof Active active ? active.session().stream().getReadFailure() : null;
   }
 
-  /** A lane with reads under way commits once first, so that every connection makes progress. */
+  /**
+   * A sink task with reads under way commits once first, so that every connection makes progress.
+   */
   @Override
   public boolean canYield() {
     return state instanceof Idle(Session session, boolean hasCommitted)
@@ -158,12 +162,12 @@ final class TransactionalCommitter implements Committer {
   }
 
   @Override
-  public LaneProgress measureProgress() {
+  public SinkTaskProgress measureProgress() {
     return switch (state) {
       case Idle(Session session, _) -> describeProgress(session, null);
       case Writing(Session session, Transaction open) -> describeProgress(session, open);
       case Committing(Session session, Transaction open) -> describeProgress(session, open);
-      case Stopped _, Detached _ -> LaneProgress.getDefaultInstance();
+      case Stopped _, Detached _ -> SinkTaskProgress.getDefaultInstance();
     };
   }
 
@@ -176,7 +180,7 @@ final class TransactionalCommitter implements Committer {
     return state instanceof Idle(Session session, _) && session.stream().isComplete();
   }
 
-  private LaneProgress describeProgress(Session session, @Nullable Transaction open) {
+  private SinkTaskProgress describeProgress(Session session, @Nullable Transaction open) {
     return session
         .meter()
         .measureProgress()
@@ -191,7 +195,7 @@ final class TransactionalCommitter implements Committer {
     if (stream.skipEmptyEpochs()) {
       listener.handleProgress(stream.getPosition());
     }
-    LaneFailure scanFailure = stream.getScanFailure();
+    SinkTaskFailure scanFailure = stream.getScanFailure();
     if (scanFailure != null) {
       listener.handleFailure(scanFailure, false);
       return;
@@ -268,7 +272,7 @@ final class TransactionalCommitter implements Committer {
     listener.handleFailure(
         Objects.requireNonNullElse(
             stream.getReadFailure(),
-            LaneFailure.createRetrying(
+            SinkTaskFailure.createRetrying(
                 "rolled back a partly written epoch while waiting for read budget or memory")),
         true);
   }
@@ -280,7 +284,7 @@ final class TransactionalCommitter implements Committer {
     checkState(
         updatedRowCount == transaction.writtenRowCount,
         "%s wrote %s rows and would commit the progress of %s",
-        lane.name(),
+        sinkTask.name(),
         transaction.writtenRowCount,
         updatedRowCount);
     state = new Committing(session, transaction);
@@ -304,16 +308,16 @@ final class TransactionalCommitter implements Committer {
   private void failTransaction(Session session, Transaction transaction, Throwable cause) {
     DecodeStep first = transaction.firstStep;
     boolean hasSeveralEpochs = transaction.lastEpoch > first.getFirstEpoch();
-    LaneFailure failure =
+    SinkTaskFailure failure =
         session
             .sink()
             .convertFailure(
                 cause,
-                LaneFailure.describeEpochs(first.getFirstEpoch(), transaction.lastEpoch)
+                SinkTaskFailure.describeEpochs(first.getFirstEpoch(), transaction.lastEpoch)
                     + " of vnodes "
-                    + lane.vnodes());
+                    + sinkTask.vnodes());
     long minRowCount =
-        failure.getState() == LaneState.LANE_STOPPED ? first.getFirstSliceRowCount() : 0;
+        failure.getState() == SinkTaskState.SINK_TASK_STOPPED ? first.getFirstSliceRowCount() : 0;
     policy.recordFailure(
         Math.max(transaction.rowCount, BatchSizer.FAILURE_DIVISOR * minRowCount),
         getAgeNanos(transaction));

@@ -1,7 +1,7 @@
 /**
- * The lanes of a worker. Each delivers the committed rows of a vnode range to a sink, exactly once
- * and in order: {@code LaneController} owns its connection, and a {@code Committer} moves the rows
- * of an {@code EpochStream} into it.
+ * The sink tasks of a worker. Each delivers the committed rows of a vnode range to a sink, exactly
+ * once and in order: {@code SinkTaskController} owns its connection, and a {@code Committer} moves
+ * the rows of an {@code EpochStream} into it.
  */
 @NullMarked
 package io.epochlog.worker.sink;

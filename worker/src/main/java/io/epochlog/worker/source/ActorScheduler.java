@@ -3,7 +3,7 @@ package io.epochlog.worker.source;
 import static java.util.Objects.requireNonNull;
 
 import io.epochlog.client.isolation.ConnectorThreads;
-import io.epochlog.client.writer.CutWriter;
+import io.epochlog.client.writer.SegmentWriter;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.core.runtime.TaskExecutor;
@@ -21,7 +21,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one writer's actors on a few threads, one <em>turn</em> at a time. A turn ends a cut, or
+ * Runs one writer's actors on a few threads, one <em>turn</em> at a time. A turn ends a segment, or
  * polls about one buffer of rows, or flushes. Cuts and flushes go ahead of polls and need no
  * capacity, so a barrier waits for at most the turns that are running, and not for one that {@link
  * PollWatchdog} has detached. Without work no task runs. Thread-safe; the lock is never held during
@@ -41,7 +41,7 @@ final class ActorScheduler {
    * A barrier encodes this many buffered bytes on the loop, which is faster than waking a thread. A
    * smaller cut is not flushed early, so its rows and its index share one append.
    */
-  private static final long SMALL_CUT_BYTES = 64 << 10;
+  private static final long SMALL_SEGMENT_BYTES = 64 << 10;
 
   /** Cuts and flushes start on one more thread for each this many bytes of an epoch. */
   private static final long EPOCH_BYTES_PER_THREAD = 2 << 20;
@@ -51,7 +51,7 @@ final class ActorScheduler {
   private final GuardedLoop loop;
   private final TaskExecutor executor;
   private final int threadCount;
-  private final CutWriter writer;
+  private final SegmentWriter writer;
   private final SourceOptions options;
   private final List<ScheduledActor> actors;
   private final RowAllowance allowance;
@@ -60,7 +60,7 @@ final class ActorScheduler {
   private final Runnable onStatusChange;
   private final long originNanos;
 
-  /** Actors with a cut or a flush due. None of them is running. */
+  /** Actors with a segment or a flush due. None of them is running. */
   private final Deque<ScheduledActor> urgentActors = new ArrayDeque<>();
 
   private final ReadyQueue readyActors = new ReadyQueue();
@@ -68,8 +68,8 @@ final class ActorScheduler {
       new TreeSet<>(ScheduledActor.WAKE_ORDER);
   private @Nullable CreatedSource source;
   private long barrierEpoch;
-  private long cutBytes;
-  private long previousCutBytes;
+  private long segmentBytes;
+  private long previousSegmentBytes;
   private int taskCount;
   private int runningTurnCount;
   private int pollingTurnCount;
@@ -93,14 +93,15 @@ final class ActorScheduler {
       GuardedLoop loop,
       JobResources resources,
       String threadName,
-      CutWriter writer,
+      SegmentWriter writer,
       List<SourceActor> actors,
       SourceOptions options,
       Runnable onStatusChange) {
     this.onStatusChange = onStatusChange;
     this.loop = loop;
     this.threadCount = Math.clamp(actors.size(), 1, resources.runtime().getProcessorCount());
-    // Threads start on demand. However many polls hang, threadCount threads remain for the cuts.
+    // Threads start on demand. However many polls hang, threadCount threads remain for the
+    // segments.
     this.executor = resources.createExecutor(threadName, threadCount + getMaxPollCount());
     this.memory =
         new PollMemory(resources.pollAccount(), writer, () -> loop.execute(this::dispatchTasks));
@@ -130,15 +131,15 @@ final class ActorScheduler {
   }
 
   /**
-   * Returns whether an actor was never drained in this cut, although credit and the row rate
+   * Returns whether an actor was never drained in this segment, although credit and the row rate
    * allowed more.
    */
   synchronized boolean requestCuts(long epoch) {
     boolean saturated = false;
     barrierEpoch = epoch;
-    previousCutBytes = cutBytes;
-    cutBytes = 0;
-    long inlineBytes = SMALL_CUT_BYTES;
+    previousSegmentBytes = segmentBytes;
+    segmentBytes = 0;
+    long inlineBytes = SMALL_SEGMENT_BYTES;
     onFlushed = null;
     for (ScheduledActor actor : actors) {
       saturated |= actor.saturated && !throttled;
@@ -148,7 +149,7 @@ final class ActorScheduler {
           actor.running || actor.urgent ? Long.MAX_VALUE : actor.actor.getBufferedBytes();
       if (bufferedBytes <= inlineBytes) {
         inlineBytes -= bufferedBytes;
-        actor.actor.endCuts(epoch);
+        actor.actor.endSegments(epoch);
       } else {
         actor.cutDue = true;
         queueIfUrgent(actor);
@@ -214,7 +215,8 @@ final class ActorScheduler {
     }
     long elapsedSteps = Math.min(threadCount, (nowNanos - burstStartNanos) / THREAD_RAMP_NANOS);
     long rampCount = 1 + elapsedSteps * elapsedSteps;
-    long urgentLimit = rampCount + Math.max(cutBytes, previousCutBytes) / EPOCH_BYTES_PER_THREAD;
+    long urgentLimit =
+        rampCount + Math.max(segmentBytes, previousSegmentBytes) / EPOCH_BYTES_PER_THREAD;
     int newCount =
         Math.clamp(rampCount - pollingTurnCount, 0, pollCount)
             + Math.clamp(urgentLimit - runningTurnCount, 0, urgentActors.size());
@@ -249,20 +251,20 @@ final class ActorScheduler {
 
   private @Nullable PollResult runTurn(Turn turn) {
     SourceActor actor = turn.actor().actor;
-    actor.endCuts(turn.epoch());
+    actor.endSegments(turn.epoch());
     ScheduledActor scheduled = turn.actor();
     Runnable inputListener = () -> loop.runGuarded(() -> handleInput(scheduled));
     Turn.Poll poll = turn.poll();
     PollResult result =
         poll == null ? null : actor.pollSource(poll.source(), poll.maxRowCount(), inputListener);
-    if (turn.flush() && !isCutSmall(result == null ? 0 : result.byteCount())) {
+    if (turn.flush() && !isSegmentSmall(result == null ? 0 : result.byteCount())) {
       actor.flushRows();
     }
     return result;
   }
 
-  private synchronized boolean isCutSmall(long addedBytes) {
-    return cutBytes + addedBytes <= SMALL_CUT_BYTES;
+  private synchronized boolean isSegmentSmall(long addedBytes) {
+    return segmentBytes + addedBytes <= SMALL_SEGMENT_BYTES;
   }
 
   private synchronized @Nullable Turn startTurn() {
@@ -313,7 +315,7 @@ final class ActorScheduler {
     return new Turn.Poll(requireNonNull(source), allowance.takeRows(), memory.takeReservation());
   }
 
-  /** A ready actor that is running a cut or a flush leaves the queue until that turn ends. */
+  /** A ready actor that is running a segment or a flush leaves the queue until that turn ends. */
   private @Nullable ScheduledActor takeReadyActor() {
     while (!readyActors.isEmpty() && tryReservePoll()) {
       ScheduledActor actor = readyActors.removeActor();
@@ -407,7 +409,7 @@ final class ActorScheduler {
   }
 
   private void scheduleNextPoll(ScheduledActor actor, PollResult result) {
-    cutBytes += result.byteCount();
+    segmentBytes += result.byteCount();
     actor.recordPolledBytes(result.byteCount(), getElapsedNanos());
     readyActors.chargePoll(actor, result.byteCount());
     actor.saturated &= result.outcome() == PollOutcome.MORE_AVAILABLE;

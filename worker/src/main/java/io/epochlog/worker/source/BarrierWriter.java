@@ -1,7 +1,7 @@
 package io.epochlog.worker.source;
 
 import io.epochlog.client.writer.CoordinatorSession;
-import io.epochlog.client.writer.CutWriter;
+import io.epochlog.client.writer.SegmentWriter;
 import io.epochlog.client.writer.WriterContext;
 import io.epochlog.client.writer.WriterPlan;
 import io.epochlog.core.runtime.GuardedLoop;
@@ -15,7 +15,7 @@ import io.epochlog.rpc.proto.PollWriterResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.WriterAssignment;
-import io.epochlog.worker.sink.stream.CutSchedule;
+import io.epochlog.worker.sink.stream.SegmentSchedule;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -25,16 +25,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Writes one assignment's vnodes of a log, with barriers from the coordinator: it starts each
- * barrier when it is due, and reports each durable cut for its checkpoint. Confined to the writers'
- * loop.
+ * barrier when it is due, and reports each durable segment for its checkpoint. Confined to the
+ * writers' loop.
  */
 final class BarrierWriter implements AutoCloseable {
   /** Runs the writer's actors. Called on the loop, so no method may block. */
   interface Listener {
     /**
-     * Every actor must call {@link ActorWriter#endCut} until it has ended cut {@code epoch}.
+     * Every actor must call {@link ActorWriter#endSegment} until it has ended segment {@code
+     * epoch}.
      *
-     * @return whether this worker could not keep up with its sources during the cut
+     * @return whether this worker could not keep up with its sources during the segment
      */
     boolean handleBarrier(long epoch);
 
@@ -68,10 +69,10 @@ final class BarrierWriter implements AutoCloseable {
   private final WriterAssignment assignment;
   private final Listener listener;
   private final GuardedLoop loop;
-  private final CutWriter cuts;
+  private final SegmentWriter segments;
   private final WriterPositionTracker position;
   private final EarlyFlushTimer earlyFlush;
-  private final CutSchedule.Entry schedule;
+  private final SegmentSchedule.Entry schedule;
   private final AtomicBoolean statusCheckScheduled = new AtomicBoolean();
   private @Nullable InputStatus sentStatus;
   private long announcedEpoch;
@@ -82,7 +83,7 @@ final class BarrierWriter implements AutoCloseable {
   BarrierWriter(
       WriterContext context,
       WriterAssignment assignment,
-      CutSchedule.Entry schedule,
+      SegmentSchedule.Entry schedule,
       Listener listener) {
     this.schedule = schedule;
 
@@ -92,7 +93,7 @@ final class BarrierWriter implements AutoCloseable {
     PhaseId phase = assignment.getStartPhase();
     session =
         new CoordinatorSession(context, WriterPlan.fromAssignment(assignment), new SessionDriver());
-    cuts = session.getCuts();
+    segments = session.getSegments();
     loop = session.getLoop();
     Duration interval = Duration.ofMillis(assignment.getJob().getCheckpointIntervalMs());
     earlyFlush = new EarlyFlushTimer(loop, interval, this::startEarlyFlush);
@@ -101,11 +102,11 @@ final class BarrierWriter implements AutoCloseable {
             sendReport(
                 ReportPhaseRequest.newBuilder()
                     .setPhase(phase)
-                    .setWorker(cuts.getWriterId().getWorker())));
+                    .setWorker(segments.getWriterId().getWorker())));
   }
 
-  CutWriter getCuts() {
-    return cuts;
+  SegmentWriter getSegments() {
+    return segments;
   }
 
   /**
@@ -121,7 +122,7 @@ final class BarrierWriter implements AutoCloseable {
   /** Tells the coordinator of the source's splits, and runs {@code onAccepted} once it has them. */
   void addSplits(List<String> splitIds, Runnable onAccepted) {
     AddSplitsRequest.Builder request =
-        AddSplitsRequest.newBuilder().setWriter(cuts.getWriterId()).addAllSplitIds(splitIds);
+        AddSplitsRequest.newBuilder().setWriter(segments.getWriterId()).addAllSplitIds(splitIds);
     session.tryCallCoordinator(
         Request.newBuilder().setAddSplits(request).build(), _ -> onAccepted.run());
   }
@@ -164,7 +165,7 @@ final class BarrierWriter implements AutoCloseable {
   }
 
   private void startBarrier() {
-    schedule.startCut(loop.getNanoTime());
+    schedule.startSegment(loop.getNanoTime());
     barrierEpoch = announcedEpoch;
     earlyFlush.recordBarrier();
     saturated = listener.handleBarrier(barrierEpoch);
@@ -178,7 +179,7 @@ final class BarrierWriter implements AutoCloseable {
             earlyFlush.finishFlush();
           }
         };
-    listener.prepareForBarrier(() -> loop.execute(() -> cuts.flushBlocks(onDurable)));
+    listener.prepareForBarrier(() -> loop.execute(() -> segments.flushBlocks(onDurable)));
   }
 
   private void sendReport(ReportPhaseRequest.Builder report) {
@@ -187,8 +188,8 @@ final class BarrierWriter implements AutoCloseable {
             .setReportPhase(report.addAllActors(assignment.getActorsList()))
             .build(),
         response -> {
-          if (report.getPhase().getEpoch() == barrierEpoch && report.hasCut()) {
-            schedule.finishCut();
+          if (report.getPhase().getEpoch() == barrierEpoch && report.hasSegment()) {
+            schedule.finishSegment();
           }
           String reason = response.getReportPhase().getRejectionReason();
           if (!reason.isEmpty()) {
@@ -237,11 +238,11 @@ final class BarrierWriter implements AutoCloseable {
     }
 
     @Override
-    public void handleDurableCut(ReportPhaseRequest.Builder report) {
+    public void handleDurableSegment(ReportPhaseRequest.Builder report) {
       sendReport(
           report
               .setSaturated(saturated)
-              .setStartPosition(position.advancePosition(report.getCut())));
+              .setStartPosition(position.advancePosition(report.getSegment())));
     }
 
     @Override

@@ -6,8 +6,9 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts one flush for each cut shortly ahead of its barrier. The lead time follows how long recent
- * flushes took: too short a lead delays the checkpoint, and too long a one defers rows to the next.
+ * Starts one flush for each segment shortly ahead of its barrier. The lead time follows how long
+ * recent flushes took: too short a lead delays the checkpoint, and too long a one defers rows to
+ * the next.
  */
 final class EarlyFlushTimer {
   private static final long MARGIN_NANOS = Duration.ofMillis(5).toNanos();
@@ -44,7 +45,7 @@ final class EarlyFlushTimer {
     if (started && !finished) {
       finished = true;
       long elapsedNanos = Math.min(loop.getNanoTime() - startNanos, MAX_LEAD_NANOS);
-      // One slow flush should not defer the rows of many later cuts.
+      // One slow flush should not defer the rows of many later segments.
       estimateNanos += (elapsedNanos - estimateNanos) / (elapsedNanos > estimateNanos ? 2 : 3);
     }
   }

@@ -10,7 +10,7 @@ import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SplitState;
 import io.epochlog.rpc.proto.WriterAssignment;
-import io.epochlog.worker.sink.stream.CutSchedule;
+import io.epochlog.worker.sink.stream.SegmentSchedule;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -52,21 +52,21 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
       JobResources resources,
       WriterAssignment assignment,
       SourceOptions options,
-      CutSchedule cuts) {
+      SegmentSchedule segments) {
     this.context = context;
     this.resources = resources;
     this.assignment = assignment;
     this.options = options;
     loop = context.createGuardedLoop();
-    writer = new BarrierWriter(context, assignment, cuts.addWriter(), this);
-    actors = createActors(writer.getCuts().getActors(), assignment.getSplitsList());
+    writer = new BarrierWriter(context, assignment, segments.addWriter(), this);
+    actors = createActors(writer.getSegments().getActors(), assignment.getSplitsList());
     String jobName = assignment.getJob().getName();
     scheduler =
         new ActorScheduler(
             loop,
             resources,
             "write-" + jobName,
-            writer.getCuts(),
+            writer.getSegments(),
             actors,
             options,
             writer::reportInputStatus);

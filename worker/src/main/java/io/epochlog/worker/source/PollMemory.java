@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochlog.client.memory.MemoryPool;
 import io.epochlog.client.memory.MemoryPool.Reservation;
-import io.epochlog.client.writer.CutWriter;
+import io.epochlog.client.writer.SegmentWriter;
 import io.epochlog.core.row.RowBatch;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,7 @@ final class PollMemory {
   private static final long START_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final MemoryPool.Account account;
-  private final CutWriter writer;
+  private final SegmentWriter writer;
   private final Runnable onGranted;
   private final Reservation excessFrames;
   private long excessFrameBytes;
@@ -32,7 +32,7 @@ final class PollMemory {
   private boolean hasSeenRows;
 
   /** {@code onGranted} runs on any thread, and must take no lock. */
-  PollMemory(MemoryPool.Account account, CutWriter writer, Runnable onGranted) {
+  PollMemory(MemoryPool.Account account, SegmentWriter writer, Runnable onGranted) {
     this.account = account;
     this.writer = writer;
     this.onGranted = onGranted;

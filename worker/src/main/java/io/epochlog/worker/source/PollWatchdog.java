@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 
 /**
  * Finds the polls that do not return. A slow poll is <em>detached</em>: its actor ends cuts without
- * it, another thread takes over the turns, and its rows join a later cut. After a timeout it is
+ * it, another thread takes over the turns, and its rows join a later segment. After a timeout it is
  * <em>abandoned</em>, and the actor starts again with a new reader. Guarded by the lock of its
  * {@link ActorScheduler}.
  */

@@ -50,7 +50,7 @@ final class ScheduledActor {
   boolean cutDue;
   boolean flushDue;
 
-  /** Whether the actor is in the queue of those with a cut or a flush due. */
+  /** Whether the actor is in the queue of those with a segment or a flush due. */
   boolean urgent;
 
   /** Whether the reader has announced input since the last poll began. */

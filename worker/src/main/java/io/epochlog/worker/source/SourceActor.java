@@ -23,10 +23,10 @@ import org.slf4j.event.Level;
 
 /**
  * Moves the rows of some splits into one {@link ActorWriter}. Thread-safe; the lock is never held
- * in connector code, so a cut may end while a poll runs.
+ * in connector code, so a segment may end while a poll runs.
  *
  * <p>The offsets in {@code splits} always follow exactly the rows that the writer has accepted:
- * both change in one poll or neither does. So a cut needs no call to the source.
+ * both change in one poll or neither does. So a segment needs no call to the source.
  */
 final class SourceActor {
   /** What a poll found, which decides when the next one is due. */
@@ -156,9 +156,9 @@ final class SourceActor {
     writer.flushRows();
   }
 
-  /** Ends every cut up to {@code epoch}. */
-  synchronized void endCuts(long epoch) {
-    while (writer.getCutNumber() <= epoch) {
+  /** Ends every segment up to {@code epoch}. */
+  synchronized void endSegments(long epoch) {
+    while (writer.getSegmentNumber() <= epoch) {
       List<SplitOffset> changedOffsets = new ArrayList<>();
       for (int index = 0; index < splits.size(); index++) {
         Split split = splits.get(index);
@@ -166,7 +166,7 @@ final class SourceActor {
           changedOffsets.add(new SplitOffset(splitIndexes[index], split.offset()));
         }
       }
-      writer.endCut(changedOffsets, ended);
+      writer.endSegment(changedOffsets, ended);
     }
   }
 

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The connector calls of one poll, and copies of their results. It shares nothing with its actor,
- * so a cut need not wait for it, and it can be abandoned. Confined to the thread that creates it.
+ * so a segment need not wait for it, and it can be abandoned. Confined to the thread that creates
+ * it.
  */
 final class SourcePoll {
   /** Polling a paced source until it is empty could otherwise become a busy loop. */

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What an actor does on a thread before the next actor gets it, in this order.
  *
- * @param epoch every cut up to this one is ended
+ * @param epoch every segment up to this one is ended
  * @param poll null for no poll
  */
 record Turn(ScheduledActor actor, long epoch, @Nullable Poll poll, boolean flush) {

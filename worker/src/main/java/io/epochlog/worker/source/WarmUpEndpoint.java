@@ -65,7 +65,8 @@ final class WarmUpEndpoint implements Endpoint {
 
   private Response createResponse(Request request) {
     Response.Builder response = Response.newBuilder();
-    reportedEpoch = Math.max(reportedEpoch, request.getReportPhase().getCut().getCutNumber());
+    reportedEpoch =
+        Math.max(reportedEpoch, request.getReportPhase().getSegment().getSegmentNumber());
     if (request.hasPollWriter()) {
       response
           .getPollWriterBuilder()

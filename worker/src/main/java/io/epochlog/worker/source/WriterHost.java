@@ -12,7 +12,7 @@ import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.worker.WorkerOptions;
-import io.epochlog.worker.sink.stream.CutSchedule;
+import io.epochlog.worker.sink.stream.SegmentSchedule;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +31,7 @@ public final class WriterHost {
   private final WriterContext context;
   private final ConnectorRegistry connectors;
   private final SourceOptions options;
-  private final CutSchedule cuts;
+  private final SegmentSchedule segments;
   private final ConnectorThreads threads;
   private final MemoryPool sourceMemory;
   private final MemoryPool pollMemory;
@@ -50,8 +50,8 @@ public final class WriterHost {
       WriterContext context,
       ConnectorRegistry connectors,
       WorkerOptions options,
-      CutSchedule cuts) {
-    this.cuts = cuts;
+      SegmentSchedule segments) {
+    this.segments = segments;
     this.runtime = runtime;
     this.context = context;
     this.connectors = connectors;
@@ -94,7 +94,7 @@ public final class WriterHost {
             ? previous.getResources()
             : new JobResources(
                 logId, runtime, threads, sourceMemory.openAccount(), pollMemory.openAccount());
-    JobWriter writer = new JobWriter(context, resources, assignment, options, cuts);
+    JobWriter writer = new JobWriter(context, resources, assignment, options, segments);
     if (reusable != null && threads.findRefusal(logId).isEmpty()) {
       writer.startPolling(reusable);
     } else {

@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-class AbortTest extends LaneFixture {
+class AbortTest extends SinkTaskFixture {
   @Test
   void abortsTheConnectionThatATaskHasOpenedSinceTheRequest() {
     sink.canReadProgress = false;
-    LaneController reader = startLane();
+    SinkTaskController reader = startSinkTask();
     sink.onProgressRead =
         () -> {
-          reader.closeLane();
+          reader.closeSinkTask();
           sink.hanging = true;
         };
     assertThat(cluster.runUntil(() -> sink.hanging, Duration.ofMinutes(1))).isTrue();

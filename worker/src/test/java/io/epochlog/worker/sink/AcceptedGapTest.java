@@ -7,8 +7,8 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A sink is restored to before an order barrier that its lane has passed. */
-class AcceptedGapTest extends LaneFixture {
+/** A sink is restored to before an order barrier that its sink task has passed. */
+class AcceptedGapTest extends SinkTaskFixture {
   private static final long BARRIER_EPOCH = 2;
 
   private TruncationPoints barrier;
@@ -18,7 +18,7 @@ class AcceptedGapTest extends LaneFixture {
     sink.canReadSequenceSum = true;
     log.commitEpochs(2, 2);
     barrier = log.getPoints(log.vnodes, BARRIER_EPOCH);
-    startLane();
+    startSinkTask();
     assertDeliveredWithin(10);
     server.minSequenceSum =
         barrier.getNextSequencesList().stream().mapToLong(Long::longValue).sum();

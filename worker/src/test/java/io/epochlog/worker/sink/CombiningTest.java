@@ -9,8 +9,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A lane whose sink sums the rows' sequences by key. */
-class CombiningTest extends LaneFixture {
+/** A sink task whose sink sums the rows' sequences by key. */
+class CombiningTest extends SinkTaskFixture {
   private static final int KEY_COUNT = 50;
 
   @Override
@@ -27,16 +27,16 @@ class CombiningTest extends LaneFixture {
 
   @ParameterizedTest
   @ValueSource(strings = {"refusing", "hanging", "paused"})
-  void needsNoReadAfterAnOutageThatPrecedesTheLane(String outage) {
+  void needsNoReadAfterAnOutageThatPrecedesTheSinkTask(String outage) {
     sink.refusing = outage.equals("refusing");
     sink.hanging = outage.equals("hanging");
-    server.laneResponse.setPaused(outage.equals("paused"));
-    startLane();
+    server.sinkTaskResponse.setPaused(outage.equals("paused"));
+    startSinkTask();
     ingestForSeconds(40);
 
     sink.refusing = false;
     sink.hanging = false;
-    server.laneResponse.setPaused(false);
+    server.sinkTaskResponse.setPaused(false);
 
     assertDeliveredFromMemory();
     assertThat(sink.writtenChangeCount).isEqualTo(16L * KEY_COUNT);
@@ -47,7 +47,7 @@ class CombiningTest extends LaneFixture {
     options = createOptions(1 << 24, 1 << 30);
     sink.lostCommitReplyCount = 1;
     log.commitEpochs(1, 30);
-    startLane();
+    startSinkTask();
     cluster.runUntil(() -> sink.commitCount == 1, Duration.ofSeconds(5));
     sink.refusing = true;
     ingestForSeconds(20);
@@ -59,10 +59,10 @@ class CombiningTest extends LaneFixture {
 
   @Test
   void readsOnlyTheLostCommitsAfterAFailover() {
-    LaneController lane = commitTwoEpochsAndCombineMore();
+    SinkTaskController sinkTask = commitTwoEpochsAndCombineMore();
     long outageBytes = server.readBytes;
 
-    replaceLaneAndLoseCommits(lane);
+    replaceSinkTaskAndLoseCommits(sinkTask);
 
     assertDeliveredWithin(10);
     assertThat(sink.committedRowCount).isEqualTo(2 * 16 * 30);
@@ -71,10 +71,10 @@ class CombiningTest extends LaneFixture {
 
   @Test
   void commitsNoTableBeyondAnOrderBarrierThatARewindHasBroughtBack() {
-    LaneController lane = commitTwoEpochsAndCombineMore();
+    SinkTaskController sinkTask = commitTwoEpochsAndCombineMore();
     server.orderBarrierEpoch = 2;
 
-    replaceLaneAndLoseCommits(lane);
+    replaceSinkTaskAndLoseCommits(sinkTask);
     runForSeconds(10);
 
     assertThat(server.truncation).isEqualTo(log.getPoints(log.vnodes, 2));
@@ -89,7 +89,7 @@ class CombiningTest extends LaneFixture {
     log.commitEpochs(100, 10);
     server.firstTailEpoch = 101;
     sink.refusing = outageSeconds > 0;
-    startLane();
+    startSinkTask();
     runForSeconds(outageSeconds);
     sink.refusing = false;
 
@@ -101,13 +101,13 @@ class CombiningTest extends LaneFixture {
 
   @Test
   void bringsEveryVnodeToAnOrderBarrierThatLiesInsideTheGapOfSome() {
-    LaneController lane = startLane(sink, log.getPoints(new VnodeRange(0, 8), 0));
+    SinkTaskController sinkTask = startSinkTask(sink, log.getPoints(new VnodeRange(0, 8), 0));
     ingestForSeconds(2);
     sink.refusing = true;
     ingestForSeconds(30);
     server.orderBarrierEpoch = 1;
 
-    replaceLaneAndLoseCommits(lane);
+    replaceSinkTaskAndLoseCommits(sinkTask);
     runForSeconds(10);
 
     assertThat(server.truncation).isEqualTo(log.getPoints(log.vnodes, 1));
@@ -118,7 +118,7 @@ class CombiningTest extends LaneFixture {
     options = options.withSizes(options.memory(), 1, 2, 1 << 20);
     log.keyCount = 0;
     sink.refusing = true;
-    startLane();
+    startSinkTask();
     ingestForSeconds(20);
     assertThat(server.lastReport.getProgress().getPassedRows()).isBetween(1024L, 2048L);
 
@@ -132,7 +132,7 @@ class CombiningTest extends LaneFixture {
     options = options.withSizes(options.memory(), 1, 2, 1 << 20);
     log.keyCount = 0;
     sink.refusing = true;
-    startLane();
+    startSinkTask();
     ingestForSeconds(20);
 
     assertThat(worker.getLiveBufferBytes()).isZero();
@@ -143,7 +143,7 @@ class CombiningTest extends LaneFixture {
     log.blockBytes = 1 << 20;
     sink.refusing = true;
     sink.refusingChanges = true;
-    startLane();
+    startSinkTask();
     ingestForSeconds(20);
 
     sink.refusing = false;
@@ -157,7 +157,7 @@ class CombiningTest extends LaneFixture {
   void stopsCombiningOnceAClaimShowsThatTheTableNeedsEveryRow() {
     sink.requiringEveryRow = true;
     sink.refusing = true;
-    startLane();
+    startSinkTask();
     ingestForSeconds(5);
 
     sink.refusing = false;
@@ -169,7 +169,7 @@ class CombiningTest extends LaneFixture {
   @Test
   void settlesAtALagIfTheSinkIsSlowerThanTheIngest() {
     sink.changeDuration = Duration.ofMillis(10);
-    startLane();
+    startSinkTask();
 
     ingestForSeconds(120);
 
@@ -177,21 +177,21 @@ class CombiningTest extends LaneFixture {
     assertThat(server.truncation.getEpochsList()).allMatch(epoch -> epoch >= 110);
   }
 
-  private LaneController commitTwoEpochsAndCombineMore() {
-    LaneController lane = startLane();
+  private SinkTaskController commitTwoEpochsAndCombineMore() {
+    SinkTaskController sinkTask = startSinkTask();
     ingestForSeconds(2);
     assertDeliveredWithin(5);
     sink.refusing = true;
     ingestForSeconds(30);
-    return lane;
+    return sinkTask;
   }
 
-  private void replaceLaneAndLoseCommits(LaneController lane) {
-    lane.closeLane();
+  private void replaceSinkTaskAndLoseCommits(SinkTaskController sinkTask) {
+    sinkTask.closeSinkTask();
     setSinkProgress(log.vnodes, 0, 0);
     sink.refusing = false;
-    server.laneResponse.clearTruncatedEpochSum();
-    startLane();
+    server.sinkTaskResponse.clearTruncatedEpochSum();
+    startSinkTask();
   }
 
   private void ingestForSeconds(int seconds) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.client.connector.MemoryDemand;
 import io.epochlog.client.isolation.ConnectorThreads;
 import io.epochlog.core.id.VnodeRange;
-import io.epochlog.rpc.proto.LaneState;
+import io.epochlog.rpc.proto.SinkTaskState;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Eight lanes for each sink, whose connections together ask for more than the worker has. */
-class ConnectionLeaseTest extends LaneFixture {
+/** Eight sink tasks for each sink, whose connections together ask for more than the worker has. */
+class ConnectionLeaseTest extends SinkTaskFixture {
   private static final long MEBIBYTE = 1 << 20;
   private static final long LIMIT_BYTES = 64 * MEBIBYTE;
 
@@ -24,9 +24,9 @@ class ConnectionLeaseTest extends LaneFixture {
   }
 
   @Test
-  void runsLanesInTurnsIfTheirMinimumDoesNotFit() {
+  void runsSinkTasksInTurnsIfTheirMinimumDoesNotFit() {
     sink.demand = new MemoryDemand(20 * MEBIBYTE, 20 * MEBIBYTE);
-    startLanes(sink);
+    startSinkTasks(sink);
     for (int second = 0; second < 60; second++) {
       log.commitEpochs(1, second < 30 ? 1 : 0);
       runForSeconds(1);
@@ -41,12 +41,12 @@ class ConnectionLeaseTest extends LaneFixture {
     ScriptedSink other = new ScriptedSink(cluster);
     sink.demand = new MemoryDemand(MEBIBYTE, 32 * MEBIBYTE);
     other.demand = sink.demand;
-    startLanes(sink);
+    startSinkTasks(sink);
     log.commitEpochs(1, 1);
     runForSeconds(1);
     assertThat(sink.totalLimitBytes).isBetween(40 * MEBIBYTE, 48 * MEBIBYTE);
 
-    startLanes(other);
+    startSinkTasks(other);
     runForSeconds(1);
     assertThat(other.committedRowCount).isEqualTo(8);
     for (int second = 0; second < 10; second++) {
@@ -63,12 +63,12 @@ class ConnectionLeaseTest extends LaneFixture {
     ScriptedSink hung = new ScriptedSink(cluster);
     hung.hanging = true;
     hung.ignoringAborts = true;
-    startLanes(hung);
+    startSinkTasks(hung);
     cluster.runFor(Duration.ofMinutes(20));
     assertThat(hung.openConnectionCount).isBetween(2 * 8, ConnectorThreads.MAX_STUCK_CALL_COUNT);
     assertThat(hung.totalLimitBytes).isLessThan(LIMIT_BYTES / 2);
 
-    startLanes(sink);
+    startSinkTasks(sink);
     log.commitEpochs(1, 1);
     runForSeconds(1);
     assertThat(sink.committedRowCount).isEqualTo(8);
@@ -81,13 +81,13 @@ class ConnectionLeaseTest extends LaneFixture {
 
   @Test
   void reportsAFailedConnectionAtTheLimitOfStuckCallsAndResumesWhenTheyReturn() {
-    startLane();
+    startSinkTask();
     List<Runnable> returns =
         Stream.generate(() -> getThreads().abandonCall(new UUID(2, 0).toString(), new Thread()))
             .limit(ConnectorThreads.MAX_STUCK_CALL_COUNT)
             .toList();
     runForSeconds(5);
-    assertReported(LaneState.LANE_RETRYING, "64 earlier calls to it have not returned");
+    assertReported(SinkTaskState.SINK_TASK_RETRYING, "64 earlier calls to it have not returned");
     assertThat(server.lastReport.getConnectionFailed()).isTrue();
 
     returns.forEach(Runnable::run);
@@ -108,7 +108,7 @@ class ConnectionLeaseTest extends LaneFixture {
   void namesTheMemoryOfHungCallsAsTheCauseOfAFailedConnection() {
     hangTwoWrites(new MemoryDemand(20 * MEBIBYTE, 20 * MEBIBYTE));
 
-    assertReported(LaneState.LANE_RETRYING, "hung sink calls hold its memory");
+    assertReported(SinkTaskState.SINK_TASK_RETRYING, "hung sink calls hold its memory");
     assertThat(server.lastReport.getConnectionFailed()).isTrue();
     runForSeconds(200);
     assertThat(sink.committedRowCount).isEqualTo(2);
@@ -119,17 +119,17 @@ class ConnectionLeaseTest extends LaneFixture {
     sink.demand = demand;
     sink.ignoringAborts = true;
     sink.writeDuration = Duration.ofSeconds(200);
-    startLane(sink, log.getPoints(new VnodeRange(0, 1), 0));
-    startLane(sink, log.getPoints(new VnodeRange(1, 2), 0));
+    startSinkTask(sink, log.getPoints(new VnodeRange(0, 1), 0));
+    startSinkTask(sink, log.getPoints(new VnodeRange(1, 2), 0));
     log.commitEpochs(1, 1);
     runForSeconds(5);
     sink.writeDuration = Duration.ZERO;
     runForSeconds(55);
   }
 
-  private void startLanes(ScriptedSink target) {
+  private void startSinkTasks(ScriptedSink target) {
     for (int vnode = 0; vnode < getVnodeCount(); vnode++) {
-      startLane(target, log.getPoints(new VnodeRange(vnode, vnode + 1), 0));
+      startSinkTask(target, log.getPoints(new VnodeRange(vnode, vnode + 1), 0));
     }
   }
 }

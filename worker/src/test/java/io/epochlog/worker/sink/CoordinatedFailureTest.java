@@ -13,8 +13,8 @@ import io.epochlog.rpc.proto.CommitStagedTask;
 import io.epochlog.rpc.proto.CommitTask;
 import io.epochlog.rpc.proto.Empty;
 import io.epochlog.rpc.proto.ErrorCode;
-import io.epochlog.rpc.proto.LaneState;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.SinkTaskState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -23,8 +23,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A lane of a coordinated sink, whose coordinator alternates a stage and a commit. */
-class CoordinatedFailureTest extends LaneFixture {
+/** A sink task of a coordinated sink, whose coordinator alternates a stage and a commit. */
+class CoordinatedFailureTest extends SinkTaskFixture {
   private long taskId = 1;
   private int commitCount;
   private boolean hangsNextCommit;
@@ -38,11 +38,11 @@ class CoordinatedFailureTest extends LaneFixture {
   private Request.BodyCase oversizedBody = Request.BodyCase.BODY_NOT_SET;
 
   @BeforeEach
-  void startCoordinatedLane() {
+  void startCoordinatedSinkTask() {
     log.commitEpochs(1, 1);
     coordinatedSink = Optional.of(new ScriptedTable());
     server.commitCoordinator = this::selectTask;
-    startLane();
+    startSinkTask();
     runForSeconds(5);
     assertThat(commitCount).isPositive();
   }
@@ -62,7 +62,7 @@ class CoordinatedFailureTest extends LaneFixture {
   void showsAHungCommitBeforeItsTimeout() {
     hangsNextCommit = true;
     runForSeconds(5);
-    assertReported(LaneState.LANE_RETRYING, "has not answered a commit");
+    assertReported(SinkTaskState.SINK_TASK_RETRYING, "has not answered a commit");
   }
 
   @Test
@@ -80,7 +80,7 @@ class CoordinatedFailureTest extends LaneFixture {
     stageStepCount = 100;
     for (int check = 0; check < 42; check++) {
       runForSeconds(5);
-      assertReported(LaneState.LANE_RUNNING);
+      assertReported(SinkTaskState.SINK_TASK_RUNNING);
     }
     assertThat(abortCount).isZero();
   }
@@ -89,11 +89,11 @@ class CoordinatedFailureTest extends LaneFixture {
   void showsAHungStageBeforeItsTimeout() {
     stageDuration = Duration.ofSeconds(50);
     runForSeconds(5);
-    assertReported(LaneState.LANE_RETRYING, "has not answered a request to stage rows");
+    assertReported(SinkTaskState.SINK_TASK_RETRYING, "has not answered a request to stage rows");
   }
 
   @Test
-  void continuesWithTheTimeoutOfAnEarlierLaneAndReportsIt() {
+  void continuesWithTheTimeoutOfAnEarlierSinkTaskAndReportsIt() {
     inheritedTimeoutMillis = 60_000;
     runForSeconds(1);
     stageDuration = Duration.ofSeconds(50);
@@ -114,11 +114,12 @@ class CoordinatedFailureTest extends LaneFixture {
     oversizedBody = body;
     for (int check = 0; check < 5; check++) {
       runForSeconds(3);
-      assertReported(LaneState.LANE_STOPPED, "descriptions of staged rows", "exceeds the limit");
+      assertReported(
+          SinkTaskState.SINK_TASK_STOPPED, "descriptions of staged rows", "exceeds the limit");
     }
     oversizedBody = Request.BodyCase.BODY_NOT_SET;
     runForSeconds(5);
-    assertReported(LaneState.LANE_RUNNING);
+    assertReported(SinkTaskState.SINK_TASK_RUNNING);
   }
 
   /** The first task is a read. Later odd ids are stages, and even ones commits. */

@@ -2,35 +2,35 @@ package io.epochlog.worker.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.rpc.proto.CutIndex;
-import io.epochlog.rpc.proto.LaneState;
+import io.epochlog.rpc.proto.SegmentIndex;
+import io.epochlog.rpc.proto.SinkTaskState;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-class DamagedLogTest extends LaneFixture {
+class DamagedLogTest extends SinkTaskFixture {
   @Test
   void namesMissingBlobAndResumesWhenItReturns() {
     log.framesPerBlob = 1;
     log.blockBytes = 100_000;
     log.commitEpochs(4, 2);
     server.missingBlobIds.add(5L);
-    startLane();
+    startSinkTask();
     runForSeconds(10);
-    assertReported(LaneState.LANE_STOPPED, "blob 5", "epoch 3");
+    assertReported(SinkTaskState.SINK_TASK_STOPPED, "blob 5", "epoch 3");
     assertThat(server.truncation).isEqualTo(log.getPoints(log.vnodes, 2));
     assertThat(sink.openTransactionCount).isZero();
     server.missingBlobIds.clear();
     assertDeliveredWithin(3);
-    assertReported(LaneState.LANE_RUNNING);
+    assertReported(SinkTaskState.SINK_TASK_RUNNING);
   }
 
   @Test
   void pollsAgainForNewReplicas() {
     log.commitEpochs(4, 2);
     server.replicaAddress = "removed:1";
-    startLane();
+    startSinkTask();
     runForSeconds(5);
-    assertReported(LaneState.LANE_RETRYING, "blob 1");
+    assertReported(SinkTaskState.SINK_TASK_RETRYING, "blob 1");
     server.replicaAddress = ScriptedServer.ADDRESS;
     assertDeliveredWithin(3);
   }
@@ -41,9 +41,9 @@ class DamagedLogTest extends LaneFixture {
     log.blockBytes = 100_000;
     log.commitEpochs(4, 2);
     server.unlistedBlobIds.add(3L);
-    startLane();
+    startSinkTask();
     runForSeconds(3);
-    assertReported(LaneState.LANE_STOPPED, "gap", "epoch 4 at sequence 6; expected 4");
+    assertReported(SinkTaskState.SINK_TASK_STOPPED, "gap", "epoch 4 at sequence 6; expected 4");
     assertThat(server.truncation).isEqualTo(log.getPoints(log.vnodes, 2));
   }
 
@@ -63,8 +63,8 @@ class DamagedLogTest extends LaneFixture {
   }
 
   @Test
-  void stopsAtBlockOfAnotherCut() {
-    CutIndex.Builder first = CutIndex.newBuilder();
+  void stopsAtBlockOfAnotherSegment() {
+    SegmentIndex.Builder first = SegmentIndex.newBuilder();
     log.indexEditor = index -> first.mergeFrom(index.build());
     assertStopsAtIndex(
         index ->
@@ -75,14 +75,14 @@ class DamagedLogTest extends LaneFixture {
         "its tag is");
   }
 
-  private void assertStopsAtIndex(Consumer<CutIndex.Builder> editor, String errorPart) {
+  private void assertStopsAtIndex(Consumer<SegmentIndex.Builder> editor, String errorPart) {
     log.commitEpochs(1, 2);
-    startLane();
+    startSinkTask();
     assertDeliveredWithin(1);
     log.indexEditor = editor;
     log.commitEpochs(1, 2);
     runForSeconds(3);
-    assertReported(LaneState.LANE_STOPPED, "epoch 2", errorPart);
+    assertReported(SinkTaskState.SINK_TASK_STOPPED, "epoch 2", errorPart);
     assertThat(sink.committedRowCount).isEqualTo(2 * 8);
   }
 }

@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.IndexLocation;
-import io.epochlog.rpc.proto.LaneState;
+import io.epochlog.rpc.proto.SinkTaskState;
 import io.epochlog.rpc.proto.TruncationPoints;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class LogDeliveryTest extends LaneFixture {
+class LogDeliveryTest extends SinkTaskFixture {
   @Test
   void readsNoEarlierIndexThatTheLastOneCarries() {
     log.copiesIndexes = true;
@@ -20,7 +20,7 @@ class LogDeliveryTest extends LaneFixture {
     long earlierIndexBytes =
         log.blobs.get(0).indexes.subList(0, 19).stream().mapToLong(IndexLocation::getLength).sum();
 
-    startLane();
+    startSinkTask();
 
     assertDeliveredWithin(5);
     assertThat(server.readBytes).isEqualTo(log.getTotalBytes() - earlierIndexBytes);
@@ -32,7 +32,7 @@ class LogDeliveryTest extends LaneFixture {
     log.copiesIndexes = true;
     log.commitEpochs(20, 1);
 
-    startLane();
+    startSinkTask();
 
     assertDeliveredWithin(5);
     assertThat(server.readBytes).isEqualTo(log.getTotalBytes());
@@ -40,7 +40,7 @@ class LogDeliveryTest extends LaneFixture {
 
   @Test
   void commitsEachEpochAtTheHead() {
-    startLane();
+    startSinkTask();
     for (int epoch = 1; epoch <= 5; epoch++) {
       log.commitEpochs(1, 3);
       assertDeliveredWithin(1);
@@ -48,13 +48,13 @@ class LogDeliveryTest extends LaneFixture {
     assertThat(sink.commitCount).isEqualTo(5);
     assertThat(server.phaseReportCount).isOne();
     assertThat(server.grantedBytes).isZero();
-    assertReported(LaneState.LANE_RUNNING);
+    assertReported(SinkTaskState.SINK_TASK_RUNNING);
   }
 
   @Test
   void drainsBacklogInFewReadsAndTransactions() {
     log.commitEpochs(300, 5);
-    startLane();
+    startSinkTask();
     assertDeliveredWithin(1);
     assertThat(server.readBytes).isEqualTo(log.getTotalBytes());
     assertThat(server.readCount).isLessThan(10);
@@ -67,27 +67,27 @@ class LogDeliveryTest extends LaneFixture {
     log.framesPerBlob = framesPerBlob;
     server.maxEpochsPerPoll = 17;
     log.commitEpochs(40, 5);
-    startLane();
+    startSinkTask();
     assertDeliveredWithin(2);
   }
 
   @Test
-  void deliversCutsOfOneEpochInCutOrder() {
+  void deliversSegmentsOfOneEpochInSegmentOrder() {
     log.absoluteSequences = false;
     log.framesPerBlob = 5;
     for (int epoch = 0; epoch < 4; epoch++) {
-      log.writeCut(2);
-      log.writeCut(1);
+      log.writeSegment(2);
+      log.writeSegment(1);
       log.commitEpochs(1, 3);
     }
-    startLane();
+    startSinkTask();
     assertDeliveredWithin(1);
   }
 
   @Test
   void truncatesEmptyEpochsWithoutTransaction() {
     log.commitEpochs(20, 0);
-    startLane();
+    startSinkTask();
     assertDeliveredWithin(2);
     assertThat(sink.commitCount).isZero();
   }
@@ -95,7 +95,7 @@ class LogDeliveryTest extends LaneFixture {
   @Test
   void fetchesOnlyBlocksOfItsRange() {
     log.commitEpochs(10, 40);
-    startLane(sink, log.getPoints(new VnodeRange(2, 3), 0));
+    startSinkTask(sink, log.getPoints(new VnodeRange(2, 3), 0));
     runForSeconds(1);
     assertThat(sink.committedRowCount).isEqualTo(400);
     assertThat(server.readBytes).isLessThan(log.getTotalBytes() / 4);
@@ -105,7 +105,7 @@ class LogDeliveryTest extends LaneFixture {
   void readsOnlyIndexesOfEpochsThatTheSinkHolds() {
     log.commitEpochs(10, 40);
     setSinkProgress(log.vnodes, 10, 400);
-    startLane();
+    startSinkTask();
     assertDeliveredWithin(1);
     assertThat(sink.commitCount).isZero();
     assertThat(server.readBytes).isLessThan(log.getTotalBytes() / 10);
@@ -122,7 +122,7 @@ class LogDeliveryTest extends LaneFixture {
             .mergeFrom(log.getPoints(new VnodeRange(3, 8), 1))
             .setVnodes(VnodeRanges.toMessage(log.vnodes))
             .build();
-    startLane(sink, merged);
+    startSinkTask(sink, merged);
     assertDeliveredWithin(1);
     assertThat(sink.committedRowCount).isEqualTo(3 * 6 + 5 * 16);
   }
@@ -131,7 +131,7 @@ class LogDeliveryTest extends LaneFixture {
   void streamsEpochLargerThanItsMemory() {
     options = SMALL_MEMORY;
     log.commitEpochs(2, 500);
-    startLane();
+    startSinkTask();
     assertThat(cluster.runUntil(() -> worker.getLiveBufferBytes() > 16_000, Duration.ofSeconds(2)))
         .isFalse();
     assertDeliveredWithin(1);
@@ -147,7 +147,7 @@ class LogDeliveryTest extends LaneFixture {
         .getNetwork()
         .setInterceptor(message -> Duration.ofMillis(message.request().hasReadBlob() ? 15 : 0));
     log.commitEpochs(600 / rowsPerVnode, rowsPerVnode);
-    startLane();
+    startSinkTask();
     assertDeliveredWithin(60);
     long writeNanos = sink.writeDuration.multipliedBy(sink.writeCount).toNanos();
     assertThat((double) writeNanos / (double) cluster.getNanoTime()).isGreaterThan(0.95);
@@ -156,7 +156,7 @@ class LogDeliveryTest extends LaneFixture {
   @Test
   void keepsNoTransactionOpenDuringCommitInterval() {
     commitIntervalMs = 5000;
-    startLane();
+    startSinkTask();
     for (int second = 0; second < 20; second++) {
       log.commitEpochs(1, 1);
       cluster.runFor(Duration.ofMillis(1010));
@@ -170,7 +170,7 @@ class LogDeliveryTest extends LaneFixture {
   @ValueSource(ints = {0, 1})
   void keepsToACommitIntervalThatExceedsTheTail(int laterRowCount) {
     commitIntervalMs = 60_000;
-    startLane();
+    startSinkTask();
     for (int epoch = 1; epoch <= 50; epoch++) {
       log.commitEpochs(1, epoch <= 2 ? 1 : laterRowCount);
       server.firstTailEpoch = epoch - 10L;
@@ -186,9 +186,9 @@ class LogDeliveryTest extends LaneFixture {
     options = SMALL_MEMORY;
     log.commitEpochs(60, 1);
     for (int restart = 0; restart < 20; restart++) {
-      LaneController reader = startLane();
+      SinkTaskController reader = startSinkTask();
       runForSeconds(2);
-      reader.closeLane();
+      reader.closeSinkTask();
     }
     assertDeliveredWithin(0);
   }
@@ -199,7 +199,7 @@ class LogDeliveryTest extends LaneFixture {
     log.commitEpochs(30, 5);
     server.firstTailEpoch = 31;
     server.maxGrantBytes = 1000;
-    startLane();
+    startSinkTask();
     assertDeliveredWithin(5);
     assertThat(server.historicalBytes).isEqualTo(log.getTotalBytes());
     assertThat(server.grantedBytes).isEqualTo(log.getTotalBytes());
@@ -211,7 +211,7 @@ class LogDeliveryTest extends LaneFixture {
     log.commitEpochs(1, 100);
     server.firstTailEpoch = 2;
     server.remainingBudgetBytes = log.getTotalBytes() / 2;
-    startLane();
+    startSinkTask();
     runForSeconds(1);
     assertThat(sink.openTransactionCount).isOne();
     runForSeconds(6);
@@ -225,7 +225,7 @@ class LogDeliveryTest extends LaneFixture {
     options = SMALL_MEMORY;
     sink.writeDuration = Duration.ofMillis(100);
     log.commitEpochs(2, 100);
-    startLane();
+    startSinkTask();
     runForSeconds(1);
     server.firstTailEpoch = 3;
     assertDeliveredWithin(200);
@@ -234,12 +234,12 @@ class LogDeliveryTest extends LaneFixture {
 
   @Test
   void obeysRateLimit() {
-    server.laneResponse.setRowsPerSecond(100);
+    server.sinkTaskResponse.setRowsPerSecond(100);
     log.commitEpochs(100, 5);
-    startLane();
+    startSinkTask();
     runForSeconds(20);
     assertThat(sink.committedRowCount).isBetween(1900L, 2050L);
-    server.laneResponse.setRowsPerSecond(0);
+    server.sinkTaskResponse.setRowsPerSecond(0);
     assertDeliveredWithin(1);
   }
 
@@ -247,23 +247,23 @@ class LogDeliveryTest extends LaneFixture {
   void losesNothingWhenPauseAndLimitChangeDuringDelivery() {
     options = SMALL_MEMORY;
     log.commitEpochs(50, 20);
-    startLane();
+    startSinkTask();
     for (int round = 0; round < 40; round++) {
-      server.laneResponse.setPaused(round % 3 == 1).setRowsPerSecond(50 + 100 * (round % 4));
+      server.sinkTaskResponse.setPaused(round % 3 == 1).setRowsPerSecond(50 + 100 * (round % 4));
       cluster.runFor(Duration.ofMillis(700));
     }
-    server.laneResponse.setPaused(true);
+    server.sinkTaskResponse.setPaused(true);
     runForSeconds(2);
-    assertReported(LaneState.LANE_PAUSED);
+    assertReported(SinkTaskState.SINK_TASK_PAUSED);
     assertThat(sink.openConnectionCount).isZero();
     assertThat(sink.committedRowCount).isBetween(1L, 7999L);
-    server.laneResponse.setPaused(false).setRowsPerSecond(0);
+    server.sinkTaskResponse.setPaused(false).setRowsPerSecond(0);
     assertDeliveredWithin(2);
   }
 
   @Test
   void waitsWhileCoordinatorFencesIt() {
-    startLane();
+    startSinkTask();
     runForSeconds(1);
     server.fencing = true;
     log.commitEpochs(3, 1);

@@ -6,7 +6,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A repeated batch job adds an order barrier for each run. */
-class OrderBarrierDelayTest extends LaneFixture {
+class OrderBarrierDelayTest extends SinkTaskFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void commitIntervalDelaysNoCommitThatLaterEpochsWaitFor(boolean combining) {
@@ -14,7 +14,7 @@ class OrderBarrierDelayTest extends LaneFixture {
     commitIntervalMs = 60_000;
     server.orderBarrierEpoch = 1;
     log.commitEpochs(6, 2);
-    startLane();
+    startSinkTask();
 
     for (int epoch = 1; epoch < 6; epoch++) {
       server.orderBarrierEpoch = epoch;

@@ -2,11 +2,11 @@ package io.epochlog.worker.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.rpc.proto.LaneState;
+import io.epochlog.rpc.proto.SinkTaskState;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-class PausedStartTest extends LaneFixture {
+class PausedStartTest extends SinkTaskFixture {
   /** Gives the worker a negative clock origin. */
   @Override
   long getSeed() {
@@ -16,45 +16,45 @@ class PausedStartTest extends LaneFixture {
   @Test
   void resumesAfterASlowStartWhilePausedIfTheMonotonicClockIsNegative() {
     assertThat(worker.createEndpoint("clock").getLoop().getNanoTime()).isNegative();
-    server.laneResponse.setPaused(true);
+    server.sinkTaskResponse.setPaused(true);
     sink.startDuration = Duration.ofSeconds(25);
-    startLane();
+    startSinkTask();
     runForSeconds(30);
 
     sink.startDuration = Duration.ZERO;
-    server.laneResponse.setPaused(false);
+    server.sinkTaskResponse.setPaused(false);
     runForSeconds(30);
 
     assertThat(sink.claimCount).isPositive();
   }
 
   @Test
-  void showsABusyTargetOnlyOnceAnIdleLaneIsPausedOnRequest() {
-    startLane();
+  void showsABusyTargetOnlyOnceAnIdleSinkTaskIsPausedOnRequest() {
+    startSinkTask();
     runForSeconds(2);
     sink.isTargetBusy = true;
-    server.laneResponse.setPaused(true).setIdle(true);
+    server.sinkTaskResponse.setPaused(true).setIdle(true);
     runForSeconds(5);
-    assertThat(server.lastReport.getState()).isNotEqualTo(LaneState.LANE_PAUSED);
+    assertThat(server.lastReport.getState()).isNotEqualTo(SinkTaskState.SINK_TASK_PAUSED);
     assertThat(server.lastReport.getError()).isEmpty();
 
-    server.laneResponse.setIdle(false);
+    server.sinkTaskResponse.setIdle(false);
     runForSeconds(5);
     assertThat(server.lastReport.getError()).contains("another transaction is open");
   }
 
   @Test
   void reportsAPauseOnlyOnceTheTargetIsReadyForARestore() {
-    startLane();
+    startSinkTask();
     runForSeconds(2);
     sink.isTargetBusy = true;
-    server.laneResponse.setPaused(true);
+    server.sinkTaskResponse.setPaused(true);
     runForSeconds(5);
-    assertThat(server.lastReport.getState()).isNotEqualTo(LaneState.LANE_PAUSED);
+    assertThat(server.lastReport.getState()).isNotEqualTo(SinkTaskState.SINK_TASK_PAUSED);
     assertThat(server.lastReport.getError()).contains("another transaction is open");
 
     sink.isTargetBusy = false;
     runForSeconds(10);
-    assertReported(LaneState.LANE_PAUSED);
+    assertReported(SinkTaskState.SINK_TASK_PAUSED);
   }
 }

@@ -4,16 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.fake.FakeNetwork;
-import io.epochlog.worker.sink.stream.CutSchedule;
+import io.epochlog.worker.sink.stream.SegmentSchedule;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Four lanes catch up through a link of 10 MB/s, beside a writer that cuts for 30 ms. */
-class ReadThrottleTest extends LaneFixture {
+/** Four sink tasks catch up through a link of 10 MB/s, beside a writer that cuts for 30 ms. */
+class ReadThrottleTest extends SinkTaskFixture {
   private static final long BYTES_PER_SECOND = 10_000_000;
 
-  private final CutSchedule.Entry writer = cuts.addWriter();
+  private final SegmentSchedule.Entry writer = segments.addWriter();
   private final EventLoop workerClock = worker.createEndpoint("writer").getLoop();
 
   @BeforeEach
@@ -27,9 +27,9 @@ class ReadThrottleTest extends LaneFixture {
     log.commitEpochs(100, 10);
     server.firstTailEpoch = 101;
     server.firstCurrentEpoch = 101;
-    server.laneResponse.clearMaxHistoricalReadBytes();
+    server.sinkTaskResponse.clearMaxHistoricalReadBytes();
     for (int part = 0; part < 4; part++) {
-      startLane(sink, log.getPoints(log.vnodes.getPart(part, 4), 0));
+      startSinkTask(sink, log.getPoints(log.vnodes.getPart(part, 4), 0));
     }
   }
 
@@ -53,12 +53,12 @@ class ReadThrottleTest extends LaneFixture {
   }
 
   @Test
-  void holdsOneGrantForEachLaneWhileReadsArePaused() {
+  void holdsOneGrantForEachSinkTaskWhileReadsArePaused() {
     long maxReadBytes = 1 << 20;
-    server.laneResponse.setMaxHistoricalReadBytes(maxReadBytes);
+    server.sinkTaskResponse.setMaxHistoricalReadBytes(maxReadBytes);
     runEpoch(Duration.ofSeconds(1));
 
-    writer.startCut(workerClock.getNanoTime());
+    writer.startSegment(workerClock.getNanoTime());
     cluster.runFor(Duration.ofMillis(200));
 
     assertThat(server.grantedBytes - server.readBytes).isBetween(1L, 4 * maxReadBytes);
@@ -70,9 +70,9 @@ class ReadThrottleTest extends LaneFixture {
     writer.announceBarrier(workerClock.getNanoTime() + untilBarrier.toNanos());
     cluster.runFor(untilBarrier);
     long delayNanos = cluster.getNetwork().computeTransferNanos("server", "worker", 1);
-    writer.startCut(workerClock.getNanoTime());
+    writer.startSegment(workerClock.getNanoTime());
     cluster.runFor(Duration.ofMillis(30));
-    writer.finishCut();
+    writer.finishSegment();
     return Duration.ofNanos(delayNanos);
   }
 }

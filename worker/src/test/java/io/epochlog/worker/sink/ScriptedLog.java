@@ -15,9 +15,9 @@ import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.BlobLocation;
-import io.epochlog.rpc.proto.CutIndex;
-import io.epochlog.rpc.proto.CutRun;
 import io.epochlog.rpc.proto.IndexLocation;
+import io.epochlog.rpc.proto.SegmentIndex;
+import io.epochlog.rpc.proto.SegmentRun;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.VnodeCounts;
 import java.io.ByteArrayOutputStream;
@@ -44,7 +44,7 @@ final class ScriptedLog {
     final BlobLocation.Builder location = BlobLocation.newBuilder();
     final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     final List<IndexLocation> indexes = new ArrayList<>();
-    final List<CutIndex> cuts = new ArrayList<>();
+    final List<SegmentIndex> segments = new ArrayList<>();
     long lastEpoch;
   }
 
@@ -60,16 +60,16 @@ final class ScriptedLog {
   /** If positive, the padding, which is the key, has this many values. */
   int keyCount;
 
-  /** If positive, a blob ends after this many frames, also inside a cut. */
+  /** If positive, a blob ends after this many frames, also inside a segment. */
   int framesPerBlob;
 
-  Consumer<CutIndex.Builder> indexEditor = index -> {};
+  Consumer<SegmentIndex.Builder> indexEditor = index -> {};
 
   private final Random random = new Random(1);
   private final long[] nextSequences;
   private final long[] storedBytes;
   private final Map<Long, TruncationPoints> pointsByEpoch = new HashMap<>();
-  private long cutNumber;
+  private long segmentNumber;
   private int frameCount;
 
   ScriptedLog(int vnodeCount) {
@@ -83,27 +83,27 @@ final class ScriptedLog {
   void commitEpochs(int epochCount, int rowsPerVnode) {
     for (int count = 0; count < epochCount; count++) {
       if (rowsPerVnode > 0) {
-        writeCut(rowsPerVnode);
+        writeSegment(rowsPerVnode);
       }
       headEpoch++;
       recordPoints();
     }
   }
 
-  /** Adds a cut to the next epoch. */
-  void writeCut(int rowsPerVnode) {
-    cutNumber++;
-    CutIndex.Builder index =
-        CutIndex.newBuilder()
+  /** Adds a segment to the next epoch. */
+  void writeSegment(int rowsPerVnode) {
+    segmentNumber++;
+    SegmentIndex.Builder index =
+        SegmentIndex.newBuilder()
             .setLogId(LOG_ID.toString())
             .setGeneration(1)
-            .setCutNumber(cutNumber)
+            .setSegmentNumber(segmentNumber)
             .setAbsoluteSequences(absoluteSequences);
-    BlockTag tag = new BlockTag(LOG_ID, new Generation(1), cutNumber);
-    long[] cutSequences = new long[vnodes.getSize()];
+    BlockTag tag = new BlockTag(LOG_ID, new Generation(1), segmentNumber);
+    long[] segmentSequences = new long[vnodes.getSize()];
     for (EncodedBlock block :
         new BlockEncoder()
-            .encodeBlocks(createRows(rowsPerVnode), tag, vnodes, cutSequences, blockBytes)) {
+            .encodeBlocks(createRows(rowsPerVnode), tag, vnodes, segmentSequences, blockBytes)) {
       Blob blob = selectBlob();
       index
           .addBlockBlobIds(blob.location.getBlobId())
@@ -160,17 +160,17 @@ final class ScriptedLog {
     return rows;
   }
 
-  private void appendIndex(CutIndex.Builder index) {
+  private void appendIndex(SegmentIndex.Builder index) {
     Blob blob = selectBlob();
-    CutIndex copy = index.build();
-    index.addAllEarlierCuts(copiesIndexes ? blob.cuts : List.of());
-    blob.cuts.add(copy);
+    SegmentIndex copy = index.build();
+    index.addAllEarlierSegments(copiesIndexes ? blob.segments : List.of());
+    blob.segments.add(copy);
     indexEditor.accept(index.addAllEarlierIndexes(blob.indexes));
     ByteBuffer frame =
-        Frames.createFrame(FrameType.CUT_INDEX, ByteBuffer.wrap(index.build().toByteArray()));
+        Frames.createFrame(FrameType.SEGMENT_INDEX, ByteBuffer.wrap(index.build().toByteArray()));
     IndexLocation location =
         IndexLocation.newBuilder()
-            .setCutNumber(cutNumber)
+            .setSegmentNumber(segmentNumber)
             .setOffset(blob.bytes.size())
             .setLength(frame.remaining())
             .build();
@@ -197,14 +197,14 @@ final class ScriptedLog {
     blob.bytes.writeBytes(bytes);
     blob.lastEpoch = headEpoch + 1;
     frameCount++;
-    CutRun run =
-        CutRun.newBuilder()
-            .setFirstCut(cutNumber)
-            .setLastCut(cutNumber)
+    SegmentRun run =
+        SegmentRun.newBuilder()
+            .setFirstSegment(segmentNumber)
+            .setLastSegment(segmentNumber)
             .setFirstEpoch(headEpoch + 1)
             .build();
-    if (!blob.location.getCutRunsList().contains(run)) {
-      blob.location.addCutRuns(run);
+    if (!blob.location.getSegmentRunsList().contains(run)) {
+      blob.location.addSegmentRuns(run);
     }
   }
 

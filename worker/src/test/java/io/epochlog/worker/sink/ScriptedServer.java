@@ -11,16 +11,16 @@ import io.epochlog.rpc.proto.ClaimReport;
 import io.epochlog.rpc.proto.ClaimVerdict;
 import io.epochlog.rpc.proto.CommitTask;
 import io.epochlog.rpc.proto.ErrorCode;
-import io.epochlog.rpc.proto.LaneId;
 import io.epochlog.rpc.proto.PollLogResponse;
 import io.epochlog.rpc.proto.ReadBlobRequest;
 import io.epochlog.rpc.proto.ReadPriority;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.Replica;
-import io.epochlog.rpc.proto.ReportLaneRequest;
-import io.epochlog.rpc.proto.ReportLaneResponse;
+import io.epochlog.rpc.proto.ReportSinkTaskRequest;
+import io.epochlog.rpc.proto.ReportSinkTaskResponse;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -39,8 +39,8 @@ final class ScriptedServer {
 
   final Set<Long> missingBlobIds = new HashSet<>();
   final Set<Long> unlistedBlobIds = new HashSet<>();
-  final ReportLaneResponse.Builder laneResponse =
-      ReportLaneResponse.newBuilder().setMaxHistoricalReadBytes(4 << 20);
+  final ReportSinkTaskResponse.Builder sinkTaskResponse =
+      ReportSinkTaskResponse.newBuilder().setMaxHistoricalReadBytes(4 << 20);
   String replicaAddress = ADDRESS;
   long orderBarrierEpoch = Long.MAX_VALUE;
   long minSequenceSum;
@@ -60,7 +60,7 @@ final class ScriptedServer {
   /** Answers the polls for commit tasks and the reports of their phases. */
   Function<Request, CommitTask> commitCoordinator = _ -> CommitTask.getDefaultInstance();
 
-  ReportLaneRequest lastReport = ReportLaneRequest.getDefaultInstance();
+  ReportSinkTaskRequest lastReport = ReportSinkTaskRequest.getDefaultInstance();
   TruncationPoints truncation = TruncationPoints.getDefaultInstance();
   final Multiset<Request.BodyCase> requestCounts = HashMultiset.create();
   int phaseReportCount;
@@ -69,7 +69,7 @@ final class ScriptedServer {
   long historicalBytes;
   long grantedBytes;
 
-  private final Set<LaneId> claimedLanes = new HashSet<>();
+  private final Set<SinkTaskId> claimedSinkTasks = new HashSet<>();
   private final Map<String, TruncationPoints> startPoints = new HashMap<>();
   private final ScriptedLog log;
   private final EventLoop loop;
@@ -80,15 +80,15 @@ final class ScriptedServer {
     endpoint.listen(ADDRESS, (request, payload) -> handleRequest(request));
   }
 
-  void addLane(ReaderAssignment lane) {
+  void addSinkTask(ReaderAssignment sinkTask) {
     startPoints.put(
-        lane.getStartPhase().getSinkId() + lane.getTruncation().getVnodes().getStart(),
-        lane.getTruncation());
+        sinkTask.getStartPhase().getSinkId() + sinkTask.getTruncation().getVnodes().getStart(),
+        sinkTask.getTruncation());
   }
 
   private CompletableFuture<Reply> handleRequest(Request request) {
     if (fencing && !request.hasReadBlob()) {
-      throw new RpcException(ErrorCode.FENCED, "unknown lane");
+      throw new RpcException(ErrorCode.FENCED, "unknown sink task");
     }
     requestCounts.add(request.getBodyCase());
     Response.Builder response = Response.newBuilder();
@@ -102,11 +102,13 @@ final class ScriptedServer {
         phaseReportCount++;
         CommitTask _ = commitCoordinator.apply(request);
       }
-      case REPORT_LANES ->
+      case REPORT_SINK_TASKS ->
           request
-              .getReportLanes()
-              .getLanesList()
-              .forEach(report -> response.getReportLanesBuilder().addLanes(recordReport(report)));
+              .getReportSinkTasks()
+              .getSinkTasksList()
+              .forEach(
+                  report ->
+                      response.getReportSinkTasksBuilder().addSinkTasks(recordReport(report)));
       case ACQUIRE_READ_BUDGET ->
           response.setAcquireReadBudget(grantBudget(request.getAcquireReadBudget().getBytes()));
       case READ_BLOB -> payload = readBlob(request.getReadBlob());
@@ -115,25 +117,29 @@ final class ScriptedServer {
     return CompletableFuture.completedFuture(new Reply(response.build(), payload));
   }
 
-  private ReportLaneResponse recordReport(ReportLaneRequest report) {
+  private ReportSinkTaskResponse recordReport(ReportSinkTaskRequest report) {
     lastReport = report;
-    laneResponse.clearClaimVerdict();
+    sinkTaskResponse.clearClaimVerdict();
     if (report.hasClaim() && recordingClaims) {
-      claimedLanes.add(report.getLane());
-      laneResponse.setClaimVerdict(reviewClaim(report));
+      claimedSinkTasks.add(report.getSinkTask());
+      sinkTaskResponse.setClaimVerdict(reviewClaim(report));
     }
     if (report.hasTruncation()) {
       truncation = report.getTruncation();
-      laneResponse.setTruncatedEpochSum(
+      sinkTaskResponse.setTruncatedEpochSum(
           truncation.getEpochsList().stream().mapToLong(Long::longValue).sum());
     }
-    return laneResponse.setClaimRecorded(claimedLanes.contains(report.getLane())).build();
+    return sinkTaskResponse
+        .setClaimRecorded(claimedSinkTasks.contains(report.getSinkTask()))
+        .build();
   }
 
-  /** Repeats what the lane has reported. ClaimReviewTest covers the coordinator's own rules. */
-  private ClaimVerdict.Builder reviewClaim(ReportLaneRequest report) {
+  /**
+   * Repeats what the sink task has reported. ClaimReviewTest covers the coordinator's own rules.
+   */
+  private ClaimVerdict.Builder reviewClaim(ReportSinkTaskRequest report) {
     TruncationPoints start =
-        startPoints.get(report.getLane().getSinkId() + report.getLane().getFirstVnode());
+        startPoints.get(report.getSinkTask().getSinkId() + report.getSinkTask().getFirstVnode());
     ClaimReport claim = report.getClaim();
     if (acceptedGapEnd.isPresent()) {
       TruncationPoints end = acceptedGapEnd.get();
@@ -182,7 +188,8 @@ final class ScriptedServer {
             .setFirstCurrentEpoch(firstCurrentEpoch);
     startPoints
         .values()
-        .forEach(lane -> response.putGenerationsByFirstVnode(lane.getVnodes().getStart(), 1));
+        .forEach(
+            sinkTask -> response.putGenerationsByFirstVnode(sinkTask.getVnodes().getStart(), 1));
     Replica replica = Replica.newBuilder().setNodeId("blob-1").setAddress(replicaAddress).build();
     for (ScriptedLog.Blob blob : log.blobs) {
       if (blob.lastEpoch > afterEpoch && !unlistedBlobIds.contains(blob.location.getBlobId())) {

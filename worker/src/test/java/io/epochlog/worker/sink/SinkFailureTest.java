@@ -4,38 +4,38 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.epochlog.core.id.VnodeRange;
-import io.epochlog.rpc.proto.LaneState;
+import io.epochlog.rpc.proto.SinkTaskState;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class SinkFailureTest extends LaneFixture {
+class SinkFailureTest extends SinkTaskFixture {
   @Test
   void readsNothingWhileSinkIsDownAndResumesWithinFiveSeconds() {
     sink.refusing = true;
     log.commitEpochs(20, 5);
-    startLane();
+    startSinkTask();
     runForSeconds(1200);
-    assertReported(LaneState.LANE_RETRYING, "connection refused");
+    assertReported(SinkTaskState.SINK_TASK_RETRYING, "connection refused");
     assertThat(server.phaseReportCount).isOne();
     assertThat(server.readCount).isZero();
     assertThat(sink.claimCount).isBetween(1200, 2400);
     sink.refusing = false;
     assertDeliveredWithin(5);
-    assertReported(LaneState.LANE_RUNNING);
+    assertReported(SinkTaskState.SINK_TASK_RUNNING);
   }
 
   @Test
   void abortsHungCallsAndResumes() {
-    startLane();
+    startSinkTask();
     runForSeconds(1);
     sink.hanging = true;
     log.commitEpochs(3, 5);
     runForSeconds(3);
-    assertReported(LaneState.LANE_RETRYING, "has not answered a write");
+    assertReported(SinkTaskState.SINK_TASK_RETRYING, "has not answered a write");
     runForSeconds(120);
-    assertReported(LaneState.LANE_RETRYING, "has not answered a claim");
+    assertReported(SinkTaskState.SINK_TASK_RETRYING, "has not answered a claim");
     sink.hanging = false;
     assertDeliveredWithin(5);
   }
@@ -43,7 +43,7 @@ class SinkFailureTest extends LaneFixture {
   @Test
   void letsSlowCommitsFinish() {
     sink.commitDuration = Duration.ofSeconds(12);
-    startLane();
+    startSinkTask();
     log.commitEpochs(1, 1);
     assertDeliveredWithin(13);
     sink.commitDuration = Duration.ofSeconds(40);
@@ -59,7 +59,7 @@ class SinkFailureTest extends LaneFixture {
     sink.commitDuration = Duration.ofSeconds(5);
     log.commitEpochs(2, 1);
     log.commitEpochs(2, 0);
-    startLane();
+    startSinkTask();
     runForSeconds(4);
     assertThat(server.truncation.getEpochsList()).isEmpty();
     assertDeliveredWithin(10);
@@ -69,20 +69,21 @@ class SinkFailureTest extends LaneFixture {
   void claimsAgainAfterLostCommitReply() {
     sink.lostCommitReplyCount = 1;
     log.commitEpochs(3, 5);
-    startLane();
+    startSinkTask();
     assertDeliveredWithin(1);
     assertThat(sink.claimCount).isEqualTo(2);
     assertThat(sink.committedRowCount).isEqualTo(3 * 5 * 8);
-    assertReported(LaneState.LANE_RUNNING);
+    assertReported(SinkTaskState.SINK_TASK_RUNNING);
   }
 
   @Test
   void commitsEpochsBeforeRejectedRowAndStops() {
     sink.rejectedEpoch = 13;
     log.commitEpochs(20, 1);
-    startLane();
+    startSinkTask();
     runForSeconds(3);
-    assertReported(LaneState.LANE_STOPPED, "epoch 13 of vnodes [0, 8)", "amount is out of range");
+    assertReported(
+        SinkTaskState.SINK_TASK_STOPPED, "epoch 13 of vnodes [0, 8)", "amount is out of range");
     assertThat(server.truncation).isEqualTo(log.getPoints(log.vnodes, 12));
     int claimCount = sink.claimCount;
     runForSeconds(60);
@@ -95,9 +96,10 @@ class SinkFailureTest extends LaneFixture {
   void stopsWhenSinkIsBehindTruncationPoint() {
     log.commitEpochs(5, 2);
     setSinkProgress(log.vnodes, 2, 4);
-    startLane(sink, log.getPoints(log.vnodes, 3));
+    startSinkTask(sink, log.getPoints(log.vnodes, 3));
     runForSeconds(2);
-    assertReported(LaneState.LANE_STOPPED, "behind the truncation point", "sequence 4", "below 6");
+    assertReported(
+        SinkTaskState.SINK_TASK_STOPPED, "behind the truncation point", "sequence 4", "below 6");
     assertThat(sink.commitCount).isZero();
   }
 
@@ -106,34 +108,34 @@ class SinkFailureTest extends LaneFixture {
   void confirmsItsProgressOnlyWhileTheSinkHoldsIt(boolean canReadProgress) {
     sink.canReadProgress = canReadProgress;
     log.commitEpochs(3, 5);
-    startLane();
+    startSinkTask();
     assertDeliveredWithin(1);
-    server.laneResponse.setRetentionTimeMs(5_000);
+    server.sinkTaskResponse.setRetentionTimeMs(5_000);
     runForSeconds(2);
     assertThat(server.lastReport.getConfirmedTimeMs()).isEqualTo(5_000);
     assertThat(sink.claimCount).isEqualTo(canReadProgress ? 1 : 2);
 
     setSinkProgress(log.vnodes, 2, 10);
-    server.laneResponse.setRetentionTimeMs(10_000);
+    server.sinkTaskResponse.setRetentionTimeMs(10_000);
     runForSeconds(5);
     assertThat(server.lastReport.getConfirmedTimeMs()).isEqualTo(5_000);
-    assertReported(LaneState.LANE_RETRYING, "has lost commits");
+    assertReported(SinkTaskState.SINK_TASK_RETRYING, "has lost commits");
   }
 
   @Test
   void deliversButConfirmsNothingWhileAFailoverIsSuspected() {
     sink.isFailoverSuspected = true;
-    server.laneResponse.setRetentionTimeMs(5_000);
+    server.sinkTaskResponse.setRetentionTimeMs(5_000);
     log.commitEpochs(3, 5);
-    startLane();
+    startSinkTask();
     assertDeliveredWithin(1);
-    server.laneResponse.setRetentionTimeMs(10_000);
+    server.sinkTaskResponse.setRetentionTimeMs(10_000);
     runForSeconds(2);
     assertThat(server.lastReport.getConfirmedTimeMs()).isZero();
     assertThat(server.lastReport.getFailoverSuspected()).isTrue();
 
     sink.isFailoverSuspected = false;
-    server.laneResponse.setRetentionTimeMs(15_000);
+    server.sinkTaskResponse.setRetentionTimeMs(15_000);
     runForSeconds(2);
     assertThat(server.lastReport.getFailoverSuspected()).isFalse();
     assertThat(server.lastReport.getConfirmedTimeMs()).isEqualTo(15_000);
@@ -143,7 +145,7 @@ class SinkFailureTest extends LaneFixture {
   void writesNothingUntilTheClaimIsRecorded() {
     server.recordingClaims = false;
     log.commitEpochs(3, 5);
-    startLane();
+    startSinkTask();
     runForSeconds(10);
     assertThat(sink.claimCount).isOne();
     assertThat(sink.writeCount).isZero();
@@ -156,12 +158,12 @@ class SinkFailureTest extends LaneFixture {
   void stopsWhenProgressDisappearsAfterAnUnreportedFirstCommit() {
     sink.lostCommitReplyCount = 1;
     log.commitEpochs(1, 5);
-    startLane();
+    startSinkTask();
     cluster.runUntil(() -> sink.commitCount == 1, Duration.ofSeconds(1));
     sink.progress.clear();
     runForSeconds(30);
 
-    assertReported(LaneState.LANE_STOPPED, "progress is missing");
+    assertReported(SinkTaskState.SINK_TASK_STOPPED, "progress is missing");
     assertThat(sink.commitCount).isOne();
   }
 
@@ -169,9 +171,9 @@ class SinkFailureTest extends LaneFixture {
   void stopsWhenOneVnodeOfAnEarlierGenerationHasNoProgress() {
     claimedVnodes = ByteString.copyFrom(new byte[] {1 << 5});
     log.commitEpochs(1, 5);
-    startLane();
+    startSinkTask();
     runForSeconds(2);
-    assertReported(LaneState.LANE_STOPPED, "progress is missing");
+    assertReported(SinkTaskState.SINK_TASK_STOPPED, "progress is missing");
     assertThat(sink.writeCount).isZero();
     assertThat(server.lastReport.hasClaim()).isFalse();
 
@@ -183,9 +185,9 @@ class SinkFailureTest extends LaneFixture {
   void stopsWhenSinkHoldsLaterEpochThanLog() {
     log.commitEpochs(5, 2);
     setSinkProgress(log.vnodes, 90, 180);
-    startLane();
+    startSinkTask();
     runForSeconds(5);
-    assertReported(LaneState.LANE_STOPPED, "ahead of the log", "epoch 90");
+    assertReported(SinkTaskState.SINK_TASK_STOPPED, "ahead of the log", "epoch 90");
     assertThat(server.truncation.getEpochsList()).isEmpty();
   }
 
@@ -193,17 +195,17 @@ class SinkFailureTest extends LaneFixture {
   void stopsWhenSinkHoldsMoreRowsThanLog() {
     log.commitEpochs(5, 2);
     setSinkProgress(new VnodeRange(3, 4), 2, 7);
-    startLane();
+    startSinkTask();
     runForSeconds(2);
-    assertReported(LaneState.LANE_STOPPED, "ahead of the log", "vnode 3");
+    assertReported(SinkTaskState.SINK_TASK_STOPPED, "ahead of the log", "vnode 3");
   }
 
   @Test
   void abortsHungCallWhenClosed() {
     sink.hanging = true;
-    LaneController reader = startLane();
+    SinkTaskController reader = startSinkTask();
     runForSeconds(1);
-    reader.closeLane();
+    reader.closeSinkTask();
     cluster.runFor(Duration.ofMillis(10));
     assertThat(reader.getTermination()).isDone();
   }

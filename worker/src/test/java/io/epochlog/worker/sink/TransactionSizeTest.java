@@ -2,15 +2,15 @@ package io.epochlog.worker.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.rpc.proto.LaneState;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.SinkTaskState;
 import io.epochlog.worker.sink.stream.ReaderOptions;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Every attempt makes progress, however large an epoch is for the sink. */
-class TransactionSizeTest extends LaneFixture {
+class TransactionSizeTest extends SinkTaskFixture {
   private static final int VNODE_COUNT = 64;
 
   @Override
@@ -24,14 +24,14 @@ class TransactionSizeTest extends LaneFixture {
   }
 
   @Test
-  void deliversAnEpochThatTakesLongerThanAnyLaneLives() {
+  void deliversAnEpochThatTakesLongerThanAnySinkTaskLives() {
     sink.rowDuration = Duration.ofMillis(12);
     log.commitEpochs(1, 100);
 
     for (int restart = 0; restart < 8; restart++) {
-      LaneController lane = startLane();
+      SinkTaskController sinkTask = startSinkTask();
       runForSeconds(14);
-      lane.closeLane();
+      sinkTask.closeSinkTask();
     }
 
     assertDeliveredWithin(0);
@@ -41,7 +41,7 @@ class TransactionSizeTest extends LaneFixture {
   void readsAnEpochThatFitsInMemoryOnceForAllItsSlices() {
     sink.rowDuration = Duration.ofMillis(12);
     log.commitEpochs(2, 100);
-    startLane();
+    startSinkTask();
 
     assertDeliveredWithin(160);
     assertThat(sink.commitCount).isGreaterThan(30);
@@ -52,9 +52,9 @@ class TransactionSizeTest extends LaneFixture {
   void slicesAnEpochThatExceedsItsMemory() {
     options = ReaderOptions.DEFAULT.withMemory(createOptions(400_000, 1 << 30).memory());
     sink.rowDuration = Duration.ofMillis(4);
-    log.writeCut(100);
+    log.writeSegment(100);
     log.commitEpochs(2, 100);
-    startLane();
+    startSinkTask();
 
     assertThat(
             cluster.runUntil(() -> worker.getLiveBufferBytes() > 400_000, Duration.ofSeconds(80)))
@@ -69,7 +69,7 @@ class TransactionSizeTest extends LaneFixture {
     sink.rowDuration = Duration.ofMillis(2);
     sink.commitTimeout = Duration.ofSeconds(1);
     log.commitEpochs(3, 100);
-    startLane();
+    startSinkTask();
 
     // The rows alone take 38 s.
     assertDeliveredWithin(55);
@@ -79,7 +79,7 @@ class TransactionSizeTest extends LaneFixture {
   void doesNotSliceEpochsForASinkWhoseCommitsAreSlowAtAnySize() {
     sink.commitDuration = Duration.ofSeconds(6);
     log.commitEpochs(5, 100);
-    startLane();
+    startSinkTask();
 
     assertDeliveredWithin(25);
   }
@@ -88,20 +88,20 @@ class TransactionSizeTest extends LaneFixture {
   void showsNoErrorForCommitsThatAreAlwaysSlow() {
     sink.commitDuration = Duration.ofSeconds(6);
     log.commitEpochs(1, 1);
-    startLane();
+    startSinkTask();
     assertDeliveredWithin(7);
 
     log.commitEpochs(1, 1);
     runForSeconds(5);
 
-    assertReported(LaneState.LANE_RUNNING);
+    assertReported(SinkTaskState.SINK_TASK_RUNNING);
   }
 
   @Test
   void obeysTheRateLimitInsideBlocksAndCommitsMeanwhile() {
-    server.laneResponse.setRowsPerSecond(50);
+    server.sinkTaskResponse.setRowsPerSecond(50);
     log.commitEpochs(1, 100);
-    startLane();
+    startSinkTask();
 
     for (int second = 1; second <= 60; second++) {
       runForSeconds(1);
@@ -116,7 +116,7 @@ class TransactionSizeTest extends LaneFixture {
     log.blockBytes = 2000;
     log.commitEpochs(1, 20);
     server.firstTailEpoch = 2;
-    startLane();
+    startSinkTask();
 
     for (int grant = 0; grant < 30; grant++) {
       server.remainingBudgetBytes = log.getTotalBytes() / 15;
@@ -127,10 +127,10 @@ class TransactionSizeTest extends LaneFixture {
   }
 
   @Test
-  void sendsOnePollOneReadAndOneReportForAllLanesOfAWorker() {
+  void sendsOnePollOneReadAndOneReportForAllSinkTasksOfAWorker() {
     server.reportsLengths = true;
     for (int part = 0; part < 8; part++) {
-      startLane(sink, log.getPoints(log.vnodes.getPart(part, 8), 0));
+      startSinkTask(sink, log.getPoints(log.vnodes.getPart(part, 8), 0));
     }
     runForSeconds(1);
     server.requestCounts.clear();
@@ -142,7 +142,7 @@ class TransactionSizeTest extends LaneFixture {
 
     assertThat(sink.commitCount).isEqualTo(80);
     assertThat(server.readCount).isEqualTo(10);
-    assertThat(server.requestCounts.count(Request.BodyCase.REPORT_LANES)).isBetween(10, 11);
+    assertThat(server.requestCounts.count(Request.BodyCase.REPORT_SINK_TASKS)).isBetween(10, 11);
     // The scripted server holds a poll for 50 ms.
     assertThat(server.requestCounts.count(Request.BodyCase.POLL_LOG)).isLessThanOrEqualTo(80);
   }

@@ -29,7 +29,7 @@ class SourcePollingTest {
     fixture.startGeneration(1, 5);
     for (int epoch = 0; epoch < 5; epoch++) {
       fixture.runForMillis(10);
-      assertThat(fixture.completeCheckpoint().getCut().getCounts().getVnodesList()).hasSize(5);
+      assertThat(fixture.completeCheckpoint().getSegment().getCounts().getVnodesList()).hasSize(5);
     }
   }
 

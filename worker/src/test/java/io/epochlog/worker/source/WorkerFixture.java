@@ -95,17 +95,17 @@ final class WorkerFixture {
   /** Completes a checkpoint, and checks that rows continue and that offsets follow them exactly. */
   ReportPhaseRequest completeCheckpoint() {
     ReportPhaseRequest report = coordinator.completeCheckpoint(nextEpoch++, Duration.ofMillis(50));
-    VnodeCounts counts = report.getCut().getCounts();
+    VnodeCounts counts = report.getSegment().getCounts();
     for (int index = 0; index < counts.getVnodesCount(); index++) {
       assertThat(counts.getFirstSequences(index))
           .isEqualTo(savedRowCounts.getOrDefault(counts.getVnodes(index), 0L));
     }
-    RowBatch rows = blobNodes.readRows(report.getCut(), WriterAssignments.SCHEMA);
+    RowBatch rows = blobNodes.readRows(report.getSegment(), WriterAssignments.SCHEMA);
     for (int row = 0; row < rows.getRowCount(); row++) {
       long rowCount = savedRowCounts.merge(rows.getVnode(row), 1L, Long::sum);
       assertThat(rows.getColumn(0).getLong(row)).isEqualTo(rowCount - 1);
     }
-    OffsetList offsets = report.getCut().getOffsets();
+    OffsetList offsets = report.getSegment().getOffsets();
     int position = 0;
     for (int index = 0; index < offsets.getSplitIndexesCount(); index++) {
       ByteString offset =

@@ -45,7 +45,7 @@ class WorkerTest {
     fixture.startGeneration(2, 2);
     fixture.runForMillis(500);
 
-    assertThat(fixture.completeCheckpoint().getCut().getExtentsList())
+    assertThat(fixture.completeCheckpoint().getSegment().getExtentsList())
         .allMatch(extent -> extent.getBlobId() > oldBlobCount);
     assertThat(fixture.getSavedRowCount()).isEqualTo(8000);
     assertThat(source.openReaderCount).isEqualTo(2);
@@ -53,7 +53,7 @@ class WorkerTest {
   }
 
   @Test
-  void flushesPartialBuffersOfLargeCutShortlyBeforeAnnouncedBarrier() {
+  void flushesPartialBuffersOfLargeSegmentShortlyBeforeAnnouncedBarrier() {
     source.rowsPerSplit = 10_000;
     fixture.startGeneration(1, 1);
     fixture.runForMillis(2000);
@@ -70,7 +70,7 @@ class WorkerTest {
   }
 
   @Test
-  void storesSmallCutWithOneAppendForEachReplica() {
+  void storesSmallSegmentWithOneAppendForEachReplica() {
     source.rowsPerSplit = 1;
     fixture.startGeneration(1, 20);
     fixture.coordinator.announceBarrier(Duration.ofMillis(900));
@@ -185,7 +185,7 @@ class WorkerTest {
   }
 
   @Test
-  void startsEachCutWhereThePreviousOneEnded() {
+  void startsEachSegmentWhereThePreviousOneEnded() {
     source.rowsPerSplit = 5;
     fixture.startGeneration(1, 2);
     fixture.runForMillis(500);

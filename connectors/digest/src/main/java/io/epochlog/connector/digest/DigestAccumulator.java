@@ -48,7 +48,7 @@ public final class DigestAccumulator {
     for (int row = 0; row < rowCount; row++) {
       hashes[row] = mixValue(positions[vnodes[row] - firstVnode]++ << Byte.SIZE, operations[row]);
     }
-    mixLane(hashes, rows.getSequences(), rowCount);
+    mixLongVector(hashes, rows.getSequences(), rowCount);
     for (int index = 0; index < rows.getSchema().getColumnCount(); index++) {
       mixColumn(rows.getColumn(index), rowCount);
     }
@@ -69,10 +69,10 @@ public final class DigestAccumulator {
   }
 
   private void mixColumn(ColumnVector column, int rowCount) {
-    for (int lane = 0; lane < column.getLaneCount(); lane++) {
-      mixLane(hashes, column.getLane(lane), rowCount);
+    for (int vectorIndex = 0; vectorIndex < column.getLongVectorCount(); vectorIndex++) {
+      mixLongVector(hashes, column.getLongVector(vectorIndex), rowCount);
     }
-    if (column.getLaneCount() == 0) {
+    if (column.getLongVectorCount() == 0) {
       int[] offsets = column.getOffsets();
       for (int row = 0; row < rowCount; row++) {
         int length = offsets[row + 1] - offsets[row];
@@ -89,7 +89,7 @@ public final class DigestAccumulator {
   }
 
   /** The iterations are independent, so the compiler vectorizes them. */
-  private static void mixLane(long[] hashes, long[] values, int rowCount) {
+  private static void mixLongVector(long[] hashes, long[] values, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
       hashes[row] = mixValue(hashes[row], values[row]);
     }

@@ -17,9 +17,9 @@ import java.util.Set;
  */
 public final class DigestSinkFactory implements SinkFactory {
   /**
-   * Lanes take turns at SQLite's write lock, each with its own fsync, so their number times the
-   * fsync latency must stay below the checkpoint interval. Twelve lanes hash faster than a disk
-   * reads.
+   * Sink tasks take turns at SQLite's write lock, each with its own fsync, so their number times
+   * the fsync latency must stay below the checkpoint interval. Twelve sink tasks hash faster than a
+   * disk reads.
    */
   private static final int MAX_SQLITE_CONNECTIONS = 12;
 
@@ -53,7 +53,7 @@ public final class DigestSinkFactory implements SinkFactory {
   }
 
   private static ConnectorOptions buildStoreOptions(ConnectorOptions options) {
-    // Markers would make every lane reload the schema after each other lane's commit.
+    // Markers would make every sink task reload the schema after each other sink task's commit.
     return (usesPostgres(options) ? options : options.withOption("table_markers", "false"))
         .withOption("table", options.getString("table", DigestTable.DEFAULT_NAME))
         .withOption("mode", "increment");

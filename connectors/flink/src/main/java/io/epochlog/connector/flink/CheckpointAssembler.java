@@ -136,7 +136,7 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
       keyOrderCheck.addReport(next.keyReport());
       verifyKeyOrder();
       keyChangeCheck.addReport(message.getCheckpointIdOrEOI(), next.updateReport());
-      cutCollector.addCut(message.getCheckpointIdOrEOI(), next.cut());
+      cutCollector.addSegment(message.getCheckpointIdOrEOI(), next.cut());
     }
   }
 
@@ -144,7 +144,7 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
   public void prepareSnapshotPreBarrier(long checkpointId) {
     lastBarrierId = checkpointId;
     verifyUpdates(checkpointId);
-    emitCheckpoint(checkpointId, cutCollector.takeCuts(checkpointId), /* endsRun= */ false);
+    emitCheckpoint(checkpointId, cutCollector.takeSegments(checkpointId), /* endsRun= */ false);
   }
 
   /** The final checkpoint's id is unknown here, but it is above that of the last barrier. */
@@ -153,7 +153,7 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
     verifyUpdates(Long.MAX_VALUE);
     emitCheckpoint(
         lastBarrierId + 1,
-        cutCollector.takeCuts(Long.MAX_VALUE),
+        cutCollector.takeSegments(Long.MAX_VALUE),
         /* endsRun= */ !isCheckpointingEnabled());
   }
 

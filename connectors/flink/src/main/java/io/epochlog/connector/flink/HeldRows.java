@@ -63,8 +63,8 @@ final class HeldRows<T> {
         case DECIMAL ->
             writeBytes(output, column.getDecimal(0).toString().getBytes(StandardCharsets.UTF_8));
         default -> {
-          for (int lane = 0; lane < column.getLaneCount(); lane++) {
-            output.writeLong(column.getLane(lane)[0]);
+          for (int vectorIndex = 0; vectorIndex < column.getLongVectorCount(); vectorIndex++) {
+            output.writeLong(column.getLongVector(vectorIndex)[0]);
           }
         }
       }

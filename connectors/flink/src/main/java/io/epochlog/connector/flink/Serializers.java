@@ -17,7 +17,7 @@ final class Serializers {
       new Versioned<>(Checkpoint::toBytes, Checkpoint::fromBytes);
 
   static final SimpleVersionedSerializer<WriterCut> WRITER_CUT =
-      new Versioned<>(Serializers::serializeCut, Serializers::parseCut);
+      new Versioned<>(Serializers::serializeCut, Serializers::parseSegment);
 
   private static final int FORMAT_VERSION = 1;
 
@@ -36,7 +36,7 @@ final class Serializers {
   }
 
   /** Flink aligns the barriers that follow a writer, so no checkpoint holds these bytes. */
-  private static WriterCut parseCut(byte[] bytes) throws IOException {
+  private static WriterCut parseSegment(byte[] bytes) throws IOException {
     ByteBuffer input = ByteBuffer.wrap(bytes);
     int keyGroupCount = input.getInt();
     byte[] keyReport = new byte[input.getInt()];

@@ -267,7 +267,7 @@ class CheckpointProtocolIT {
   @Test
   void embeddedWriterThatNeverCommitsBlocksUntilItsCommit() throws Exception {
     jobName = fixture.submitJob("1MiB");
-    AtomicReference<StagedCut> lastCut = new AtomicReference<>();
+    AtomicReference<StagedCut> lastSegment = new AtomicReference<>();
     try (LogClient log = LogClient.connect(Path.of(fixture.getConfigFile()), jobName);
         LogWriter writer = log.openWriter()) {
       FutureTask<?> writing =
@@ -279,7 +279,7 @@ class CheckpointProtocolIT {
                       Operation.INSERT,
                       row -> row.setLong(0, random.nextLong()).setLong(1, random.nextLong()));
                   if (rowCount % 10_000 == 0) {
-                    lastCut.set(writer.stageCut());
+                    lastSegment.set(writer.stageCut());
                   }
                 }
                 return null;
@@ -292,7 +292,7 @@ class CheckpointProtocolIT {
       assertThat(blocked.getStagedBytes()).isLessThan(2_400_000);
 
       log.commitCheckpoint(
-          log.createCheckpoint(log.getInitialCheckpoint(), List.of(lastCut.get())));
+          log.createCheckpoint(log.getInitialCheckpoint(), List.of(lastSegment.get())));
       writing.get();
     }
   }

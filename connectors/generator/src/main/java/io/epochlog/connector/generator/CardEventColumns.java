@@ -108,12 +108,12 @@ final class CardEventColumns {
 
   /** Fills a column with random elements of {@code table}, whose length is a power of two. */
   private static void lookUpValues(RowSpan span, int column, int[] table) {
-    long[] lane = span.getLane(column);
+    long[] vector = span.getLongVector(column);
     long[] bits = span.drawBits(column);
     int shift = Long.SIZE - Integer.numberOfTrailingZeros(table.length);
     for (int index = 0; index < span.rowCount(); index++) {
       // The mask lets the compiler omit the range check.
-      lane[span.firstRow() + index] = table[(int) (bits[index] >>> shift) & (table.length - 1)];
+      vector[span.firstRow() + index] = table[(int) (bits[index] >>> shift) & (table.length - 1)];
     }
   }
 
@@ -139,7 +139,8 @@ final class CardEventColumns {
 
   private static void fillTerminalIds(RowSpan span, int column) {
     long[] values = span.scratch().values();
-    System.arraycopy(span.getLane(MERCHANT_COLUMN), span.firstRow(), values, 0, span.rowCount());
+    System.arraycopy(
+        span.getLongVector(MERCHANT_COLUMN), span.firstRow(), values, 0, span.rowCount());
     long[] bits = span.drawBits(column);
     for (int index = 0; index < span.rowCount(); index++) {
       long merchantId = values[index];
@@ -154,11 +155,11 @@ final class CardEventColumns {
   }
 
   private static void fillBins(RowSpan span, int column) {
-    long[] lane = span.getLane(column);
+    long[] vector = span.getLongVector(column);
     long[] ranks = span.drawSamples(BINS, column);
     for (int index = 0; index < span.rowCount(); index++) {
       // The multiplier is coprime to the modulus, so ranks map to distinct six-digit numbers.
-      lane[span.firstRow() + index] = 100_000 + ranks[index] * 556_231 % 900_000;
+      vector[span.firstRow() + index] = 100_000 + ranks[index] * 556_231 % 900_000;
     }
   }
 
@@ -172,10 +173,10 @@ final class CardEventColumns {
   }
 
   private static void fillRoundedScores(RowSpan span, int column) {
-    long[] lane = span.getLane(column);
+    long[] vector = span.getLongVector(column);
     long[] bits = span.drawBits(column);
     for (int index = 0; index < span.rowCount(); index++) {
-      lane[span.firstRow() + index] = SCORE_BITS[(int) RowSpan.reduceToRange(bits[index], 101)];
+      vector[span.firstRow() + index] = SCORE_BITS[(int) RowSpan.reduceToRange(bits[index], 101)];
     }
   }
 }

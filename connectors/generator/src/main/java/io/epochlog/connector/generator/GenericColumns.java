@@ -88,18 +88,19 @@ final class GenericColumns {
   }
 
   /**
-   * Maps the non-negative integers of {@code source} into the last lane, under a zero high lane.
+   * Maps the non-negative integers of {@code source} into the last long vector, under a zero high
+   * long vector.
    */
   private static ColumnFiller mapValues(ColumnFiller source, LongUnaryOperator mapping) {
     return (span, column) -> {
       source.fillColumn(span, column);
       ColumnVector vector = span.batch().getColumn(column);
-      long[] firstLane = vector.getLane(0);
-      long[] lastLane = vector.getLane(vector.getLaneCount() - 1);
+      long[] firstVector = vector.getLongVector(0);
+      long[] lastVector = vector.getLongVector(vector.getLongVectorCount() - 1);
       for (int row = span.firstRow(); row < span.firstRow() + span.rowCount(); row++) {
-        long value = mapping.applyAsLong(firstLane[row]);
-        firstLane[row] = 0;
-        lastLane[row] = value;
+        long value = mapping.applyAsLong(firstVector[row]);
+        firstVector[row] = 0;
+        lastVector[row] = value;
       }
     };
   }

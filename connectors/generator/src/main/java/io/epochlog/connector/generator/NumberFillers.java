@@ -52,12 +52,12 @@ final class NumberFillers {
 
   /** Fills a uuid column with version 7 values: the event time and 74 random bits. */
   static void fillEventIds(RowSpan span, int column) {
-    long[] highLane = span.getLane(column);
+    long[] highVector = span.getLongVector(column);
     long[] times = span.scratch().times();
     long[] bits = span.drawBits(column);
     for (int index = 0; index < span.rowCount(); index++) {
       long millis = times[index] / 1000;
-      highLane[span.firstRow() + index] = (millis << 16) | 0x7000 | (bits[index] >>> 52);
+      highVector[span.firstRow() + index] = (millis << 16) | 0x7000 | (bits[index] >>> 52);
     }
     span.mixValues(bits, 0, bits);
     for (int index = 0; index < span.rowCount(); index++) {
@@ -67,7 +67,7 @@ final class NumberFillers {
   }
 
   static void fillOnes(RowSpan span, int column) {
-    Arrays.fill(span.getLane(column), span.firstRow(), span.firstRow() + span.rowCount(), 1);
+    Arrays.fill(span.getLongVector(column), span.firstRow(), span.firstRow() + span.rowCount(), 1);
   }
 
   static void fillEventTimes(RowSpan span, int column) {

@@ -31,13 +31,14 @@ record RowSpan(RowBatch batch, int firstRow, int rowCount, long salt, Scratch sc
     }
   }
 
-  long[] getLane(int column) {
-    return batch.getColumn(column).getLane(0);
+  long[] getLongVector(int column) {
+    return batch.getColumn(column).getLongVector(0);
   }
 
   /** Copies a scratch array into the span's rows of a column. */
-  void storeValues(long[] values, int column, int laneIndex) {
-    System.arraycopy(values, 0, batch.getColumn(column).getLane(laneIndex), firstRow, rowCount);
+  void storeValues(long[] values, int column, int vectorIndex) {
+    System.arraycopy(
+        values, 0, batch.getColumn(column).getLongVector(vectorIndex), firstRow, rowCount);
   }
 
   /**

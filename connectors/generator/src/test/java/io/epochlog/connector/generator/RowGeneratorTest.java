@@ -53,7 +53,7 @@ class RowGeneratorTest {
   }
 
   private static LongStream streamValues(String name) {
-    return LongStream.of(getColumn(name).getLane(0)).limit(CARD_EVENTS.getRowCount());
+    return LongStream.of(getColumn(name).getLongVector(0)).limit(CARD_EVENTS.getRowCount());
   }
 
   /** Returns the number of rows of each value, most frequent first. */
@@ -204,7 +204,7 @@ class RowGeneratorTest {
   void hotKeyHasHalfOfAllRows() {
     RowBatch rows = generateRows(100_000, VNODE_COUNT, "shape=tiny", "distribution=hot_key");
 
-    LongStream keys = LongStream.of(rows.getColumn(0).getLane(0)).limit(rows.getRowCount());
+    LongStream keys = LongStream.of(rows.getColumn(0).getLongVector(0)).limit(rows.getRowCount());
     assertThat(countFrequencies(keys).getFirst()).isBetween(49_500L, 50_500L);
   }
 

@@ -76,7 +76,9 @@ final class ColumnCopier {
         case FLOAT32 -> writeFloat(output, values.getFloat(row));
         case FLOAT64 -> writeDouble(output, values.getDouble(row));
         case UUID -> {
-          uuidBytes.putLong(0, values.getLane(0)[row]).putLong(Long.BYTES, values.getLane(1)[row]);
+          uuidBytes
+              .putLong(0, values.getLongVector(0)[row])
+              .putLong(Long.BYTES, values.getLongVector(1)[row]);
           output.write(Binary.fromReusedByteArray(uuidBytes.array()), 0, presentLevel);
         }
         case STRING, JSON, BYTES ->

@@ -10,8 +10,8 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.types.Types;
 
 /**
- * Remembers the columns of one lane whose dictionaries saved nothing. Parquet tries a dictionary
- * anew in each row group, which is half the CPU time of a small file.
+ * Remembers the columns of one sink task whose dictionaries saved nothing. Parquet tries a
+ * dictionary anew in each row group, which is half the CPU time of a small file.
  */
 public final class DictionaryAdvisor {
   /** One file in this many tries every dictionary, so that a change in the data is noticed. */

@@ -34,9 +34,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes one lane's rows of one range of epochs to Parquet files, which no snapshot has yet. One
- * file is open at a time, and the rows of other partitions wait in a {@link PartitionBuffer}, which
- * overflows to a {@link PartitionSpill}.
+ * Writes one sink task's rows of one range of epochs to Parquet files, which no snapshot has yet.
+ * One file is open at a time, and the rows of other partitions wait in a {@link PartitionBuffer},
+ * which overflows to a {@link PartitionSpill}.
  */
 final class FileStager {
   private static final Logger LOG = LoggerFactory.getLogger(FileStager.class);

@@ -28,9 +28,11 @@ import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.jspecify.annotations.Nullable;
 
-/** One lane's catalog client and unstaged files. */
+/** One sink task's catalog client and unstaged files. */
 final class IcebergConnection implements CoordinatedConnection {
-  /** Lets one lane of a sink at a time load the snapshots, as all may do after a new column. */
+  /**
+   * Lets one sink task of a sink at a time load the snapshots, as all may do after a new column.
+   */
   private static final Striped<Lock> CHANGE_LOCKS = Striped.lazyWeakLock(1024);
 
   /** Hadoop's and Iceberg's classes load others through the context class loader. */
@@ -70,7 +72,7 @@ final class IcebergConnection implements CoordinatedConnection {
     keys = PropertyKeys.createKeys(claim);
     commitClient = new TableClient(options, schema, keys, /* omitsSnapshots= */ false);
     stagingClient =
-        isCommittingLane()
+        isCommittingSinkTask()
             ? commitClient
             : new TableClient(options, schema, keys, /* omitsSnapshots= */ true);
     int columnCount = schema.getColumnCount();
@@ -92,10 +94,10 @@ final class IcebergConnection implements CoordinatedConnection {
     retention = newRetention;
   }
 
-  /** Only the committing lane needs the progress, and so the snapshots. */
+  /** Only the committing sink task needs the progress, and so the snapshots. */
   @Override
   public List<VnodeProgress> claimVnodes(List<VnodeProgress> initial) throws SinkException {
-    if (isCommittingLane()) {
+    if (isCommittingSinkTask()) {
       callCatalog(
           () -> {
             getCommitter().fenceFormerSinks(claim.formerSinks());
@@ -126,7 +128,7 @@ final class IcebergConnection implements CoordinatedConnection {
     return callCatalog(
         () -> {
           TableProgress progress = getCommitter().readProgress();
-          if (isCommittingLane()) {
+          if (isCommittingSinkTask()) {
             getCommitter().confirmProgress();
             getCommitter().setRetention(retention);
             getCommitter().storeRetention();
@@ -140,7 +142,7 @@ final class IcebergConnection implements CoordinatedConnection {
     return commitClient.isFailoverSuspected();
   }
 
-  /** An idle lane makes no catalog call. */
+  /** An idle sink task makes no catalog call. */
   @Override
   public void prepareStaging() throws SinkException {
     if (lastRangeHadRows) {
@@ -228,13 +230,13 @@ final class IcebergConnection implements CoordinatedConnection {
       stager.discardFiles();
     }
     catalogExecutor.execute(commitClient::close);
-    if (!isCommittingLane()) {
+    if (!isCommittingSinkTask()) {
       catalogExecutor.execute(stagingClient::close);
     }
     catalogExecutor.shutdown();
   }
 
-  private boolean isCommittingLane() {
+  private boolean isCommittingSinkTask() {
     return claim.vnodes().start() == 0;
   }
 
@@ -260,7 +262,7 @@ final class IcebergConnection implements CoordinatedConnection {
 
   /** Refreshes the table of {@link #stagingClient}, and returns the field id of each column. */
   private Map<String, Integer> prepareStagingTable() throws SinkException, InterruptedException {
-    if (isCommittingLane()) {
+    if (isCommittingSinkTask()) {
       return commitClient.prepareTable();
     }
     Optional<Map<String, Integer>> fieldIds = stagingClient.findFieldIds();
@@ -271,7 +273,7 @@ final class IcebergConnection implements CoordinatedConnection {
     return fieldIds.get();
   }
 
-  /** Prepares the table, unless another lane of this worker was doing so. */
+  /** Prepares the table, unless another sink task of this worker was doing so. */
   private void changeTable() throws SinkException, InterruptedException {
     Lock lock = CHANGE_LOCKS.get(claim.sinkId());
     boolean isFirst = lock.tryLock();

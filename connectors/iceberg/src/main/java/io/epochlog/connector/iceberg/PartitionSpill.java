@@ -25,7 +25,7 @@ import org.apache.iceberg.PartitionKey;
 
 /**
  * Holds the overflow of a {@link PartitionBuffer} in an unlinked temporary file, so that the size
- * of a data file does not depend on the lane's memory.
+ * of a data file does not depend on the long vector's memory.
  *
  * <p>A segment has the offset of its partition's previous segment, and then rows. So the heap holds
  * only one offset for each partition.
@@ -117,12 +117,12 @@ final class PartitionSpill implements Closeable {
       if (column.isNull(row)) {
         continue;
       }
-      if (column.getLaneCount() == 0) {
+      if (column.getLongVectorCount() == 0) {
         output.writeInt(column.getLength(row));
         output.write(column.getData(), column.getOffsets()[row], column.getLength(row));
       }
-      for (int lane = 0; lane < column.getLaneCount(); lane++) {
-        output.writeLong(column.getLane(lane)[row]);
+      for (int vectorIndex = 0; vectorIndex < column.getLongVectorCount(); vectorIndex++) {
+        output.writeLong(column.getLongVector(vectorIndex)[row]);
       }
     }
   }
@@ -153,13 +153,13 @@ final class PartitionSpill implements Closeable {
       throws IOException {
     if (input.readBoolean()) {
       column.setNull(row);
-    } else if (column.getLaneCount() == 0) {
+    } else if (column.getLongVectorCount() == 0) {
       int length = input.readInt();
       input.readFully(column.reserveData(row, length), column.getOffsets()[row], length);
       column.getOffsets()[row + 1] = column.getOffsets()[row] + length;
     } else {
-      for (int lane = 0; lane < column.getLaneCount(); lane++) {
-        column.getLane(lane)[row] = input.readLong();
+      for (int vectorIndex = 0; vectorIndex < column.getLongVectorCount(); vectorIndex++) {
+        column.getLongVector(vectorIndex)[row] = input.readLong();
       }
     }
   }

@@ -148,8 +148,8 @@ final class SnapshotCommitter {
       appendFiles(expected, next, staged);
     } catch (IllegalArgumentException | BadRequestException rejection) {
       // Otherwise the same files would be rejected after the partitioning has been corrected.
-      for (StagedFiles lane : staged) {
-        lane.checkSpecIsDefault(operations.current());
+      for (StagedFiles sinkTask : staged) {
+        sinkTask.checkSpecIsDefault(operations.current());
       }
       throw rejection;
     }
@@ -191,11 +191,12 @@ final class SnapshotCommitter {
             .scanManifestsWith(sameThread)
             .writeManifestsWith(sameThread, 1)
             .set(keys.progress(), new ProgressMarker(next, 0, 0).formatText());
-    for (StagedFiles lane : staged) {
-      if (!lane.hasSpecIn(operations.current())) {
-        lane.checkSpecExists(operations.refresh());
+    for (StagedFiles sinkTask : staged) {
+      if (!sinkTask.hasSpecIn(operations.current())) {
+        sinkTask.checkSpecExists(operations.refresh());
       }
-      lane.readFiles(table.io(), operations.current(), progressListener)
+      sinkTask
+          .readFiles(table.io(), operations.current(), progressListener)
           .forEach(append::appendFile);
     }
     for (int attempt = 1; ; attempt++) {
@@ -204,8 +205,8 @@ final class SnapshotCommitter {
       SinkFence.checkNotFenced(base, keys);
       checkProgress(base, expected);
       checkNoUnobservedRollback(base, expected);
-      for (StagedFiles lane : staged) {
-        lane.checkSpecExists(base);
+      for (StagedFiles sinkTask : staged) {
+        sinkTask.checkSpecExists(base);
       }
       String marker = new ProgressMarker(next, snapshot.sequenceNumber(), 0).formatText();
       Snapshot dated = CommitClock.adjustDate(snapshot, base);
@@ -227,9 +228,9 @@ final class SnapshotCommitter {
     }
   }
 
-  /** Deletes the manifests of lanes whose files are committed. The snapshot has its own. */
+  /** Deletes the manifests of sink tasks whose files are committed. The snapshot has its own. */
   void deleteStagedManifests(List<StagedFiles> staged) {
-    staged.forEach(lane -> table.io().deleteFile(lane.manifest().path()));
+    staged.forEach(sinkTask -> table.io().deleteFile(sinkTask.manifest().path()));
   }
 
   /** See {@link MetadataCleaner}. Requires a successful commit. */

@@ -27,9 +27,9 @@ import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shows a JDBC catalog's tables without their snapshots, which a lane does not need to write files.
- * Its heap is then independent of their number. It refuses to write a metadata file, because that
- * would empty the table.
+ * Shows a JDBC catalog's tables without their snapshots, which a sink task does not need to write
+ * files. Its heap is then independent of their number. It refuses to write a metadata file, because
+ * that would empty the table.
  */
 public final class SnapshotFilterFileIo implements FileIO {
   /** The fields of a metadata file that list snapshots or refer to one. */

@@ -20,8 +20,8 @@ import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.util.JsonUtil;
 
 /**
- * A lane's files of one range. They are listed in a manifest that no snapshot refers to, so the
- * size of their description does not depend on their number.
+ * A sink task's files of one range. They are listed in a manifest that no snapshot refers to, so
+ * the size of their description does not depend on their number.
  *
  * @param partitioning the fields of the files' partition spec. Its id does not identify it, because
  *     Iceberg reuses the id of a spec that an expiry has removed.
@@ -57,7 +57,7 @@ record StagedFiles(ManifestFile manifest, String partitioning) {
                         Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().asText())));
     if (!Integer.toString(FORMAT_VERSION).equals(fields.get(VERSION_FIELD))) {
       throw createRestagingError(
-          "a lane staged files in format %s, and this worker reads format %d"
+          "a sink task staged files in format %s, and this worker reads format %d"
               .formatted(fields.get(VERSION_FIELD), FORMAT_VERSION));
     }
     return new StagedFiles(

@@ -68,7 +68,7 @@ final class TableSchemas {
     }
   }
 
-  /** Loads the table. Lanes race to create it, and the losers load the winner's. */
+  /** Loads the table. Sink tasks race to create it, and the losers load the winner's. */
   static Table openTable(Catalog catalog, IcebergOptions options, Schema schema) {
     TableIdentifier name = options.table();
     try {
@@ -87,8 +87,8 @@ final class TableSchemas {
   }
 
   /**
-   * Adds the columns that {@code table} lacks, and refuses a table that cannot take the rows. Lanes
-   * race to make the same changes, and the losers find them made.
+   * Adds the columns that {@code table} lacks, and refuses a table that cannot take the rows. Sink
+   * tasks race to make the same changes, and the losers find them made.
    *
    * @return the field id of each column, as stored in the table's properties
    */

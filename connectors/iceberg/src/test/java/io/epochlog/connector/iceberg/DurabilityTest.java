@@ -175,7 +175,7 @@ class DurabilityTest {
     }
   }
 
-  /** The directories exist without a sync, as after a lane that died while it created them. */
+  /** The directories exist without a sync, as after a sink task that died while it created them. */
   @Test
   void syncsEveryFileAndEveryDirectoryAboveIt() throws Exception {
     Path warehouse = directory.resolve("warehouse");

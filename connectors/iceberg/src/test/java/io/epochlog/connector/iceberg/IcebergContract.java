@@ -98,13 +98,13 @@ abstract class IcebergContract extends SinkContract {
   }
 
   @Test
-  void commitsTheFilesOfAllLanesInOneSnapshot() throws Exception {
+  void commitsTheFilesOfAllSinkTasksInOneSnapshot() throws Exception {
     List<byte[]> descriptions = new ArrayList<>();
     for (int part = 0; part < 3; part++) {
-      try (SinkDriver lane =
+      try (SinkDriver sinkTask =
           createDriver(createSink(SCHEMA), SCHEMA, 1, ALL_VNODES.getPart(part, 4))) {
-        lane.claimVnodes();
-        descriptions.add(stageRows(part == 1 ? lane : lane.addRow(part, part, "a")));
+        sinkTask.claimVnodes();
+        descriptions.add(stageRows(part == 1 ? sinkTask : sinkTask.addRow(part, part, "a")));
       }
     }
     assertThat(readIds()).isEmpty();

@@ -117,7 +117,7 @@ class RestCatalogTest extends IcebergContract {
   }
 
   @Test
-  void loadsTheSnapshotsInOneLaneAtATimeAfterANewColumn() throws Exception {
+  void loadsTheSnapshotsInOneSinkTaskAtATimeAfterANewColumn() throws Exception {
     openDriver(1);
     Schema extended = createSchema("id int64", "name string", "score float64");
     SinkDriver staging = createDriver(createSink(extended), extended, 2, ALL_VNODES.getPart(1, 2));
@@ -269,7 +269,7 @@ class RestCatalogTest extends IcebergContract {
         .doesNotContain("TEST_UNSET");
   }
 
-  /** Leaves out the manifests that lanes stage, which a commit only reads. */
+  /** Leaves out the manifests that sink tasks stage, which a commit only reads. */
   private static Set<String> listCommitFiles(Path metadataDirectory) {
     return Set.of(metadataDirectory.toFile().list((_, name) -> !name.startsWith("staged-")));
   }

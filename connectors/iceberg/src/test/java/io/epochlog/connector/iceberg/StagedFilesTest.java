@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The description of a lane's files, between its stage and its commit. */
+/** The description of a sink task's files, between its stage and its commit. */
 class StagedFilesTest {
   @TempDir Path directory;
   @AutoClose private TableFixture fixture;
@@ -114,8 +114,8 @@ class StagedFilesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"none", "gzip"})
-  void keepsTheSnapshotsWhenAStagingLaneAddsAColumn(String metadataCodec) throws Exception {
-    fixture.openStagingLane(SCHEMA);
+  void keepsTheSnapshotsWhenAStagingSinkTaskAddsAColumn(String metadataCodec) throws Exception {
+    fixture.openStagingSinkTask(SCHEMA);
     fixture
         .loadTable()
         .updateProperties()
@@ -124,12 +124,12 @@ class StagedFilesTest {
     SinkDriver committer = fixture.openDriver(SCHEMA);
     committer.addRow(0, 1, "a").commitRows();
 
-    SinkDriver lane = fixture.openStagingLane(TableFixture.createSchema("name", "city"));
+    SinkDriver sinkTask = fixture.openStagingSinkTask(TableFixture.createSchema("name", "city"));
     getTableConnection(committer)
         .commitStagedRows(
             new TableProgress(new Epoch(1), 1),
             new TableProgress(new Epoch(2), 2),
-            List.of(stageRows(lane.addRow(4, 2, "b", "Oslo"))));
+            List.of(stageRows(sinkTask.addRow(4, 2, "b", "Oslo"))));
 
     assertThat(fixture.readColumn("city")).containsExactlyInAnyOrder(null, "Oslo");
   }

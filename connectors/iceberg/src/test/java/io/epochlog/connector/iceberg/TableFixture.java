@@ -107,8 +107,8 @@ final class TableFixture implements AutoCloseable {
     return driver;
   }
 
-  /** Opens a lane of vnode 4, which stages rows and never reads the progress. */
-  SinkDriver openStagingLane(Schema schema) throws SinkException {
+  /** Opens a sink task of vnode 4, which stages rows and never reads the progress. */
+  SinkDriver openStagingSinkTask(Schema schema) throws SinkException {
     SinkDriver driver = createDriver(schema, new VnodeRange(4, 5));
     driver.getConnection().claimVnodes(List.of(VnodeProgress.createMissing(4)));
     return driver;

@@ -96,19 +96,22 @@ class WriterMemoryTest {
       addSnapshots(fixture, 30_000);
       long limitBytes = fixture.createSink(TableFixture.SCHEMA).getMemoryDemand().minBytes();
       long baselineBytes = measureHeap();
-      for (int lane = 0; lane < 4; lane++) {
-        fixture.openStagingLane(TableFixture.SCHEMA).addRow(4, lane, "a").writeRows();
+      for (int sinkTask = 0; sinkTask < 4; sinkTask++) {
+        fixture.openStagingSinkTask(TableFixture.SCHEMA).addRow(4, sinkTask, "a").writeRows();
       }
       assertThat(measureHeap() - baselineBytes)
-          .as("heap of 4 staging lanes")
+          .as("heap of 4 staging sink tasks")
           .isLessThan(4 * limitBytes);
 
       baselineBytes = measureHeap();
       fixture.openDriver(TableFixture.SCHEMA).getConnection().setMemoryLimit(limitBytes);
       long retainedBytes = measureHeap() - baselineBytes;
       ExpectedFailure.assertFailsWith(
-          "heap of the committing lane",
-          () -> assertThat(retainedBytes).as("heap of the committing lane").isLessThan(limitBytes));
+          "heap of the committing sink task",
+          () ->
+              assertThat(retainedBytes)
+                  .as("heap of the committing sink task")
+                  .isLessThan(limitBytes));
     }
   }
 

@@ -11,7 +11,7 @@ import java.util.List;
 /**
  * Runs ALTER TABLE without blocking other users for long, whose queries queue behind its lock
  * request. It waits briefly, and tries again with twice the timeout only after the transactions
- * that blocked it have ended. It outlives a lane's connections.
+ * that blocked it have ended. It outlives a sink task's connections.
  */
 final class ColumnAdder {
   private static final long INITIAL_TIMEOUT_MILLIS = 100;

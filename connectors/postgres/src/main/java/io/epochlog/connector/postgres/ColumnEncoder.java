@@ -96,8 +96,8 @@ final class ColumnEncoder {
           CopyBuffer.writeLength(
               output, chunk.offsets[index], isNull ? CopyBuffer.NULL_LENGTH : UUID_BYTES);
       if (!isNull) {
-        offset = CopyBuffer.writeLong(output, offset, values.getLane(0)[row]);
-        offset = CopyBuffer.writeLong(output, offset, values.getLane(1)[row]);
+        offset = CopyBuffer.writeLong(output, offset, values.getLongVector(0)[row]);
+        offset = CopyBuffer.writeLong(output, offset, values.getLongVector(1)[row]);
       }
       chunk.offsets[index] = offset;
     }

@@ -33,16 +33,16 @@ final class ConnectionMonitor {
       WHERE application_name LIKE 'epochlog/%' AND wait_event_type IS DISTINCT FROM 'Client'
       """;
 
-  /** A worker creates a sink for each lane, and all of them share one probe connection. */
+  /** A worker creates a sink for each sink task, and all of them share one probe connection. */
   private static final LoadingCache<PostgresOptions.Login, ConnectionMonitor> MONITORS =
       CacheBuilder.newBuilder()
           .weakValues()
           .build(CacheLoader.from(login -> new ConnectionMonitor(login.url())));
 
   /**
-   * What the monitor needs of a lane's connection.
+   * What the monitor needs of a sink task's connection.
    *
-   * @param doublingCount the lane's closures since its last commit. A very slow network looks
+   * @param doublingCount the sink task's closures since its last commit. A very slow network looks
    *     broken, so each doubles the threshold.
    * @param isReplaced whether another host has taken over from the connection's; it may block
    *     briefly

@@ -15,7 +15,9 @@ import java.util.Set;
  * empties. An empty marker stops the sink until an operator drops it.
  */
 final class CrashMarker {
-  /** Another lane has created or dropped the marker meanwhile, or the role may not create it. */
+  /**
+   * Another sink task has created or dropped the marker meanwhile, or the role may not create it.
+   */
   private static final Set<String> IGNORED_STATES =
       Set.of("23505", "42710", "42P07", "42P01", "42501");
 

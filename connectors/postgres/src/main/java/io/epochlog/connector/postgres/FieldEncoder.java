@@ -38,7 +38,7 @@ final class FieldEncoder {
   private final WireFormat format;
   private final boolean isInteger;
 
-  /** Whether the target's value is the low bytes of the source's lane. */
+  /** Whether the target's value is the low bytes of the source's long vector. */
   private final boolean keepsBits;
 
   private final long timestampUnitMicros;
@@ -103,10 +103,10 @@ final class FieldEncoder {
   void convertValues(RowBuffer buffer, CopyChunk chunk) throws SQLException {
     ColumnVector values = buffer.getColumn(column.bufferIndex());
     if (keepsBits && !buffer.hasWideSums(column.bufferIndex())) {
-      long[] lane = values.getLane(0);
+      long[] vector = values.getLongVector(0);
       long magnitudeBits = 0;
       for (int index = 0; index < chunk.rowCount; index++) {
-        long value = lane[chunk.rows[index]];
+        long value = vector[chunk.rows[index]];
         magnitudeBits |= value ^ (value >> (Long.SIZE - 1));
         chunk.values[index] = value;
       }
@@ -285,7 +285,7 @@ final class FieldEncoder {
 
   private void encodeNumeric(ColumnVector values, int row, CopyBuffer output) throws SQLException {
     boolean isUnscaledLong =
-        isInteger || (sourceType.kind() == Kind.DECIMAL && sourceType.getLaneCount() == 1);
+        isInteger || (sourceType.kind() == Kind.DECIMAL && sourceType.getLongVectorCount() == 1);
     if (isUnscaledLong && sourceType.scale() <= targetType.getScale()) {
       output.putNumeric(values.getLong(row), sourceType.scale());
       return;

@@ -16,7 +16,7 @@ final class HostProber {
   private static final int CONNECT_TIMEOUT_SECONDS = 5;
   private static final int SOCKET_TIMEOUT_SECONDS = 15;
 
-  /** Lanes that ask within this time share one probe. */
+  /** Sink tasks that ask within this time share one probe. */
   private static final long SHARING_NANOS = Duration.ofMillis(500).toNanos();
 
   /** A host whose probes take longer counts as slow, until one takes less. */

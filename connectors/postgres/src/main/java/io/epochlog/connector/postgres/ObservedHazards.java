@@ -4,7 +4,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * What the successive connections of a lane have observed, and avoid from then on at a cost in
+ * What the successive connections of a sink task have observed, and avoid from then on at a cost in
  * speed.
  *
  * @param hasReceivedMessages whether the server has sent messages during a COPY

@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 
-/** A key table whose row locks make the lanes that share a key change it one after the other. */
+/**
+ * A key table whose row locks make the sink tasks that share a key change it one after the other.
+ */
 final class PostgresKeyTable implements KeyTable {
   private final Connection connection;
   private final StagingTable stagedKeys;

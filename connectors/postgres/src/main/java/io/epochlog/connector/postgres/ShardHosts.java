@@ -41,7 +41,7 @@ final class ShardHosts {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
-  /** A worker creates a sink for each lane, and all of them share the probes. */
+  /** A worker creates a sink for each sink task, and all of them share the probes. */
   private static final LoadingCache<PostgresOptions.Login, ShardHosts> INSTANCES =
       CacheBuilder.newBuilder()
           .weakValues()
@@ -50,7 +50,7 @@ final class ShardHosts {
   private record Primary(String url, ServerIdentity identity) {}
 
   private final List<HostProber> hosts;
-  private final ReturnPeriod returnPeriod = new ReturnPeriod();
+  private final FailoverGracePeriod failoverGracePeriod = new FailoverGracePeriod();
 
   private ShardHosts(String url) {
     Matcher parts = HOST_LIST_PATTERN.matcher(url);
@@ -134,7 +134,7 @@ final class ShardHosts {
             .filter(host -> !host.getUrl().equals(connected.url()) && !host.isReachable())
             .map(HostProber::getUrl)
             .collect(Collectors.toSet());
-    return returnPeriod.recordContact(
+    return failoverGracePeriod.recordContact(
             connected.url(),
             connected.identity().startTime(),
             unreachableUrls,

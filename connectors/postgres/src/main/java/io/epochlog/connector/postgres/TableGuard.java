@@ -83,7 +83,7 @@ final class TableGuard {
   }
 
   /**
-   * Checks the locked tables. An error makes the lane claim again at once.
+   * Checks the locked tables. An error makes the sink task claim again at once.
    *
    * @param areTablesPlain the result of {@link #buildPlainTablesQuery}
    */

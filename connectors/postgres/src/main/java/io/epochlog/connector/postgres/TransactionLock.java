@@ -5,11 +5,12 @@ import java.time.Duration;
 
 /**
  * Serializes a sink's transactions on one shard after one of them has deadlocked, as they do if
- * lanes share a key or a trigger updates shared rows. It outlives a lane's connections.
+ * sink tasks share a key or a trigger updates shared rows. It outlives a sink task's connections.
  * Thread-safe.
  *
- * <p>Every transaction takes the sink's advisory lock, normally in shared mode. A lane that has
- * deadlocked holds a second one, the flag, which makes all lanes take the first exclusively.
+ * <p>Every transaction takes the sink's advisory lock, normally in shared mode. A sink task that
+ * has deadlocked holds a second one, the flag, which makes all sink tasks take the first
+ * exclusively.
  */
 final class TransactionLock {
   private static final long MIN_PERIOD_NANOS = Duration.ofMinutes(1).toNanos();

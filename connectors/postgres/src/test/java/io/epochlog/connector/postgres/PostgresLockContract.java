@@ -27,10 +27,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 abstract class PostgresLockContract extends PostgresTableContract {
   @Test
   void endsOnlyOlderSessionsOfItsOwnVnodes() throws Exception {
-    SinkDriver moved = openLane(createSink(SCHEMA), 1, 0, 2).addRow(1, 1, "a").writeRows();
-    SinkDriver unmoved = openLane(createSink(SCHEMA), 1, 2, 4).addRow(2, 2, "b").writeRows();
+    SinkDriver moved = openSinkTask(createSink(SCHEMA), 1, 0, 2).addRow(1, 1, "a").writeRows();
+    SinkDriver unmoved = openSinkTask(createSink(SCHEMA), 1, 2, 4).addRow(2, 2, "b").writeRows();
 
-    openLane(createSink(SCHEMA), 2, 1, 2).addRow(1, 3, "c").commitRows();
+    openSinkTask(createSink(SCHEMA), 2, 1, 2).addRow(1, 3, "c").commitRows();
 
     unmoved.commitRows();
     assertFailure(RETRYABLE, moved::commitRows);
@@ -38,16 +38,16 @@ abstract class PostgresLockContract extends PostgresTableContract {
   }
 
   @Test
-  void serializesAllLanesAfterATriggerHasDeadlockedOne() throws Exception {
+  void serializesAllSinkTasksAfterATriggerHasDeadlockedOne() throws Exception {
     openDriver(1).close();
     executeSql("CREATE TABLE totals AS SELECT generate_series(0, 1) AS id, 0 AS row_count");
     createTrigger("AFTER INSERT", "UPDATE totals SET row_count = row_count + 1 WHERE id = NEW.id");
     CyclicBarrier bothHoldOneTotal = new CyclicBarrier(2);
-    List<Callable<Boolean>> lanes = new ArrayList<>();
+    List<Callable<Boolean>> sinkTasks = new ArrayList<>();
     for (int vnode : new int[] {0, 1}) {
       Sink sink = createSink(SCHEMA);
-      SinkDriver driver = openLane(sink, 2, vnode, vnode + 1);
-      lanes.add(
+      SinkDriver driver = openSinkTask(sink, 2, vnode, vnode + 1);
+      sinkTasks.add(
           () -> {
             driver.addRow(vnode, vnode, "a").writeRows();
             bothHoldOneTotal.await();
@@ -55,7 +55,7 @@ abstract class PostgresLockContract extends PostgresTableContract {
               driver.addRow(vnode, 1 - vnode, "b").commitRows();
             } catch (SinkException e) {
               assertThat(e).hasMessageContaining("deadlock");
-              openLane(sink, 2, vnode, vnode + 1)
+              openSinkTask(sink, 2, vnode, vnode + 1)
                   .addRow(vnode, 0, "a")
                   .addRow(vnode, 1, "b")
                   .commitRows();
@@ -64,12 +64,12 @@ abstract class PostgresLockContract extends PostgresTableContract {
           });
     }
     try (ExecutorService executor = Executors.newFixedThreadPool(2)) {
-      for (Future<Boolean> lane : executor.invokeAll(lanes)) {
-        lane.get();
+      for (Future<Boolean> sinkTask : executor.invokeAll(sinkTasks)) {
+        sinkTask.get();
       }
     }
 
-    SinkDriver uninvolved = openLane(createSink(SCHEMA), 2, 2, 3).addRow(2, 0, "c").writeRows();
+    SinkDriver uninvolved = openSinkTask(createSink(SCHEMA), 2, 2, 3).addRow(2, 0, "c").writeRows();
 
     assertThat(queryText("SELECT mode FROM pg_locks WHERE locktype = 'advisory'"))
         .containsOnly("ExclusiveLock");
@@ -124,7 +124,7 @@ abstract class PostgresLockContract extends PostgresTableContract {
     assertFailure(RETRYABLE, () -> createSink(SCHEMA, Map.of("user", "unknown")).checkAccess(0));
   }
 
-  private SinkDriver openLane(Sink sink, long generation, int startVnode, int endVnode)
+  private SinkDriver openSinkTask(Sink sink, long generation, int startVnode, int endVnode)
       throws SinkException {
     SinkDriver driver =
         createDriver(sink, SCHEMA, generation, new VnodeRange(startVnode, endVnode));

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 final class ReturnPeriodTest {
-  private final ReturnPeriod period = new ReturnPeriod();
+  private final FailoverGracePeriod period = new FailoverGracePeriod();
 
   @Test
   void endsOnAConnectionThatIsRarelyChecked() {

@@ -14,9 +14,9 @@ import java.util.stream.IntStream;
 
 /**
  * Keeps the latest value of each column that mode increment does not sum, in a table that treats
- * different keys of the log as equal. Those are in several vnodes, which lanes apply in any order.
- * So the key table has the epoch of each such value, and an earlier epoch's value is passed on as
- * null.
+ * different keys of the log as equal. Those are in several vnodes, which sink tasks apply in any
+ * order. So the key table has the epoch of each such value, and an earlier epoch's value is passed
+ * on as null.
  */
 final class LatestValueWriter implements RowWriter {
   /**

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Passes on only the rows that are newer than every row of their key so far. An upsert needs it
- * where one table key has rows in several vnodes, which lanes apply in any order: with a version
- * column, and if the table treats different keys of the log as equal.
+ * where one table key has rows in several vnodes, which sink tasks apply in any order: with a
+ * version column, and if the table treats different keys of the log as equal.
  */
 final class NewestRowWriter implements RowWriter {
   private final RowWriter upserts;

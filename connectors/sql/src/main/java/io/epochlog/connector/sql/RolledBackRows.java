@@ -7,7 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The rows whose refusal has ended a whole transaction. The repeated transaction rejects them
- * without another attempt. It outlives a lane's connections. Thread-safe.
+ * without another attempt. It outlives a sink task's connections. Thread-safe.
  */
 public final class RolledBackRows {
   private record Position(int vnode, long sequence) {}

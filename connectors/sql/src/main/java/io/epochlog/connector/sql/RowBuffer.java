@@ -56,7 +56,7 @@ public final class RowBuffer {
     rows = changes.getRows();
     hasNetSums = mode == WriteMode.INCREMENT;
     appendPositions();
-    long[] epochs = metadata.getColumn(EPOCH_INDEX).getLane(0);
+    long[] epochs = metadata.getColumn(EPOCH_INDEX).getLongVector(0);
     for (int row = 0; row < rows.getRowCount(); row++) {
       epochs[row] = changes.getEpoch(row);
     }
@@ -122,7 +122,7 @@ public final class RowBuffer {
     rows.appendRows(batch);
     int firstRow = appendPositions();
     Arrays.fill(
-        metadata.getColumn(EPOCH_INDEX).getLane(0),
+        metadata.getColumn(EPOCH_INDEX).getLongVector(0),
         firstRow,
         rows.getRowCount(),
         batch.getEpoch().value());
@@ -132,9 +132,9 @@ public final class RowBuffer {
   private int appendPositions() {
     int endRow = rows.getRowCount();
     int firstRow = metadata.reserveRows(endRow - metadata.getRowCount());
-    long[] sequences = metadata.getColumn(SEQUENCE_INDEX).getLane(0);
+    long[] sequences = metadata.getColumn(SEQUENCE_INDEX).getLongVector(0);
     System.arraycopy(rows.getSequences(), firstRow, sequences, firstRow, endRow - firstRow);
-    long[] vnodes = metadata.getColumn(VNODE_INDEX).getLane(0);
+    long[] vnodes = metadata.getColumn(VNODE_INDEX).getLongVector(0);
     for (int row = firstRow; row < endRow; row++) {
       vnodes[row] = rows.getVnode(row);
     }

@@ -74,12 +74,12 @@ final class RowCodec {
       int length = input.getInt();
       if (length == NULL_LENGTH) {
         column.setNull(0);
-      } else if (column.getLaneCount() == 0) {
+      } else if (column.getLongVectorCount() == 0) {
         input.get(column.reserveData(0, length), 0, length);
         column.getOffsets()[1] = length;
       } else {
-        for (int lane = 0; lane < column.getLaneCount(); lane++) {
-          column.getLane(lane)[0] = input.getLong();
+        for (int vectorIndex = 0; vectorIndex < column.getLongVectorCount(); vectorIndex++) {
+          column.getLongVector(vectorIndex)[0] = input.getLong();
         }
       }
     }
@@ -87,7 +87,9 @@ final class RowCodec {
   }
 
   private static int getValueLength(ColumnVector column, int row) {
-    return column.getLaneCount() == 0 ? column.getLength(row) : column.getLaneCount() * Long.BYTES;
+    return column.getLongVectorCount() == 0
+        ? column.getLength(row)
+        : column.getLongVectorCount() * Long.BYTES;
   }
 
   private static void putValue(ColumnVector column, int row, ByteBuffer output) {
@@ -96,11 +98,11 @@ final class RowCodec {
       return;
     }
     output.putInt(getValueLength(column, row));
-    if (column.getLaneCount() == 0) {
+    if (column.getLongVectorCount() == 0) {
       output.put(column.getData(), column.getOffsets()[row], column.getLength(row));
     }
-    for (int lane = 0; lane < column.getLaneCount(); lane++) {
-      output.putLong(column.getLane(lane)[row]);
+    for (int vectorIndex = 0; vectorIndex < column.getLongVectorCount(); vectorIndex++) {
+      output.putLong(column.getLongVector(vectorIndex)[row]);
     }
   }
 }

@@ -197,7 +197,7 @@ final class SqliteSinkTest extends SqlValidRowContract {
   }
 
   @Test
-  void keepsTableIdsWhenAnotherLaneStartsAtALaterSequence() throws Exception {
+  void keepsTableIdsWhenAnotherSinkTaskStartsAtALaterSequence() throws Exception {
     SinkDriver first = createDriver(createSink(SCHEMA), SCHEMA, 1, new VnodeRange(0, 1));
     first.claimVnodes();
     StoreIdentity expected = first.getConnection().identifyStore();

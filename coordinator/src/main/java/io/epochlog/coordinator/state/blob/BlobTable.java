@@ -21,8 +21,8 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.BlobExtent;
 import io.epochlog.rpc.proto.CheckpointRecord;
-import io.epochlog.rpc.proto.CutRun;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.SegmentRun;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -193,27 +193,29 @@ public final class BlobTable {
   /** Returns {@code previous} with the frames of one more cut. */
   @StateMachineOnly
   public static BlobRecord growBlob(
-      BlobRecord previous, BlobExtent extent, long cutNumber, CheckpointRecord checkpoint) {
+      BlobRecord previous, BlobExtent extent, long segmentNumber, CheckpointRecord checkpoint) {
     BlobRecord.Builder blob = previous.toBuilder();
     if (blob.getFirstEpoch() == 0) {
       blob.setFirstEpoch(checkpoint.getEpoch()).setFirstDueAtMs(checkpoint.getDueAtMs());
     }
-    // A cut's frames may end before the previous cut's index, when the writer switched blobs.
+    // A segment's frames may end before the previous segment's index, when the writer switched
+    // blobs.
     blob.setLastEpoch(checkpoint.getEpoch())
         .setCommittedLength(Math.max(blob.getCommittedLength(), extent.getLength()));
     if (extent.hasIndex()) {
       blob.setLastIndex(extent.getIndex());
     }
-    int lastRunIndex = blob.getCutRunsCount() - 1;
-    CutRun lastRun = lastRunIndex < 0 ? null : blob.getCutRuns(lastRunIndex);
+    int lastRunIndex = blob.getSegmentRunsCount() - 1;
+    SegmentRun lastRun = lastRunIndex < 0 ? null : blob.getSegmentRuns(lastRunIndex);
     if (lastRun != null
-        && lastRun.getFirstEpoch() - lastRun.getFirstCut() == checkpoint.getEpoch() - cutNumber) {
-      blob.setCutRuns(lastRunIndex, lastRun.toBuilder().setLastCut(cutNumber));
+        && lastRun.getFirstEpoch() - lastRun.getFirstSegment()
+            == checkpoint.getEpoch() - segmentNumber) {
+      blob.setSegmentRuns(lastRunIndex, lastRun.toBuilder().setLastSegment(segmentNumber));
     } else {
-      blob.addCutRuns(
-          CutRun.newBuilder()
-              .setFirstCut(cutNumber)
-              .setLastCut(cutNumber)
+      blob.addSegmentRuns(
+          SegmentRun.newBuilder()
+              .setFirstSegment(segmentNumber)
+              .setLastSegment(segmentNumber)
               .setFirstEpoch(checkpoint.getEpoch()));
     }
     return blob.build();

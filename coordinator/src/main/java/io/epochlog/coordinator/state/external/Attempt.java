@@ -4,11 +4,11 @@ import io.epochlog.coordinator.proto.AttemptRecord;
 import io.epochlog.coordinator.state.VnodeCounters;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
-import io.epochlog.rpc.proto.CutReport;
+import io.epochlog.rpc.proto.SegmentReport;
 import io.epochlog.rpc.proto.WriterId;
 import java.util.List;
 
-/** One run of an outside engine's writer, with the cuts that it has staged. */
+/** One run of an outside engine's writer, with the segments that it has staged. */
 public final class Attempt {
   private final WriterId writer;
   private final VnodeRange vnodes;
@@ -68,7 +68,7 @@ public final class Attempt {
     return closed;
   }
 
-  /** Returns the stored bytes of all its cuts, committed or not. */
+  /** Returns the stored bytes of all its segments, committed or not. */
   public long getWrittenBytes() {
     return written.getTotalBytes();
   }
@@ -117,16 +117,16 @@ public final class Attempt {
     return written.getSequence(vnode - vnodes.start());
   }
 
-  void stageCut(CutReport cut) {
-    lastStagedCut = cut.getCutNumber();
-    written.addCounts(cut.getCounts(), vnodes.start());
-    stagedCuts.addCut(cut);
+  void stageCut(SegmentReport segment) {
+    lastStagedCut = segment.getSegmentNumber();
+    written.addCounts(segment.getCounts(), vnodes.start());
+    stagedCuts.addSegment(segment);
   }
 
-  /** See {@link StagedCuts#takeCuts}. */
-  List<CutReport> takeCuts(long cutNumber) {
-    lastCommittedCut = cutNumber;
-    return stagedCuts.takeCuts(cutNumber);
+  /** See {@link StagedCuts#takeSegments}. */
+  List<SegmentReport> takeSegments(long segmentNumber) {
+    lastCommittedCut = segmentNumber;
+    return stagedCuts.takeSegments(segmentNumber);
   }
 
   void markClosed() {

@@ -6,11 +6,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Discards the attempts of an outside engine whose cuts no stored checkpoint needs. */
+/** Discards the attempts of an outside engine whose segments no stored checkpoint needs. */
 final class AttemptReclaimer {
   /**
    * An unused attempt is kept for this many restarts, because its application may still create a
-   * checkpoint from the cuts of a closed writer.
+   * checkpoint from the segments of a closed writer.
    */
   private static final int MAX_SUCCESSOR_COUNT = 8;
 
@@ -81,13 +81,15 @@ final class AttemptReclaimer {
 
   void discardAttempt(Attempt attempt) {
     attempt
-        .takeCuts(Long.MAX_VALUE)
-        .forEach(cut -> cut.getExtentsList().forEach(blobs::releaseExtent));
+        .takeSegments(Long.MAX_VALUE)
+        .forEach(segment -> segment.getExtentsList().forEach(blobs::releaseExtent));
     blobs.closeBlobs(log, attempt.getNumber());
     attempts.removeAttempt(attempt);
   }
 
-  /** An attempt with a committed cut is kept, because a savepoint may name its later cuts. */
+  /**
+   * An attempt with a committed segment is kept, because a savepoint may name its later segments.
+   */
   private boolean isUnused(Attempt attempt) {
     return attempt.isClosed()
         && attempt.preparesCheckpoints()

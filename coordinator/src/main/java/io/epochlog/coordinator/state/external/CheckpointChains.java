@@ -131,7 +131,7 @@ public final class CheckpointChains {
     }
   }
 
-  /** Returns whether a prepared checkpoint names a cut of {@code attempt}. */
+  /** Returns whether a prepared checkpoint names a segment of {@code attempt}. */
   boolean isPrepared(Attempt attempt) {
     return prepared.stream()
         .anyMatch(entry -> entry.getAttemptsList().contains(attempt.getNumber()));
@@ -170,6 +170,8 @@ public final class CheckpointChains {
   }
 
   private static List<Long> listAttempts(ExternalCheckpoint checkpoint) {
-    return checkpoint.getCutsList().stream().map(cut -> cut.getWriter().getGeneration()).toList();
+    return checkpoint.getSegmentsList().stream()
+        .map(segment -> segment.getWriter().getGeneration())
+        .toList();
   }
 }

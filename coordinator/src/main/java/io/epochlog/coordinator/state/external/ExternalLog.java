@@ -8,10 +8,10 @@ import io.epochlog.coordinator.phase.PhaseTracker;
 import io.epochlog.coordinator.proto.AttemptRecord;
 import io.epochlog.coordinator.proto.CommitCuts;
 import io.epochlog.coordinator.proto.Plan;
-import io.epochlog.coordinator.state.CutValidator;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.OrderBarriers;
 import io.epochlog.coordinator.state.PendingEpoch;
+import io.epochlog.coordinator.state.SegmentValidator;
 import io.epochlog.coordinator.state.StateMachineOnly;
 import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.coordinator.state.sink.SinkState;
@@ -20,7 +20,6 @@ import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.Actor;
 import io.epochlog.rpc.proto.CheckpointId;
 import io.epochlog.rpc.proto.CheckpointRecord;
-import io.epochlog.rpc.proto.CutReport;
 import io.epochlog.rpc.proto.DescribeLogResponse;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ExternalCheckpoint;
@@ -28,6 +27,7 @@ import io.epochlog.rpc.proto.OpenWriterRequest;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.SegmentReport;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.StagedCutMessage;
 import io.epochlog.rpc.proto.VnodeRangeMessage;
@@ -99,15 +99,17 @@ public final class ExternalLog {
       if (epoch == head.getEpoch() + 1) {
         checkPredecessor(checkpoint);
       }
-      checkpoint.getCutsList().forEach(this::getStagingAttempt);
+      checkpoint.getSegmentsList().forEach(this::getStagingAttempt);
     }
     chains.checkChain(checkpoint, log.getSpec().getName());
   }
 
-  /** Records that the engine is about to store a checkpoint, whose cuts may still be in staging. */
+  /**
+   * Records that the engine is about to store a checkpoint, whose segments may still be in staging.
+   */
   @StateMachineOnly
   public void prepareCheckpoint(ExternalCheckpoint checkpoint) {
-    if (isCommitted(checkpoint) || checkpoint.getCutsCount() == 0) {
+    if (isCommitted(checkpoint) || checkpoint.getSegmentsCount() == 0) {
       if (checkpoint.getSender().getDiscardsPending()) {
         verifyRestore(checkpoint);
         chains.discardOtherChain(checkpoint);
@@ -117,7 +119,7 @@ public final class ExternalLog {
     if (checkpoint.getId().getEpoch() == log.getCommittedEpoch().value() + 1) {
       checkPredecessor(checkpoint);
     }
-    List<Attempt> preparing = checkpoint.getCutsList().stream().map(this::getAttempt).toList();
+    List<Attempt> preparing = checkpoint.getSegmentsList().stream().map(this::getAttempt).toList();
     checkOwnership(checkpoint);
     chains.recordPrepared(checkpoint);
     if (!checkpoint.getSender().getIsStored()) {
@@ -167,7 +169,7 @@ public final class ExternalLog {
   @StateMachineOnly
   public void stageCut(ReportPhaseRequest report) {
     long number = report.getPhase().getGeneration();
-    CutReport cut = report.getCut();
+    SegmentReport segment = report.getSegment();
     Attempt known = attempts.findAttempt(number);
     require(
         known == null || known.getWriter().getWorker().equals(report.getWorker()),
@@ -175,21 +177,22 @@ public final class ExternalLog {
         "attempt %d does not belong to %s",
         number,
         report.getWorker().getNodeId());
-    if (known != null && cut.getCutNumber() <= known.getLastStagedCut()) {
+    if (known != null && segment.getSegmentNumber() <= known.getLastStagedCut()) {
       return;
     }
     Attempt attempt = attempts.getOpenAttempt(number);
     require(
-        cut.getCutNumber() == attempt.getLastStagedCut() + 1,
+        segment.getSegmentNumber() == attempt.getLastStagedCut() + 1,
         ErrorCode.FAILED_PRECONDITION,
         "cut %d of attempt %d does not follow cut %d",
-        cut.getCutNumber(),
+        segment.getSegmentNumber(),
         number,
         attempt.getLastStagedCut());
-    new CutValidator(log, blobs, report, attempt.getVnodes(), attempt::getNextSequence).checkCut();
-    attempt.stageCut(cut);
-    cut.getExtentsList().forEach(blobs::stageExtent);
-    cut.getClosedBlobIdsList().forEach(blobs::closeBlob);
+    new SegmentValidator(log, blobs, report, attempt.getVnodes(), attempt::getNextSequence)
+        .checkSegment();
+    attempt.stageCut(segment);
+    segment.getExtentsList().forEach(blobs::stageExtent);
+    segment.getClosedBlobIdsList().forEach(blobs::closeBlob);
   }
 
   @StateMachineOnly
@@ -216,7 +219,7 @@ public final class ExternalLog {
     }
     checkPredecessor(checkpoint);
     List<Attempt> committing =
-        checkpoint.getCutsList().stream().map(this::getStagingAttempt).toList();
+        checkpoint.getSegmentsList().stream().map(this::getStagingAttempt).toList();
     checkCoverage(checkpoint, committing);
     checkOwnership(checkpoint);
 
@@ -231,12 +234,12 @@ public final class ExternalLog {
             .setGeneration(committing.stream().mapToLong(Attempt::getNumber).max().orElseThrow())
             .setDueAtMs(command.getReceivedAtMs())
             .setCompletedAtMs(command.getReceivedAtMs());
-    List<CutReport> cuts = new ArrayList<>();
+    List<SegmentReport> segments = new ArrayList<>();
     for (int i = 0; i < committing.size(); i++) {
-      cuts.addAll(committing.get(i).takeCuts(checkpoint.getCuts(i).getCutNumber()));
+      segments.addAll(committing.get(i).takeSegments(checkpoint.getSegments(i).getSegmentNumber()));
     }
-    new PendingEpoch(log, blobs, header, cuts).commitEpoch(0, false);
-    cuts.forEach(cut -> cut.getExtentsList().forEach(blobs::releaseExtent));
+    new PendingEpoch(log, blobs, header, segments).commitEpoch(0, false);
+    segments.forEach(segment -> segment.getExtentsList().forEach(blobs::releaseExtent));
     chains.recordCommit(checkpoint, countWrittenRows(committing));
     reclaimer.discardAfterCommit(committing);
   }
@@ -257,15 +260,15 @@ public final class ExternalLog {
    */
   private void discardRepeatedOutput(ExternalCheckpoint checkpoint) {
     List<Attempt> repeated = new ArrayList<>();
-    for (StagedCutMessage cut : checkpoint.getCutsList()) {
-      Attempt attempt = attempts.findAttempt(cut.getWriter().getGeneration());
-      if (attempt != null && attempt.getWriter().equals(cut.getWriter())) {
+    for (StagedCutMessage segment : checkpoint.getSegmentsList()) {
+      Attempt attempt = attempts.findAttempt(segment.getWriter().getGeneration());
+      if (attempt != null && attempt.getWriter().equals(segment.getWriter())) {
         repeated.add(attempt);
       }
     }
     long committedRowCount = chains.getRun(checkpoint.getRunId()).getRowCount();
     require(
-        repeated.size() < checkpoint.getCutsCount()
+        repeated.size() < checkpoint.getSegmentsCount()
             || countWrittenRows(repeated) == committedRowCount,
         ErrorCode.FAILED_PRECONDITION,
         "this run has committed its output to job %s, with %d rows, and has written %d after a failover; those are not committed, so write any new input with another submission",
@@ -375,8 +378,8 @@ public final class ExternalLog {
         RESTORE_ADVICE);
   }
 
-  private Attempt getAttempt(StagedCutMessage cut) {
-    long number = cut.getWriter().getGeneration();
+  private Attempt getAttempt(StagedCutMessage segment) {
+    long number = segment.getWriter().getGeneration();
     Attempt attempt = attempts.findAttempt(number);
     if (attempt == null) {
       throw createError(
@@ -389,16 +392,17 @@ public final class ExternalLog {
     return attempt;
   }
 
-  private Attempt getStagingAttempt(StagedCutMessage cut) {
-    Attempt attempt = getAttempt(cut);
-    long firstCut = Math.max(1, attempt.getLastCommittedCut());
+  private Attempt getStagingAttempt(StagedCutMessage segment) {
+    Attempt attempt = getAttempt(segment);
+    long firstSegment = Math.max(1, attempt.getLastCommittedCut());
     require(
-        cut.getCutNumber() >= firstCut && cut.getCutNumber() <= attempt.getLastStagedCut(),
+        segment.getSegmentNumber() >= firstSegment
+            && segment.getSegmentNumber() <= attempt.getLastStagedCut(),
         ErrorCode.FAILED_PRECONDITION,
         "the checkpoint names cut %d of writer attempt %d; expected cut %d to %d",
-        cut.getCutNumber(),
+        segment.getSegmentNumber(),
         attempt.getNumber(),
-        firstCut,
+        firstSegment,
         attempt.getLastStagedCut());
     return attempt;
   }
@@ -432,12 +436,12 @@ public final class ExternalLog {
           String.valueOf(invalid.getMessage()));
     }
     for (int i = 0; i < committing.size(); i++) {
-      StagedCutMessage cut = checkpoint.getCuts(i);
+      StagedCutMessage segment = checkpoint.getSegments(i);
       tracker.recordReport(
           ReportPhaseRequest.newBuilder()
-              .setPhase(phase.setLogId(cut.getWriter().getLogId()))
-              .setWorker(cut.getWriter().getWorker())
-              .addActors(Actor.newBuilder().setActorId(i).setVnodes(cut.getVnodes()))
+              .setPhase(phase.setLogId(segment.getWriter().getLogId()))
+              .setWorker(segment.getWriter().getWorker())
+              .addActors(Actor.newBuilder().setActorId(i).setVnodes(segment.getVnodes()))
               .build());
     }
     require(

@@ -3,7 +3,7 @@ package io.epochlog.coordinator.state.external;
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.epochlog.rpc.proto.CutReport;
+import io.epochlog.rpc.proto.SegmentReport;
 import io.epochlog.rpc.proto.VnodeCounts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,17 +11,17 @@ import java.util.Deque;
 import java.util.List;
 
 /**
- * The uncommitted cuts of one attempt that have rows, oldest first. A parsed cut takes 28 bytes for
- * each vnode, so they are kept serialized, and compressed once they pile up.
+ * The uncommitted segments of one attempt that have rows, oldest first. A parsed segment takes 28
+ * bytes for each vnode, so they are kept serialized, and compressed once they pile up.
  */
 final class StagedCuts {
-  private static final int MAX_UNCOMPRESSED_CUT_COUNT = 16;
+  private static final int MAX_UNCOMPRESSED_SEGMENT_COUNT = 16;
   private static final int COMPRESSION_LEVEL = 1;
 
-  /** The heap of a {@link Cut} apart from its bytes. */
+  /** The heap of a {@link EpochSegment} apart from its bytes. */
   private static final int OVERHEAD_BYTES = 96;
 
-  private record Cut(
+  private record EpochSegment(
       long number,
       boolean automatic,
       ByteString bytes,
@@ -29,21 +29,21 @@ final class StagedCuts {
       long rowCount,
       long storedBytes) {}
 
-  private final Deque<Cut> cuts = new ArrayDeque<>();
+  private final Deque<EpochSegment> segments = new ArrayDeque<>();
   private long entryCount;
   private long rowCount;
   private long storedBytes;
   private long heapBytes;
 
   StagedCuts(List<ByteString> stored) {
-    stored.forEach(bytes -> appendCut(parseCut(bytes)));
+    stored.forEach(bytes -> appendSegment(parseSegment(bytes)));
   }
 
   List<ByteString> toRecords() {
-    return cuts.stream().map(Cut::bytes).toList();
+    return segments.stream().map(EpochSegment::bytes).toList();
   }
 
-  /** Returns the number of pairs of a cut and a vnode that have a count. */
+  /** Returns the number of pairs of a segment and a vnode that have a count. */
   long getEntryCount() {
     return entryCount;
   }
@@ -61,31 +61,37 @@ final class StagedCuts {
     return heapBytes;
   }
 
-  /** No commit ends at an automatic cut, so its counts move to the next cut. */
-  void addCut(CutReport cut) {
-    boolean hasRows = cut.getExtentsCount() > 0;
-    VnodeCounts counts = cut.getCounts();
-    if (!cuts.isEmpty() && cuts.getLast().automatic() && (hasRows || !cut.getAutomatic())) {
-      CutReport.Builder previous = removeCut(cuts.removeLast()).toBuilder().clearAutomatic();
+  /** No commit ends at an automatic segment, so its counts move to the next segment. */
+  void addSegment(SegmentReport segment) {
+    boolean hasRows = segment.getExtentsCount() > 0;
+    VnodeCounts counts = segment.getCounts();
+    if (!segments.isEmpty()
+        && segments.getLast().automatic()
+        && (hasRows || !segment.getAutomatic())) {
+      SegmentReport.Builder previous =
+          removeSegment(segments.removeLast()).toBuilder().clearAutomatic();
       if (hasRows) {
         counts = sumCounts(previous.getCounts(), counts);
         previous.clearCounts();
       }
-      appendCut(previous.build());
+      appendSegment(previous.build());
     }
     if (hasRows) {
-      appendCut(cut.toBuilder().clearPackedCounts().setCounts(counts).build());
+      appendSegment(segment.toBuilder().clearPackedCounts().setCounts(counts).build());
     }
   }
 
-  /** Removes the cuts through {@code cutNumber}. The last of the result has the counts of all. */
-  List<CutReport> takeCuts(long cutNumber) {
-    List<CutReport> taken = new ArrayList<>();
+  /**
+   * Removes the segments through {@code segmentNumber}. The last of the result has the counts of
+   * all.
+   */
+  List<SegmentReport> takeSegments(long segmentNumber) {
+    List<SegmentReport> taken = new ArrayList<>();
     VnodeCounts total = VnodeCounts.getDefaultInstance();
-    while (!cuts.isEmpty() && cuts.element().number() <= cutNumber) {
-      CutReport cut = removeCut(cuts.remove());
-      total = sumCounts(total, cut.getCounts());
-      taken.add(cut.toBuilder().clearCounts().build());
+    while (!segments.isEmpty() && segments.element().number() <= segmentNumber) {
+      SegmentReport segment = removeSegment(segments.remove());
+      total = sumCounts(total, segment.getCounts());
+      taken.add(segment.toBuilder().clearCounts().build());
     }
     if (!taken.isEmpty()) {
       taken.add(taken.removeLast().toBuilder().setCounts(total).build());
@@ -93,57 +99,58 @@ final class StagedCuts {
     return taken;
   }
 
-  private void appendCut(CutReport report) {
+  private void appendSegment(SegmentReport report) {
     VnodeCounts counts = report.getCounts();
-    Cut cut =
-        new Cut(
-            report.getCutNumber(),
+    EpochSegment segment =
+        new EpochSegment(
+            report.getSegmentNumber(),
             report.getAutomatic(),
-            (cuts.size() < MAX_UNCOMPRESSED_CUT_COUNT || !report.hasCounts()
+            (segments.size() < MAX_UNCOMPRESSED_SEGMENT_COUNT || !report.hasCounts()
                     ? report
-                    : compressCut(report))
+                    : compressSegment(report))
                 .toByteString(),
             counts.getVnodesCount(),
             counts.getRowCountsList().stream().mapToLong(Long::longValue).sum(),
             counts.getStoredBytesList().stream().mapToLong(Long::longValue).sum());
-    cuts.add(cut);
-    countCut(cut, 1);
+    segments.add(segment);
+    countSegment(segment, 1);
   }
 
-  private CutReport removeCut(Cut cut) {
-    countCut(cut, -1);
-    return parseCut(cut.bytes());
+  private SegmentReport removeSegment(EpochSegment segment) {
+    countSegment(segment, -1);
+    return parseSegment(segment.bytes());
   }
 
-  private void countCut(Cut cut, long sign) {
-    entryCount += sign * cut.entryCount();
-    rowCount += sign * cut.rowCount();
-    storedBytes += sign * cut.storedBytes();
-    heapBytes += sign * (OVERHEAD_BYTES + cut.bytes().size());
+  private void countSegment(EpochSegment segment, long sign) {
+    entryCount += sign * segment.entryCount();
+    rowCount += sign * segment.rowCount();
+    storedBytes += sign * segment.storedBytes();
+    heapBytes += sign * (OVERHEAD_BYTES + segment.bytes().size());
   }
 
   /** The first sequences were checked at the staging, and are left out. */
-  private static CutReport compressCut(CutReport cut) {
-    VnodeCounts.Builder counts = cut.getCounts().toBuilder().clearFirstSequences();
+  private static SegmentReport compressSegment(SegmentReport segment) {
+    VnodeCounts.Builder counts = segment.getCounts().toBuilder().clearFirstSequences();
     for (int i = counts.getVnodesCount() - 1; i > 0; i--) {
       counts.setVnodes(i, counts.getVnodes(i) - counts.getVnodes(i - 1));
     }
     byte[] packed = Zstd.compress(counts.build().toByteArray(), COMPRESSION_LEVEL);
-    return cut.toBuilder().clearCounts().setPackedCounts(ByteString.copyFrom(packed)).build();
+    return segment.toBuilder().clearCounts().setPackedCounts(ByteString.copyFrom(packed)).build();
   }
 
-  private static CutReport parseCut(ByteString bytes) {
+  private static SegmentReport parseSegment(ByteString bytes) {
     try {
-      CutReport cut = CutReport.parseFrom(bytes);
-      if (cut.getPackedCounts().isEmpty()) {
-        return cut;
+      SegmentReport segment = SegmentReport.parseFrom(bytes);
+      if (segment.getPackedCounts().isEmpty()) {
+        return segment;
       }
       VnodeCounts.Builder counts =
-          VnodeCounts.newBuilder().mergeFrom(Zstd.decompress(cut.getPackedCounts().toByteArray()));
+          VnodeCounts.newBuilder()
+              .mergeFrom(Zstd.decompress(segment.getPackedCounts().toByteArray()));
       for (int i = 1; i < counts.getVnodesCount(); i++) {
         counts.setVnodes(i, counts.getVnodes(i) + counts.getVnodes(i - 1));
       }
-      return cut.toBuilder().clearPackedCounts().setCounts(counts).build();
+      return segment.toBuilder().clearPackedCounts().setCounts(counts).build();
     } catch (InvalidProtocolBufferException malformed) {
       throw new IllegalStateException(
           "a staged cut of " + bytes.size() + " bytes is malformed", malformed);

@@ -108,7 +108,8 @@ public final class JobCatalog {
   /** Records the options of {@code sink} before they are replaced or the sink is removed. */
   @StateMachineOnly
   public void recordFormerTarget(LogState log, SinkState sink) {
-    // A lane writes no row before its claim is recorded. Its truncation points may lag its commits.
+    // A sink task writes no row before its claim is recorded. Its truncation points may lag its
+    // commits.
     if (sink.getClaims().encodeClaimedVnodes(log.getAllVnodes()).isEmpty()
         && sink.getCommittedRowCount() == 0) {
       return;

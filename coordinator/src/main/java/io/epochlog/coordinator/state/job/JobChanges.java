@@ -219,7 +219,7 @@ public final class JobChanges {
 
   private static void reopenInput(LogState log) {
     if (log.hasInputEnded()) {
-      // The lanes of a sink that has committed all rows have stopped.
+      // The sink tasks of a sink that has committed all rows have stopped.
       log.getSinks().stream()
           .filter(log::isDelivered)
           .forEach(sink -> sink.getReaders().endGeneration());

@@ -17,9 +17,9 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * Compares what one lane found in a sink's store with the log, and decides whether the lane may
- * write. A store that is behind its truncation points rewinds by itself only if rows and progress
- * provably went back together, which a higher timeline of the same system shows.
+ * Compares what one sink task found in a sink's store with the log, and decides whether the sink
+ * task may write. A store that is behind its truncation points rewinds by itself only if rows and
+ * progress provably went back together, which a higher timeline of the same system shows.
  */
 public final class ClaimReview {
   /** The recorded timeline id once two servers have shown the same timeline. No server has it. */
@@ -63,7 +63,7 @@ public final class ClaimReview {
     return isSameSystem() && found.getTimeline() > recorded.getTimeline();
   }
 
-  /** Returns whether the claim must be replicated before the lane gets a verdict. */
+  /** Returns whether the claim must be replicated before the sink task gets a verdict. */
   public boolean changesState() {
     if (verdict.hasAccepted() && !hasProgress()) {
       return !claims.isClaimed(vnodes);
@@ -93,7 +93,7 @@ public final class ClaimReview {
       } else {
         claims.recordFailover(vnodes, mayPrecedeTables ? found : copyFoundTimeline());
       }
-      // This fences the lanes that still write to the previous primary, and their reports.
+      // This fences the sink tasks that still write to the previous primary, and their reports.
       sink.getReaders().endGeneration();
     } else if (verdict.hasStopReason()) {
       claims.recordContradiction(vnodes);
@@ -161,7 +161,7 @@ public final class ClaimReview {
         : result.setAccepted(sink.getTruncationPoints(vnodes)).build();
   }
 
-  /** A rewind or a failover starts new lanes, and their polls end at the barrier instead. */
+  /** A rewind or a failover starts new sink tasks, and their polls end at the barrier instead. */
   private boolean mayOvertakeLostRows() {
     return claim.hasSequenceSum()
         && claim.getSequenceSum() < OrderBarriers.computeMinSequenceSum(log, sink)
@@ -247,7 +247,7 @@ public final class ClaimReview {
             .formatted(describeDistance(expired.getAsInt(), released), formatCommand()));
   }
 
-  /** Nothing has kept the lanes without lost commits from writing a moved key's later rows. */
+  /** Nothing has kept the sink tasks without lost commits from writing a moved key's later rows. */
   private Optional<String> findUnorderedRewind() {
     if (!claim.getSequenceSumUnknown()
         || rewind.getTrustTarget()
@@ -272,7 +272,7 @@ public final class ClaimReview {
     if (isIdentified()) {
       claims.setStore(vnodes, found);
       if (!recorded.getSystemId().isEmpty() && (!isSameTimeline() || isSibling())) {
-        // Other lanes may still be connected to the previous store.
+        // Other sink tasks may still be connected to the previous store.
         sink.getReaders().endGeneration();
       }
     }
@@ -302,7 +302,8 @@ public final class ClaimReview {
   }
 
   /**
-   * A lane of a coordinated sink has no progress of its own, nor has a claim of format version 1.
+   * A sink task of a coordinated sink has no progress of its own, nor has a claim of format version
+   * 1.
    */
   private boolean hasProgress() {
     return claim.hasTableRowCount() || claim.getNextSequencesCount() > 0;

@@ -5,8 +5,8 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.epochlog.coordinator.proto.AdvanceRetention;
 import io.epochlog.coordinator.proto.Confirmation;
-import io.epochlog.coordinator.proto.RetentionMark;
 import io.epochlog.coordinator.proto.RetentionRecord;
+import io.epochlog.coordinator.proto.RetentionSnapshot;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.StateMachineOnly;
 import io.epochlog.core.id.VnodeRange;
@@ -26,25 +26,25 @@ import java.util.stream.IntStream;
  * The rows that a sink has committed and that the log keeps, in case the sink loses its last
  * commits. They lie between the released positions, which only rise, and the committed ones.
  *
- * <p>A mark holds the committed positions at one time. A vnode is released up to a mark once the
- * sink was seen to hold its rows a full retention after that time, so an outage releases nothing.
- * Times are those of a replicated clock that leaders advance by their monotonic time: a jump of a
- * wall clock has no effect, and a change of leader only lengthens the retention.
+ * <p>A snapshot holds the committed positions at one time. A vnode is released up to a snapshot
+ * once the sink was seen to hold its rows a full retention after that time, so an outage releases
+ * nothing. Times are those of a replicated clock that leaders advance by their monotonic time: a
+ * jump of a wall clock has no effect, and a change of leader only lengthens the retention.
  */
 public final class Retention {
   /** The retention of a job that sets none. */
   public static final Duration DEFAULT_DURATION = Duration.ofSeconds(60);
 
-  private static final int MARKS_PER_DEFAULT_DURATION = 4;
-  private static final int MARKS_PER_LONGER_DURATION = 8;
+  private static final int SNAPSHOTS_PER_DEFAULT_DURATION = 4;
+  private static final int SNAPSHOTS_PER_LONGER_DURATION = 8;
 
   private final VnodePositions committed;
   private final VnodePositions released;
-  private final List<RetentionMark> marks;
+  private final List<RetentionSnapshot> snapshots;
   private final long[] confirmedTimesMillis;
   private long timeMillis;
 
-  /** Derived from the marks when the leader asks for it. */
+  /** Derived from the snapshots when the leader asks for it. */
   private OptionalLong releasableEndBytes = OptionalLong.empty();
 
   @StateMachineOnly
@@ -54,7 +54,7 @@ public final class Retention {
     released =
         new VnodePositions(
             stored.hasReleased() ? stored.getReleased() : committed.copyPoints(vnodes));
-    marks = new ArrayList<>(stored.getMarksList());
+    snapshots = new ArrayList<>(stored.getSnapshotsList());
     confirmedTimesMillis =
         Arrays.copyOf(Longs.toArray(stored.getConfirmedTimesMsList()), vnodes.getSize());
     timeMillis = stored.getTimeMs();
@@ -79,7 +79,7 @@ public final class Retention {
     return RetentionRecord.newBuilder()
         .setTimeMs(timeMillis)
         .setReleased(released.copyPoints(released.getAllVnodes()))
-        .addAllMarks(marks)
+        .addAllSnapshots(snapshots)
         .addAllConfirmedTimesMs(Longs.asList(confirmedTimesMillis))
         .build();
   }
@@ -100,8 +100,8 @@ public final class Retention {
   }
 
   /**
-   * Returns the stored bytes from the start of the log to the newest mark that every vnode has held
-   * for the default retention.
+   * Returns the stored bytes from the start of the log to the newest snapshot that every vnode has
+   * held for the default retention.
    */
   @StateMachineOnly
   public long getReleasableEndBytes() {
@@ -109,10 +109,10 @@ public final class Retention {
       long dueMillis = Longs.min(confirmedTimesMillis) - DEFAULT_DURATION.toMillis();
       releasableEndBytes =
           OptionalLong.of(
-              marks.reversed().stream()
-                  .filter(mark -> mark.getTimeMs() <= dueMillis)
+              snapshots.reversed().stream()
+                  .filter(snapshot -> snapshot.getTimeMs() <= dueMillis)
                   .findFirst()
-                  .map(mark -> decodeMark(mark).getCounters().getTotalBytes())
+                  .map(snapshot -> decodeSnapshot(snapshot).getCounters().getTotalBytes())
                   .orElse(0L));
     }
     return Math.max(getReleasedBytes(), releasableEndBytes.getAsLong());
@@ -128,9 +128,9 @@ public final class Retention {
             positions.getEpoch(vnode) >= epoch
                 || positions.getSequence(vnode) == log.getSaved().getSequence(vnode);
     int[] pending = streamVnodes().filter(vnode -> !covers.isHeld(released, vnode)).toArray();
-    for (RetentionMark mark : marks) {
-      VnodePositions marked = decodeMark(mark);
-      long dueMillis = mark.getTimeMs() + duration.toMillis();
+    for (RetentionSnapshot snapshot : snapshots) {
+      VnodePositions marked = decodeSnapshot(snapshot);
+      long dueMillis = snapshot.getTimeMs() + duration.toMillis();
       pending =
           Arrays.stream(pending)
               .filter(
@@ -141,8 +141,8 @@ public final class Retention {
   }
 
   @StateMachineOnly
-  public long getMarkBytes() {
-    return marks.stream().mapToLong(mark -> mark.getPoints().size()).sum();
+  public long getRetentionSnapshotBytes() {
+    return snapshots.stream().mapToLong(snapshot -> snapshot.getPoints().size()).sum();
   }
 
   @StateMachineOnly
@@ -170,31 +170,32 @@ public final class Retention {
     }
     timeMillis += command.getElapsedMs();
     releasableEndBytes = OptionalLong.empty();
-    if (marks.isEmpty()
-        || decodeMark(marks.getLast()).getCounters().getTotalRows()
+    if (snapshots.isEmpty()
+        || decodeSnapshot(snapshots.getLast()).getCounters().getTotalRows()
             < committed.getCounters().getTotalRows()) {
-      marks.add(encodeMark(timeMillis, committed));
+      snapshots.add(encodeSnapshot(timeMillis, committed));
     }
 
     long retentionMillis = getDuration(job).toMillis();
     long guaranteedMillis = getGuaranteedDuration(job).toMillis();
     BitSet healthy = new BitSet();
     command.getHealthyVnodesList().forEach(range -> healthy.set(range.getStart(), range.getEnd()));
-    for (RetentionMark mark : marks) {
+    for (RetentionSnapshot snapshot : snapshots) {
       boolean needsSpace = getReleasedBytes() < command.getTargetReleasedBytes();
-      long dueMillis = mark.getTimeMs() + (needsSpace ? guaranteedMillis : retentionMillis);
-      releaseMark(
-          mark,
+      long dueMillis = snapshot.getTimeMs() + (needsSpace ? guaranteedMillis : retentionMillis);
+      releaseSnapshot(
+          snapshot,
           command,
           verified.and(
               vnode ->
                   confirmedTimesMillis[vnode] >= dueMillis || (needsSpace && healthy.get(vnode))));
     }
-    while (!marks.isEmpty() && isReleased(decodeMark(marks.getFirst()), command)) {
-      marks.removeFirst();
+    while (!snapshots.isEmpty() && isReleased(decodeSnapshot(snapshots.getFirst()), command)) {
+      snapshots.removeFirst();
     }
-    thinMarks(
-        guaranteedMillis / MARKS_PER_DEFAULT_DURATION, retentionMillis / MARKS_PER_LONGER_DURATION);
+    thinSnapshots(
+        guaranteedMillis / SNAPSHOTS_PER_DEFAULT_DURATION,
+        retentionMillis / SNAPSHOTS_PER_LONGER_DURATION);
   }
 
   /** Decides whether a sink holds all rows of a vnode up to a position. */
@@ -203,17 +204,17 @@ public final class Retention {
   }
 
   /**
-   * Lowers the committed position of each of {@code vnodes} to the newest mark that the sink holds,
-   * or else to the released position. Later marks are lowered too, because the retention of rows
-   * that are committed again starts again.
+   * Lowers the committed position of each of {@code vnodes} to the newest snapshot that the sink
+   * holds, or else to the released position. Later snapshots are lowered too, because the retention
+   * of rows that are committed again starts again.
    */
   void rewindVnodes(int[] vnodes, PositionTest test) {
     if (vnodes.length == 0) {
       return;
     }
     Arrays.stream(vnodes).forEach(vnode -> committed.copyPosition(vnode, released));
-    for (int index = 0; index < marks.size(); index++) {
-      VnodePositions marked = decodeMark(marks.get(index));
+    for (int index = 0; index < snapshots.size(); index++) {
+      VnodePositions marked = decodeSnapshot(snapshots.get(index));
       int[] lostVnodes =
           Arrays.stream(vnodes).filter(vnode -> !test.isHeld(marked, vnode)).toArray();
       Arrays.stream(lostVnodes).forEach(vnode -> marked.copyPosition(vnode, committed));
@@ -222,16 +223,17 @@ public final class Retention {
           committed.copyPosition(vnode, marked);
         }
       }
-      marks.set(index, encodeMark(marks.get(index).getTimeMs(), marked));
+      snapshots.set(index, encodeSnapshot(snapshots.get(index).getTimeMs(), marked));
     }
   }
 
-  private void releaseMark(RetentionMark mark, AdvanceRetention command, IntPredicate isDue) {
+  private void releaseSnapshot(
+      RetentionSnapshot snapshot, AdvanceRetention command, IntPredicate isDue) {
     int[] vnodes = streamVnodes().filter(isDue).toArray();
     if (vnodes.length == 0) {
       return;
     }
-    VnodePositions marked = decodeMark(mark);
+    VnodePositions marked = decodeSnapshot(snapshot);
     for (int vnode : vnodes) {
       if (isAfterRelease(marked, vnode, command)) {
         released.copyPosition(vnode, marked);
@@ -246,7 +248,7 @@ public final class Retention {
 
   /**
    * A blob is kept for the lowest released epoch of its vnodes, so epochs without a row count too.
-   * After a rewind, a mark's epoch can exceed the committed one.
+   * After a rewind, a snapshot's epoch can exceed the committed one.
    */
   private boolean isAfterRelease(VnodePositions marked, int vnode, AdvanceRetention command) {
     return marked.getSequence(vnode) == released.getSequence(vnode)
@@ -256,17 +258,17 @@ public final class Retention {
         : marked.getSequence(vnode) > released.getSequence(vnode);
   }
 
-  /** Lets the time between marks grow with their age, so that days need a few dozen. */
-  private void thinMarks(long minGapMillis, long maxGapMillis) {
-    for (int index = marks.size() - 2; index > 0; index--) {
-      long nextMillis = marks.get(index + 1).getTimeMs();
+  /** Lets the time between snapshots grow with their age, so that days need a few dozen. */
+  private void thinSnapshots(long minGapMillis, long maxGapMillis) {
+    for (int index = snapshots.size() - 2; index > 0; index--) {
+      long nextMillis = snapshots.get(index + 1).getTimeMs();
       long ageMillis = timeMillis - nextMillis;
-      // A mark beyond the retention waits for a shard in an outage, and has no upper bound.
-      boolean isOverdue = ageMillis > 2 * MARKS_PER_LONGER_DURATION * maxGapMillis;
+      // A snapshot beyond the retention waits for a shard in an outage, and has no upper bound.
+      boolean isOverdue = ageMillis > 2 * SNAPSHOTS_PER_LONGER_DURATION * maxGapMillis;
       long gapMillis =
           Math.max(minGapMillis, isOverdue ? ageMillis : Math.min(ageMillis / 2, maxGapMillis));
-      if (nextMillis - marks.get(index - 1).getTimeMs() <= gapMillis) {
-        marks.remove(index);
+      if (nextMillis - snapshots.get(index - 1).getTimeMs() <= gapMillis) {
+        snapshots.remove(index);
       }
     }
   }
@@ -275,19 +277,20 @@ public final class Retention {
     return IntStream.range(0, confirmedTimesMillis.length);
   }
 
-  private static RetentionMark encodeMark(long markTimeMillis, VnodePositions positions) {
-    return RetentionMark.newBuilder()
-        .setTimeMs(markTimeMillis)
+  private static RetentionSnapshot encodeSnapshot(
+      long snapshotTimeMillis, VnodePositions positions) {
+    return RetentionSnapshot.newBuilder()
+        .setTimeMs(snapshotTimeMillis)
         .setPoints(positions.copyPoints(positions.getAllVnodes()).toByteString())
         .build();
   }
 
-  private static VnodePositions decodeMark(RetentionMark mark) {
+  private static VnodePositions decodeSnapshot(RetentionSnapshot snapshot) {
     try {
-      return new VnodePositions(TruncationPoints.parseFrom(mark.getPoints()));
+      return new VnodePositions(TruncationPoints.parseFrom(snapshot.getPoints()));
     } catch (InvalidProtocolBufferException malformed) {
       throw new IllegalStateException(
-          "the retention mark at " + mark.getTimeMs() + " ms is malformed", malformed);
+          "the retention mark at " + snapshot.getTimeMs() + " ms is malformed", malformed);
     }
   }
 }

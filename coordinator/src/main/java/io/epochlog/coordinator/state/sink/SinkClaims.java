@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
-/** What the claims of a sink's lanes have shown of its stores, and which vnodes may rewind. */
+/** What the claims of a sink's sink tasks have shown of its stores, and which vnodes may rewind. */
 public final class SinkClaims {
   /** The store has had progress for these vnodes, so missing progress means lost progress. */
   private final BitSet claimed;
@@ -93,7 +93,7 @@ public final class SinkClaims {
     return hasContradiction(range) || hasAny(failedOver, range) || hasAny(rewinding, range);
   }
 
-  /** Returns whether a claim of some vnode of {@code range} has stopped its lane. */
+  /** Returns whether a claim of some vnode of {@code range} has stopped its sink task. */
   public boolean hasContradiction(VnodeRange range) {
     return hasAny(unverified, range);
   }

@@ -120,7 +120,9 @@ public final class ExternalController {
     }
   }
 
-  /** Only a durable cut closes a writer's blobs, and they may hold the space that it waits for. */
+  /**
+   * Only a durable segment closes a writer's blobs, and they may hold the space that it waits for.
+   */
   private boolean isUploadDeadlocked(OpenAttempt open) {
     return !open.session.getLastPoll().getError().isEmpty()
         && blobNodes.areDisksFull()
@@ -172,13 +174,13 @@ public final class ExternalController {
                     .build());
   }
 
-  /** Replicates a durable cut. */
+  /** Replicates a durable segment. */
   public CompletableFuture<Empty> stageCut(ReportPhaseRequest report) {
     checkStagedHeap(report.getPhase().getGeneration());
     Command.Builder stage =
         Command.newBuilder().setStageCut(report.toBuilder().clearUploadMicros());
     return new ExtentVerifier(term, blobNodes)
-        .verifyExtents(report.getCut().getExtentsList())
+        .verifyExtents(report.getSegment().getExtentsList())
         .thenCompose(_ -> runCommand(stage));
   }
 
@@ -194,7 +196,7 @@ public final class ExternalController {
     return runCommand(Command.newBuilder().setPrepareCheckpoint(checkpoint));
   }
 
-  /** Makes the cuts of {@code checkpoint} the log's next epoch. */
+  /** Makes the segments of {@code checkpoint} the log's next epoch. */
   public CompletableFuture<Empty> commitCuts(ExternalCheckpoint checkpoint) {
     owners.checkSender(checkpoint);
     CommitCuts.Builder commit =
@@ -234,7 +236,7 @@ public final class ExternalController {
 
   /**
    * At the limit, fails each writer with at least the average heap. Withholding credit would make
-   * the barrier of the checkpoint that commits their cuts wait behind a blocked row.
+   * the barrier of the checkpoint that commits their segments wait behind a blocked row.
    */
   private void checkStagedHeap(long attemptNumber) {
     List<Attempt> open =

@@ -2,7 +2,7 @@ package io.epochlog.coordinator.state.external;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.rpc.proto.CutReport;
+import io.epochlog.rpc.proto.SegmentReport;
 import io.epochlog.rpc.proto.VnodeCounts;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -10,17 +10,17 @@ import org.junit.jupiter.api.Test;
 class StagedCutsTest {
   private static final int VNODE_COUNT = 4096;
 
-  private final StagedCuts cuts = new StagedCuts(List.of());
+  private final StagedCuts segments = new StagedCuts(List.of());
 
   @Test
-  void manyCutsTakeLittleHeapAndKeepTheirCountsThroughASnapshot() {
+  void manySegmentsTakeLittleHeapAndKeepTheirCountsThroughASnapshot() {
     for (int number = 1; number <= 300; number++) {
-      cuts.addCut(createCut(number, number % 2).build());
+      segments.addSegment(createSegment(number, number % 2).build());
     }
-    StagedCuts restored = new StagedCuts(cuts.toRecords());
+    StagedCuts restored = new StagedCuts(segments.toRecords());
 
     assertThat(restored.getHeapBytes()).isLessThan(300L * VNODE_COUNT / 2);
-    List<CutReport> taken = restored.takeCuts(101);
+    List<SegmentReport> taken = restored.takeSegments(101);
     assertThat(taken).hasSize(101);
     VnodeCounts total = taken.getLast().getCounts();
     assertThat(total.getVnodesList()).hasSize(VNODE_COUNT).isSorted();
@@ -30,31 +30,32 @@ class StagedCutsTest {
   }
 
   @Test
-  void countsOfAutomaticCutsAreMergedUpToTheNextRequestedCut() {
+  void countsOfAutomaticSegmentsAreMergedUpToTheNextRequestedSegment() {
     for (int number = 1; number <= 10; number++) {
-      cuts.addCut(createCut(number, 0).setAutomatic(true).build());
+      segments.addSegment(createSegment(number, 0).setAutomatic(true).build());
     }
-    cuts.addCut(CutReport.newBuilder().setCutNumber(11).build());
-    cuts.addCut(createCut(12, 0).build());
+    segments.addSegment(SegmentReport.newBuilder().setSegmentNumber(11).build());
+    segments.addSegment(createSegment(12, 0).build());
 
-    assertThat(cuts.getEntryCount()).isEqualTo(VNODE_COUNT);
-    List<CutReport> taken = cuts.takeCuts(11);
-    assertThat(taken).hasSize(10).allMatch(cut -> cut.getExtentsCount() == 1);
+    assertThat(segments.getEntryCount()).isEqualTo(VNODE_COUNT);
+    List<SegmentReport> taken = segments.takeSegments(11);
+    assertThat(taken).hasSize(10).allMatch(segment -> segment.getExtentsCount() == 1);
     assertThat(taken.getLast().getCounts().getRowCountsList()).containsOnly(20L);
-    assertThat(cuts.getRowCount()).isEqualTo(VNODE_COUNT);
+    assertThat(segments.getRowCount()).isEqualTo(VNODE_COUNT);
   }
 
-  /** Returns a cut with 2 rows in every second vnode. */
-  private static CutReport.Builder createCut(int number, int firstVnode) {
-    CutReport.Builder cut = CutReport.newBuilder().setCutNumber(number);
-    cut.addExtentsBuilder().setBlobId(1).setLength(number);
+  /** Returns a segment with 2 rows in every second vnode. */
+  private static SegmentReport.Builder createSegment(int number, int firstVnode) {
+    SegmentReport.Builder segment = SegmentReport.newBuilder().setSegmentNumber(number);
+    segment.addExtentsBuilder().setBlobId(1).setLength(number);
     for (int vnode = firstVnode; vnode < VNODE_COUNT; vnode += 2) {
-      cut.getCountsBuilder()
+      segment
+          .getCountsBuilder()
           .addVnodes(vnode)
           .addFirstSequences(number)
           .addRowCounts(2)
           .addStoredBytes(20);
     }
-    return cut;
+    return segment;
   }
 }

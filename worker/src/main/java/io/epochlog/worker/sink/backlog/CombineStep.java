@@ -5,7 +5,7 @@ import io.epochlog.core.row.RowBatch;
 import io.epochlog.worker.combine.KeyedRows;
 import io.epochlog.worker.combine.TableSize;
 import io.epochlog.worker.sink.stream.DecodeStep;
-import io.epochlog.worker.sink.stream.LaneFailure;
+import io.epochlog.worker.sink.stream.SinkTaskFailure;
 
 /**
  * Adds the rows of one {@link DecodeStep} to the open tables. It runs once, off the reader loop.
@@ -37,7 +37,7 @@ final class CombineStep {
     KeyedRows keyedRows = new KeyedRows(kind.schema());
     try {
       blocks.decodeRows(rows -> addRows(rows, keyedRows));
-    } catch (LaneFailure | SinkException invalidBlock) {
+    } catch (SinkTaskFailure | SinkException invalidBlock) {
       // The delivery of the same rows one by one reports it, after committing those before it.
       complete = false;
     }

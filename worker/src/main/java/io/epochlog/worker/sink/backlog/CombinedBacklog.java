@@ -19,8 +19,8 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
- * The {@link VnodeBacklog}s of one lane, from which transactions take their tables. Confined to the
- * reader loop. A method that <i>needs a boundary</i> requires {@link Combiner#isAtBoundary}.
+ * The {@link VnodeBacklog}s of one sink task, from which transactions take their tables. Confined
+ * to the reader loop. A method that <i>needs a boundary</i> requires {@link Combiner#isAtBoundary}.
  */
 public final class CombinedBacklog {
   /** The sealed tables of one transaction, and the progress of their vnodes in ascending order. */

@@ -10,9 +10,9 @@ import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.worker.sink.stream.DecodeStep;
 import io.epochlog.worker.sink.stream.EpochStream;
-import io.epochlog.worker.sink.stream.LaneClient;
-import io.epochlog.worker.sink.stream.LaneFailure;
 import io.epochlog.worker.sink.stream.ReaderContext;
+import io.epochlog.worker.sink.stream.SinkTaskClient;
+import io.epochlog.worker.sink.stream.SinkTaskFailure;
 import io.epochlog.worker.sink.stream.StepLimits;
 import io.epochlog.worker.sink.stream.StreamRange;
 import java.time.Duration;
@@ -24,8 +24,8 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a lane's rows into its {@link CombinedBacklog} for as long as that saves the sink writes
- * and fits in memory. Confined to the reader loop.
+ * Reads a sink task's rows into its {@link CombinedBacklog} for as long as that saves the sink
+ * writes and fits in memory. Confined to the reader loop.
  *
  * <p>On each event its owner calls {@link #updatePosition}, uses the backlog if the combiner {@link
  * #isAtBoundary}, and then calls {@link #resumeReading}.
@@ -49,7 +49,7 @@ public final class Combiner {
 
   private final CombinerPool pool;
   private final ReaderContext context;
-  private final LaneClient log;
+  private final SinkTaskClient log;
   private final CombinerPool.TableKind kind;
   private final CombinedBacklog backlog;
   private final VnodePasses passes;
@@ -59,7 +59,7 @@ public final class Combiner {
   private @Nullable CombineStep runningStep;
   private @Nullable FailedEpochs failedEpochs;
 
-  /** Without a connection the lane has no shares of {@link ReadMemory}, so this holds them. */
+  /** Without a connection the sink task has no shares of {@link ReadMemory}, so this holds them. */
   private boolean connected = true;
 
   private boolean closed;
@@ -80,13 +80,13 @@ public final class Combiner {
   private boolean full;
 
   /**
-   * Creates the combiner of a connected lane.
+   * Creates the combiner of a connected sink task.
    *
    * @param onChange runs after each event, with the number of rows that were read
    */
   public Combiner(
       CombinerPool pool,
-      LaneClient log,
+      SinkTaskClient log,
       Schema schema,
       CombiningRule rule,
       TruncationPoints start,
@@ -110,10 +110,10 @@ public final class Combiner {
     return runningStep == null && (stream == null || stream.isAtBoundary());
   }
 
-  /** Sets whether the lane has a connection that can commit. */
+  /** Sets whether the sink task has a connection that can commit. */
   public void setConnected(boolean isConnected) {
     if (connected && !isConnected) {
-      context.memory().addLane(kind.sinkId());
+      context.memory().addSinkTask(kind.sinkId());
     } else if (!connected && isConnected) {
       context.memory().releaseShares();
       context.memory().removeLease(kind.sinkId());
@@ -225,7 +225,9 @@ public final class Combiner {
         maxTableCount);
   }
 
-  /** Returns whether tables that another lane has left are known to follow no order barrier. */
+  /**
+   * Returns whether tables that another sink task has left are known to follow no order barrier.
+   */
   public boolean isOrderVerified() {
     return log.findLastReadableEpoch().isPresent();
   }
@@ -257,8 +259,8 @@ public final class Combiner {
   /**
    * Returns why no further row can be read, and makes the next read try again. Needs a boundary.
    */
-  public @Nullable LaneFailure takeScanFailure() {
-    LaneFailure failure = stream == null ? null : stream.getScanFailure();
+  public @Nullable SinkTaskFailure takeScanFailure() {
+    SinkTaskFailure failure = stream == null ? null : stream.getScanFailure();
     if (failure != null) {
       closeStream();
     }
@@ -266,7 +268,7 @@ public final class Combiner {
   }
 
   /** See {@link EpochStream#getReadFailure}. */
-  public @Nullable LaneFailure getReadFailure() {
+  public @Nullable SinkTaskFailure getReadFailure() {
     return stream == null ? null : stream.getReadFailure();
   }
 
@@ -344,7 +346,7 @@ public final class Combiner {
    */
   private void discardTables(long limitBytes) {
     long lastReadableEpoch = log.findLastReadableEpoch().orElse(Long.MAX_VALUE);
-    // A connected lane frees memory by committing.
+    // A connected sink task frees memory by committing.
     long excessBytes = connected ? 0 : sumAllocatedBytes(backlog.getVnodes()) - limitBytes;
     for (VnodeBacklog vnode : backlog.listBacklogs(backlog.getVnodes()).reversed()) {
       boolean passesBarrier =

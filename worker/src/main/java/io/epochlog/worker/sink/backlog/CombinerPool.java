@@ -24,8 +24,8 @@ import java.util.function.Supplier;
  * The memory and the threads that the combiners of one worker share. Confined to the reader loop.
  *
  * <p>Tables use the heap that connections and large blocks leave idle, and give it back when those
- * grow. The tables of a closed lane stay for a moment, because a failover of the sink replaces each
- * lane with one of the same vnodes.
+ * grow. The tables of a closed sink task stay for a moment, because a failover of the sink replaces
+ * each sink task with one of the same vnodes.
  */
 public final class CombinerPool {
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(30);
@@ -59,7 +59,7 @@ public final class CombinerPool {
   }
 
   /**
-   * Registers {@code combiner}, and returns its backlog with the tables that closed lanes have
+   * Registers {@code combiner}, and returns its backlog with the tables that closed sink tasks have
    * left.
    */
   CombinedBacklog addCombiner(Combiner combiner, TableKind kind, TruncationPoints start) {

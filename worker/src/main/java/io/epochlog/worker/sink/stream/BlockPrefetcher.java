@@ -30,7 +30,7 @@ final class BlockPrefetcher {
     private @Nullable Reservation reservation;
   }
 
-  private final LaneClient log;
+  private final SinkTaskClient log;
   private final GuardedLoop loop;
   private final ReadMemory memory;
   private final FrameFetcher fetcher;
@@ -42,7 +42,7 @@ final class BlockPrefetcher {
   private long heldBytes;
   private long releasedBytes;
 
-  BlockPrefetcher(LaneClient log, FrameFetcher fetcher, Runnable onChange) {
+  BlockPrefetcher(SinkTaskClient log, FrameFetcher fetcher, Runnable onChange) {
     this.log = log;
     this.loop = log.getContext().loop();
     this.memory = log.getContext().memory();
@@ -78,8 +78,9 @@ final class BlockPrefetcher {
   }
 
   /**
-   * Returns the time without a successful read or a grant. Grants to other lanes count while the
-   * next frame is queued for memory behind them, or every lane of a long queue would time out.
+   * Returns the time without a successful read or a grant. Grants to other sink tasks count while
+   * the next frame is queued for memory behind them, or every sink task of a long queue would time
+   * out.
    */
   long getIdleNanos() {
     long idleNanos = loop.getNanoTime() - fetcher.getLastProgressNanos();
@@ -89,15 +90,17 @@ final class BlockPrefetcher {
         : Math.min(idleNanos, next.reservation.getIdleNanos());
   }
 
-  /** Returns for how long the next frame has waited without a grant to any lane of the sink. */
+  /**
+   * Returns for how long the next frame has waited without a grant to any sink task of the sink.
+   */
   long getMemoryWaitNanos() {
     Reservation next = chunks.isEmpty() ? null : chunks.element().reservation;
     return next == null || next.isGranted() ? 0 : next.getIdleNanos();
   }
 
   /**
-   * Starts the reads that fit in the lane's memory. Beyond {@code epochBytes}, the window opens
-   * only as blocks are released, so a sink that fails every write costs little.
+   * Starts the reads that fit in the sink task's memory. Beyond {@code epochBytes}, the window
+   * opens only as blocks are released, so a sink that fails every write costs little.
    */
   void requestBlocks(long epochBytes) {
     long limitBytes = memory.getFrameLimitBytes();

@@ -5,8 +5,8 @@ import io.epochlog.core.row.RowBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The heap with which one stream decodes: its lane's share, or a reservation for blocks that exceed
- * it. Confined to the reader loop.
+ * The heap with which one stream decodes: its sink task's share, or a reservation for blocks that
+ * exceed it. Confined to the reader loop.
  */
 final class DecodeMemory {
   /**
@@ -36,7 +36,9 @@ final class DecodeMemory {
     return reservation != null && !reservation.isGranted();
   }
 
-  /** Returns for how long this lane has waited without a grant to any lane of its sink. */
+  /**
+   * Returns for how long this sink task has waited without a grant to any sink task of its sink.
+   */
   long getWaitNanos() {
     return reservation == null || reservation.isGranted() ? 0 : reservation.getIdleNanos();
   }

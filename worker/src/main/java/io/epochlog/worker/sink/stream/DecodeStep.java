@@ -52,7 +52,7 @@ public final class DecodeStep {
    * Decodes some or all of the blocks. Their last rows may reach {@code consumer} only in the step
    * that ends their slice.
    *
-   * @throws LaneFailure if a block contradicts its index
+   * @throws SinkTaskFailure if a block contradicts its index
    */
   public void decodeRows(RowConsumer consumer) throws SinkException {
     long startNanos = clock.getNanoTime();

@@ -4,9 +4,9 @@ import io.epochlog.core.id.VnodeRange;
 import java.util.Arrays;
 
 /**
- * What the cuts of one epoch hold for a lane together, as parallel arrays with an entry for each
- * vnode that has rows, in ascending vnode order. {@link EpochPlanner} fills it, and nothing changes
- * it afterwards.
+ * What the segments of one epoch hold for a sink task together, as parallel arrays with an entry
+ * for each vnode that has rows, in ascending vnode order. {@link EpochPlanner} fills it, and
+ * nothing changes it afterwards.
  */
 final class EpochCounts {
   static final int BYTES_PER_ENTRY = Integer.BYTES + 3 * Long.BYTES + 1;

@@ -6,7 +6,7 @@ import io.epochlog.core.block.BlockTag;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.VnodeRange;
-import io.epochlog.rpc.proto.CutIndex;
+import io.epochlog.rpc.proto.SegmentIndex;
 import io.epochlog.rpc.proto.VnodeCounts;
 import java.util.BitSet;
 import java.util.Collections;
@@ -28,16 +28,16 @@ final class EpochPlanner {
   private final StreamRange range;
   private long blockCount;
 
-  /** The epoch whose cuts are being added, which may take several windows. */
+  /** The epoch whose segments are being added, which may take several windows. */
   private @Nullable EpochPlan openPlan;
 
-  // The sums over its cuts, indexed by vnode - vnodes.start(). An epoch may have any number of
+  // The sums over its segments, indexed by vnode - vnodes.start(). An epoch may have any number of
   // cuts.
   private final BitSet openVnodes = new BitSet();
   private final long[] openRowCounts;
   private final long[] openStoredBytes;
 
-  /** Throws {@link LaneFailure} if the consumer is behind the start of {@code range}. */
+  /** Throws {@link SinkTaskFailure} if the consumer is behind the start of {@code range}. */
   EpochPlanner(LogId logId, StreamRange range) {
     this.range = range;
     this.logId = logId;
@@ -66,19 +66,19 @@ final class EpochPlanner {
   }
 
   /**
-   * Passes each valid epoch that is complete to {@code output}, and throws {@link LaneFailure} at
-   * an invalid one.
+   * Passes each valid epoch that is complete to {@code output}, and throws {@link SinkTaskFailure}
+   * at an invalid one.
    */
   void planWindow(
-      CutFinder.Window window, LongFunction<StoredBlob> blobs, Consumer<EpochPlan> output) {
-    for (CutFinder.Cut cut : window.cuts()) {
-      if (openPlan != null && openPlan.epoch != cut.epoch) {
+      SegmentFinder.Window window, LongFunction<StoredBlob> blobs, Consumer<EpochPlan> output) {
+    for (SegmentFinder.EpochSegment segment : window.segments()) {
+      if (openPlan != null && openPlan.epoch != segment.epoch) {
         output.accept(finishPlan(openPlan));
       }
       if (openPlan == null) {
-        openPlan = new EpochPlan(cut.epoch, vnodes);
+        openPlan = new EpochPlan(segment.epoch, vnodes);
       }
-      planCut(openPlan, cut.getIndex(), blobs);
+      planSegment(openPlan, segment.getIndex(), blobs);
     }
     if (openPlan != null && openPlan.epoch <= window.throughEpoch()) {
       output.accept(finishPlan(openPlan));
@@ -89,7 +89,7 @@ final class EpochPlanner {
     }
   }
 
-  private void planCut(EpochPlan plan, CutIndex index, LongFunction<StoredBlob> blobs) {
+  private void planSegment(EpochPlan plan, SegmentIndex index, LongFunction<StoredBlob> blobs) {
     VnodeCounts counts = index.getCounts();
     BitSet pendingVnodes = new BitSet();
     int endEntry = findFirstEntry(counts, vnodes.end());
@@ -104,7 +104,8 @@ final class EpochPlanner {
       openStoredBytes[vnodeIndex] += counts.getStoredBytes(entry);
       pendingVnodes.set(vnode, isPending(plan.epoch, vnode));
     }
-    BlockTag tag = new BlockTag(logId, new Generation(index.getGeneration()), index.getCutNumber());
+    BlockTag tag =
+        new BlockTag(logId, new Generation(index.getGeneration()), index.getSegmentNumber());
     int earlierBlockCount = plan.blocks.size();
     for (int block = 0; block < index.getBlockBlobIdsCount(); block++) {
       VnodeRange blockVnodes =
@@ -121,7 +122,7 @@ final class EpochPlanner {
       }
     }
     if (plan.blocks.size() == earlierBlockCount && !pendingVnodes.isEmpty()) {
-      throw LaneFailure.createStopped(
+      throw SinkTaskFailure.createStopped(
           "the index of epoch %d counts rows of vnodes %s and lists no block for them"
               .formatted(plan.epoch, vnodes));
     }
@@ -168,7 +169,7 @@ final class EpochPlanner {
   private void checkNoGap(long epoch, int vnode, long firstSequence) {
     long expectedSequence = position.getNextSequence(vnode) + openRowCounts[vnode - vnodes.start()];
     if (firstSequence != expectedSequence) {
-      throw LaneFailure.createStopped(
+      throw SinkTaskFailure.createStopped(
           "the log has a gap: vnode %d starts epoch %d at sequence %d; expected %d"
               .formatted(vnode, epoch, firstSequence, expectedSequence));
     }
@@ -188,7 +189,7 @@ final class EpochPlanner {
         throw createAheadFailure(progress, counts.firstSequences[entry]);
       }
     } else if (counts.getEndSequence(entry) > progress.nextSequence()) {
-      throw LaneFailure.createStopped(
+      throw SinkTaskFailure.createStopped(
           ("the sink's progress does not match the log: vnode %d is at epoch %d and sequence %d,"
                   + " but epoch %d ends at sequence %d; restore the sink's progress")
               .formatted(
@@ -210,8 +211,8 @@ final class EpochPlanner {
     }
   }
 
-  private static LaneFailure createAheadFailure(VnodeProgress progress, long logSequence) {
-    return LaneFailure.createStopped(
+  private static SinkTaskFailure createAheadFailure(VnodeProgress progress, long logSequence) {
+    return SinkTaskFailure.createStopped(
         ("the sink is ahead of the log: vnode %d is at sequence %d after epoch %d, but the log is"
                 + " at sequence %d; restore the sink's rows and progress from one backup")
             .formatted(

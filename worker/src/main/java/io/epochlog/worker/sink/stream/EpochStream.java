@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The committed rows of a vnode range in log order: located, fetched, checked and decoded within
- * the lane's memory. Confined to the reader loop.
+ * the sink task's memory. Confined to the reader loop.
  *
  * <p>Rows come in slices. A slice is a whole epoch unless the consumer asks for fewer rows, and
  * then it is some of the epoch's vnodes. Between two slices the stream is at a <i>boundary</i>,
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * last slice. Otherwise each slice fetches its own blocks.
  */
 public final class EpochStream {
-  private final LaneClient log;
+  private final SinkTaskClient log;
   private final ReaderContext context;
   private final long lastEpoch;
   private final Runnable onChange;
@@ -51,9 +51,9 @@ public final class EpochStream {
    * Opens a stream, which starts reading with the first {@link #takeStep}.
    *
    * @param onChange runs when a step may have become available, or the scan has failed
-   * @throws LaneFailure if the consumer's rows contradict the start of {@code range}
+   * @throws SinkTaskFailure if the consumer's rows contradict the start of {@code range}
    */
-  public EpochStream(LaneClient log, Schema schema, StreamRange range, Runnable onChange) {
+  public EpochStream(SinkTaskClient log, Schema schema, StreamRange range, Runnable onChange) {
     EpochPlanner planner = new EpochPlanner(log.getLogId(), range);
     this.log = log;
     this.onChange = onChange;
@@ -219,16 +219,16 @@ public final class EpochStream {
   }
 
   /** Returns why no further row follows, once the epochs before an invalid one have been passed. */
-  public @Nullable LaneFailure getScanFailure() {
+  public @Nullable SinkTaskFailure getScanFailure() {
     return epochs.isEmpty() ? scanner.getFailure() : null;
   }
 
   /** Returns why reads are stalled, if they are. The stream keeps retrying them. */
-  public @Nullable LaneFailure getReadFailure() {
+  public @Nullable SinkTaskFailure getReadFailure() {
     long waitNanos = Math.max(decodeMemory.getWaitNanos(), prefetcher.getMemoryWaitNanos());
     return waitNanos < context.options().idleTransactionTimeout().toNanos()
         ? fetcher.getFailure()
-        : LaneFailure.createRetrying(
+        : SinkTaskFailure.createRetrying(
             "waiting for memory for a large block, which slow or hung sink calls on this worker hold");
   }
 

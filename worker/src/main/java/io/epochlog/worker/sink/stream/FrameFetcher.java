@@ -23,7 +23,7 @@ final class FrameFetcher {
   private static final int MAX_ACTIVE_READS = 64;
 
   private final ReaderContext context;
-  private final LaneClient log;
+  private final SinkTaskClient log;
   private final ReadAdmission admission;
   private final ArrayDeque<Read> queuedReads = new ArrayDeque<>();
   private final List<Read> activeReads = new ArrayList<>();
@@ -31,7 +31,7 @@ final class FrameFetcher {
   private long lastReadNanos;
   private boolean closed;
 
-  FrameFetcher(LaneClient log, ReadAdmission admission) {
+  FrameFetcher(SinkTaskClient log, ReadAdmission admission) {
     this.context = log.getContext();
     this.log = log;
     this.admission = admission;
@@ -56,7 +56,7 @@ final class FrameFetcher {
   }
 
   /** Returns the failure of the oldest epoch among reads that have kept failing, if any. */
-  @Nullable LaneFailure getFailure() {
+  @Nullable SinkTaskFailure getFailure() {
     return activeReads.stream()
         .filter(read -> read.persistentFailure != null)
         .min(Comparator.comparingLong(read -> read.firstEpoch))
@@ -90,7 +90,7 @@ final class FrameFetcher {
     private final Backoff backoff = context.createBackoff();
     private boolean hasFailed;
     private long firstFailureNanos;
-    private @Nullable LaneFailure persistentFailure;
+    private @Nullable SinkTaskFailure persistentFailure;
 
     Read(StoredBlob blob, List<FrameRange> ranges, long firstEpoch, long lastEpoch) {
       this.blob = blob;
@@ -144,15 +144,15 @@ final class FrameFetcher {
       backoff.scheduleRetry(context.loop(), retry);
     }
 
-    private LaneFailure describeFailure(RpcException failure) {
+    private SinkTaskFailure describeFailure(RpcException failure) {
       String message =
           "waiting for a replica with "
-              + LaneFailure.describeEpochs(firstEpoch, lastEpoch)
+              + SinkTaskFailure.describeEpochs(firstEpoch, lastEpoch)
               + ": "
               + failure.getMessage();
       return switch (failure.getCode()) {
-        case OVERLOADED, UNAVAILABLE, TIMEOUT -> LaneFailure.createRetrying(message);
-        default -> LaneFailure.createStopped(message);
+        case OVERLOADED, UNAVAILABLE, TIMEOUT -> SinkTaskFailure.createRetrying(message);
+        default -> SinkTaskFailure.createStopped(message);
       };
     }
 

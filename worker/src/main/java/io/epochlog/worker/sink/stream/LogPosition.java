@@ -7,7 +7,9 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.TruncationPoints;
 
-/** A mutable copy of a lane's truncation points, in which each vnode advances by whole epochs. */
+/**
+ * A mutable copy of a sink task's truncation points, in which each vnode advances by whole epochs.
+ */
 final class LogPosition {
   private final VnodeRange vnodes;
 
@@ -39,7 +41,7 @@ final class LogPosition {
     return Math.max(throughEpoch, epochs[vnode - vnodes.start()]);
   }
 
-  /** Returns the lowest epoch of the lane's vnodes in {@code range}, or the largest long. */
+  /** Returns the lowest epoch of the sink task's vnodes in {@code range}, or the largest long. */
   long getLowestEpoch(VnodeRange range) {
     long lowestEpoch = Long.MAX_VALUE;
     int end = Math.min(range.end(), vnodes.end());
@@ -65,8 +67,8 @@ final class LogPosition {
   }
 
   /**
-   * Records that every cut up to {@code epoch} has been added for {@code range}, and for all lower
-   * vnodes.
+   * Records that every segment up to {@code epoch} has been added for {@code range}, and for all
+   * lower vnodes.
    */
   void finishEpoch(long epoch, VnodeRange range) {
     checkState(epoch > throughEpoch, "epoch %s follows epoch %s", epoch, throughEpoch);

@@ -12,20 +12,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogScanner {
   private final ReaderContext context;
-  private final LaneClient log;
+  private final SinkTaskClient log;
   private final FrameFetcher fetcher;
   private final EpochPlanner planner;
   private final Consumer<EpochPlan> output;
   private final Runnable onChange;
   private final long startNanos;
   private final Backoff backoff;
-  private @Nullable CutFinder finder;
-  private @Nullable LaneFailure failure;
+  private @Nullable SegmentFinder finder;
+  private @Nullable SinkTaskFailure failure;
   private boolean busy;
   private boolean closed;
 
   LogScanner(
-      LaneClient log,
+      SinkTaskClient log,
       FrameFetcher fetcher,
       EpochPlanner planner,
       Consumer<EpochPlan> output,
@@ -41,7 +41,7 @@ final class LogScanner {
   }
 
   /** Returns why no epoch follows those that are queued, if the scan has failed. */
-  @Nullable LaneFailure getFailure() {
+  @Nullable SinkTaskFailure getFailure() {
     return failure;
   }
 
@@ -69,12 +69,12 @@ final class LogScanner {
   private void finishStep(@Nullable Throwable stepFailure) {
     busy = false;
     if (stepFailure != null) {
-      failure = LaneFailure.convertFailure(stepFailure);
+      failure = SinkTaskFailure.convertFailure(stepFailure);
     }
     onChange.run();
   }
 
-  private CompletableFuture<Void> planNextWindow(CutFinder currentFinder) {
+  private CompletableFuture<Void> planNextWindow(SegmentFinder currentFinder) {
     // A plan takes about four times the bytes of its index.
     long targetIndexBytes =
         Math.min(
@@ -99,12 +99,13 @@ final class LogScanner {
           response.toBuilder()
               .setThroughEpoch(Math.min(response.getThroughEpoch(), planner.getLastEpoch()))
               .build();
-      finder = new CutFinder(fetcher, log.getLogId().toString(), bounded, planner.getPosition());
+      finder =
+          new SegmentFinder(fetcher, log.getLogId().toString(), bounded, planner.getPosition());
       return true;
     }
     long elapsedNanos = context.loop().getNanoTime() - startNanos;
     if (finder == null && elapsedNanos >= context.options().errorDelay().toNanos()) {
-      throw LaneFailure.createStopped(
+      throw SinkTaskFailure.createStopped(
           ("the sink is ahead of the log: it holds epoch %d, but the last committed epoch is %d;"
                   + " restore the sink's rows and progress from one backup")
               .formatted(planner.getHighestSinkEpoch(), response.getHeadEpoch()));

@@ -22,7 +22,7 @@ final class ReadAdmission {
    */
   record Read(long byteCount, long epoch, Function<ReadPriority, CompletableFuture<?>> sender) {}
 
-  private final LaneClient log;
+  private final SinkTaskClient log;
   private final GuardedLoop loop;
   private final ReadBudget budget;
   private final Backoff backoff;
@@ -31,7 +31,7 @@ final class ReadAdmission {
   private boolean closed;
 
   /** {@code isOpenEpoch} tells whether the consumer has begun an epoch and waits for its rest. */
-  ReadAdmission(LaneClient log, LongPredicate isOpenEpoch) {
+  ReadAdmission(SinkTaskClient log, LongPredicate isOpenEpoch) {
     this.log = log;
     loop = log.getContext().loop();
     backoff = log.getContext().createBackoff();

@@ -13,7 +13,7 @@ import java.util.function.LongPredicate;
  * accumulate in the {@link ReadThrottle} would be spent in a burst above the limit.
  */
 final class ReadBudget {
-  private final LaneClient log;
+  private final SinkTaskClient log;
   private final GuardedLoop loop;
   private final LongPredicate isOpenEpoch;
   private final Runnable onGrant;
@@ -24,7 +24,7 @@ final class ReadBudget {
   private boolean requesting;
 
   ReadBudget(
-      LaneClient log,
+      SinkTaskClient log,
       LongPredicate isOpenEpoch,
       Runnable onGrant,
       Consumer<ReadAdmission.Read> output) {

@@ -12,14 +12,15 @@ import java.util.Objects;
 /**
  * Hands out the read side's part of the {@link MemoryBudget}. Confined to the reader loop.
  *
- * <p>Connected lanes get equal shares for frames, plans and decoded rows, so no lane waits for
- * another. A block that exceeds a share is reserved from a pool in which each sink has an account.
+ * <p>Connected sink tasks get equal shares for frames, plans and decoded rows, so no sink task
+ * waits for another. A block that exceeds a share is reserved from a pool in which each sink has an
+ * account.
  */
 public final class ReadMemory {
-  /** More does not make a lane faster. */
-  private static final long MAX_LANE_BYTES = 64L << 20;
+  /** More does not make a sink task faster. */
+  private static final long MAX_SINK_TASK_BYTES = 64L << 20;
 
-  private static final long MAX_LANE_FRAME_BYTES = 32L << 20;
+  private static final long MAX_SINK_TASK_FRAME_BYTES = 32L << 20;
 
   private final EventLoop loop;
   private final MemoryBudget.ReadPart budget;
@@ -27,10 +28,10 @@ public final class ReadMemory {
   private final MemoryPool largeFrames;
   private final MemoryPool largeBlocks;
   private final Map<String, SinkAccounts> accountsBySinkId = new HashMap<>();
-  private int laneCount;
+  private int sinkTaskCount;
   private long prefetchedBytes;
 
-  /** Creates the memory of a worker without lanes. */
+  /** Creates the memory of a worker without sink tasks. */
   public ReadMemory(EventLoop loop, MemoryBudget.ReadPart budget) {
     this.loop = loop;
     this.budget = budget;
@@ -43,8 +44,8 @@ public final class ReadMemory {
     return connections;
   }
 
-  int getLaneCount() {
-    return laneCount;
+  int getSinkTaskCount() {
+    return sinkTaskCount;
   }
 
   /**
@@ -56,15 +57,15 @@ public final class ReadMemory {
         connections.getFreeBytes() + largeBlocks.getFreeBytes(), 0, 2 * budget.largeBlockBytes());
   }
 
-  /** Counts a lane that has got the lease for a connection, or that reads without one. */
-  public void addLane(String sinkId) {
-    laneCount++;
+  /** Counts a sink task that has got the lease for a connection, or that reads without one. */
+  public void addSinkTask(String sinkId) {
+    sinkTaskCount++;
     accountsBySinkId.computeIfAbsent(sinkId, id -> new SinkAccounts()).leaseCount++;
   }
 
-  /** Gives a lane's shares to the others. */
+  /** Gives a sink task's shares to the others. */
   public void releaseShares() {
-    laneCount--;
+    sinkTaskCount--;
   }
 
   /**
@@ -79,9 +80,9 @@ public final class ReadMemory {
     }
   }
 
-  /** Returns the bytes of block frames that each lane may hold. */
+  /** Returns the bytes of block frames that each sink task may hold. */
   long getFrameLimitBytes() {
-    return Math.min(budget.frameBytes() / Math.max(1, laneCount), MAX_LANE_FRAME_BYTES);
+    return Math.min(budget.frameBytes() / Math.max(1, sinkTaskCount), MAX_SINK_TASK_FRAME_BYTES);
   }
 
   /** Accounts for frames within the shares. */
@@ -89,27 +90,30 @@ public final class ReadMemory {
     prefetchedBytes += deltaBytes;
   }
 
-  /** Returns false while slow lanes still hold the larger shares of a time with fewer lanes. */
+  /**
+   * Returns false while slow sink tasks still hold the larger shares of a time with fewer sink
+   * tasks.
+   */
   boolean canPrefetch(long byteCount) {
     return prefetchedBytes + byteCount <= budget.frameBytes();
   }
 
-  /** Returns the bytes of epoch plans that each lane may hold. */
+  /** Returns the bytes of epoch plans that each sink task may hold. */
   long getPlanLimitBytes() {
-    return getLaneShareBytes() / 4;
+    return getSinkTaskShareBytes() / 4;
   }
 
   /**
-   * Returns the heap bytes that each lane may use to decode one block. As much again is for the
-   * earlier rows of the batch and for spare capacity.
+   * Returns the heap bytes that each sink task may use to decode one block. As much again is for
+   * the earlier rows of the batch and for spare capacity.
    */
   public long getDecodeLimitBytes() {
-    return getLaneShareBytes() * 3 / 8;
+    return getSinkTaskShareBytes() * 3 / 8;
   }
 
   /**
-   * Queues a request for a frame above {@link #getFrameLimitBytes}. The lane must hold no other
-   * frame while it waits, which rules out a deadlock.
+   * Queues a request for a frame above {@link #getFrameLimitBytes}. The sink task must hold no
+   * other frame while it waits, which rules out a deadlock.
    *
    * @param onGranted runs in a later task, even if the reservation has been closed by then
    */
@@ -119,7 +123,7 @@ public final class ReadMemory {
 
   /**
    * Queues a request for heap above {@link #getDecodeLimitBytes}. While it holds that memory the
-   * lane must wait for nothing but its sink, which rules out a deadlock.
+   * sink task must wait for nothing but its sink, which rules out a deadlock.
    */
   Reservation reserveDecodeMemory(String sinkId, long heapBytes, Runnable onGranted) {
     return reserveBytes(getAccounts(sinkId).blocks, heapBytes, onGranted);
@@ -133,8 +137,8 @@ public final class ReadMemory {
     return reservation;
   }
 
-  private long getLaneShareBytes() {
-    return Math.min(budget.laneBytes() / Math.max(1, laneCount), MAX_LANE_BYTES);
+  private long getSinkTaskShareBytes() {
+    return Math.min(budget.sinkTaskBytes() / Math.max(1, sinkTaskCount), MAX_SINK_TASK_BYTES);
   }
 
   private SinkAccounts getAccounts(String sinkId) {

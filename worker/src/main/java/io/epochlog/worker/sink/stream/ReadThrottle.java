@@ -21,8 +21,9 @@ import java.util.function.Supplier;
  * <ul>
  *   <li>Only as many bytes are in flight as the link delivers in a short time, so that a barrier or
  *       an append's reply never waits behind a long queue. Streams take turns at this window.
- *   <li>No read is sent that would still be running at a cut of this worker.
- *   <li>If lanes can occupy all processors, no block is decoded while a writer encodes its cut.
+ *   <li>No read is sent that would still be running at a segment of this worker.
+ *   <li>If sink tasks can occupy all processors, no block is decoded while a writer encodes its
+ *       segment.
  * </ul>
  */
 public final class ReadThrottle {
@@ -39,11 +40,11 @@ public final class ReadThrottle {
    */
   private static final double DECAY = 1.0 / 16;
 
-  /** Makes up for that optimism where a read must end before a cut. */
+  /** Makes up for that optimism where a read must end before a segment. */
   private static final double LATENCY_MARGIN = 1.25;
 
-  /** After this time, a cut mostly waits for blob nodes. */
-  private static final long CUT_ENCODING_NANOS = Duration.ofMillis(20).toNanos();
+  /** After this time, a segment mostly waits for blob nodes. */
+  private static final long SEGMENT_ENCODING_NANOS = Duration.ofMillis(20).toNanos();
 
   private static final long MAX_PAUSE_NANOS = Duration.ofMillis(400).toNanos();
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(5);
@@ -69,7 +70,7 @@ public final class ReadThrottle {
   }
 
   private final GuardedLoop loop;
-  private final CutSchedule cuts;
+  private final SegmentSchedule segments;
   private final ReadMemory memory;
   private final int processorCount;
   private final PauseLimit readPause;
@@ -85,10 +86,11 @@ public final class ReadThrottle {
   private double baseLatencyNanos;
   private boolean checkScheduled;
 
-  /** Creates the throttle of a worker whose lanes count in {@code memory}. */
-  public ReadThrottle(GuardedLoop loop, CutSchedule cuts, ReadMemory memory, int processorCount) {
+  /** Creates the throttle of a worker whose sink tasks count in {@code memory}. */
+  public ReadThrottle(
+      GuardedLoop loop, SegmentSchedule segments, ReadMemory memory, int processorCount) {
     this.loop = loop;
-    this.cuts = cuts;
+    this.segments = segments;
     this.memory = memory;
     this.processorCount = processorCount;
     readPause = new PauseLimit();
@@ -109,9 +111,9 @@ public final class ReadThrottle {
   /** Returns for how long blocks may be decoded now. If that is 0, {@code onResume} runs later. */
   long admitDecoding(Runnable onResume) {
     long nanos =
-        memory.getLaneCount() < processorCount
+        memory.getSinkTaskCount() < processorCount
             ? Long.MAX_VALUE
-            : cuts.getNanosUntilCut(loop.getNanoTime(), CUT_ENCODING_NANOS);
+            : segments.getNanosUntilCut(loop.getNanoTime(), SEGMENT_ENCODING_NANOS);
     if (decodePause.updatePause(nanos == 0)) {
       waitingDecoders.add(onResume);
       scheduleCheck();
@@ -140,13 +142,13 @@ public final class ReadThrottle {
     return 3 * (Math.round(baseLatencyNanos) + QUEUE_NANOS);
   }
 
-  /** Returns whether the next read has to wait for a cut. */
+  /** Returns whether the next read has to wait for a segment. */
   private boolean pauseReads() {
-    boolean overlapsCut =
+    boolean overlapsSegment =
         !readsByStream.isEmpty()
             && estimateLatencyNanos(readsByStream.firstEntry().getValue().element())
-                >= cuts.getNanosUntilCut(loop.getNanoTime(), Long.MAX_VALUE);
-    boolean paused = readPause.updatePause(overlapsCut);
+                >= segments.getNanosUntilCut(loop.getNanoTime(), Long.MAX_VALUE);
+    boolean paused = readPause.updatePause(overlapsSegment);
     if (paused) {
       scheduleCheck();
     }

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 
-/** What the lanes of one process share. The write side uses none of it. */
+/** What the sink tasks of one process share. The write side uses none of it. */
 public record ReaderContext(
     GuardedLoop loop,
     CoordinatorClient coordinator,
@@ -29,7 +29,9 @@ public record ReaderContext(
     return coordinator.call(request.build(), CALL_TIMEOUT);
   }
 
-  /** Keeps a future from swallowing an exception of {@code callback}, which would hang a lane. */
+  /**
+   * Keeps a future from swallowing an exception of {@code callback}, which would hang a sink task.
+   */
   public <T> BiConsumer<T, Throwable> guardCallback(BiConsumer<T, Throwable> callback) {
     return (value, failure) -> loop.runGuarded(() -> callback.accept(value, failure));
   }

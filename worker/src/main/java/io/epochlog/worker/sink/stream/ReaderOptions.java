@@ -6,10 +6,10 @@ import java.time.Duration;
 /**
  * Limits and timeouts of the read side.
  *
- * @param memory the budget of all lanes of the process
+ * @param memory the budget of all sink tasks of the process
  * @param batchBytes the decoded size at which rows are passed to the sink
- * @param firstTransactionRows the row limit of a lane's first transaction, from which it measures
- *     the sink
+ * @param firstTransactionRows the row limit of a sink task's first transaction, from which it
+ *     measures the sink
  * @param maxTransactionBytes the stored size at which a transaction ends with its current epoch
  * @param maxTransactionDuration the age at which a transaction ends with its current epoch; it is
  *     extended for a sink whose commits are slow
@@ -19,7 +19,7 @@ import java.time.Duration;
  * @param sinkCallTimeout the initial timeout of a write or a commit; it doubles when it expires
  * @param errorDelay how long a sink call or a failing read lasts before the status shows it
  * @param maxRetryDelay the ceiling of the delay between retries
- * @param stoppedRetryDelay the ceiling of the delay between attempts of a stopped lane
+ * @param stoppedRetryDelay the ceiling of the delay between attempts of a stopped sink task
  * @param reportInterval the time between reports to the coordinator, unless the sink commits
  */
 public record ReaderOptions(

@@ -17,7 +17,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes blocks and checks them against their cut's index. Used by one {@link DecodeStep} at a
+ * Decodes blocks and checks them against their segment's index. Used by one {@link DecodeStep} at a
  * time.
  */
 final class RowDecoder {
@@ -30,11 +30,12 @@ final class RowDecoder {
   private final long[] nextSequences;
 
   /**
-   * For each vnode, the cut of its last decoded rows, and the sequence at which that cut starts.
+   * For each vnode, the segment of its last decoded rows, and the sequence at which that cut
+   * starts.
    */
-  private final @Nullable BlockTag[] cutTags;
+  private final @Nullable BlockTag[] segmentTags;
 
-  private final long[] cutFirstSequences;
+  private final long[] segmentFirstSequences;
   private BlockDecoder decoder = new BlockDecoder();
   private RowBatch rows;
   private long rowsEpoch;
@@ -48,8 +49,8 @@ final class RowDecoder {
     this.batchBytes = batchBytes;
     this.firstVnode = held.getFirst().vnode();
     this.nextSequences = held.stream().mapToLong(VnodeProgress::nextSequence).toArray();
-    this.cutTags = new BlockTag[held.size()];
-    this.cutFirstSequences = new long[held.size()];
+    this.segmentTags = new BlockTag[held.size()];
+    this.segmentFirstSequences = new long[held.size()];
     this.rows = new RowBatch(schema);
   }
 
@@ -106,7 +107,7 @@ final class RowDecoder {
       if (counts.pending[entry]
           && slice.vnodes().contains(vnode)
           && nextSequence < counts.getEndSequence(entry)) {
-        throw LaneFailure.createStopped(
+        throw SinkTaskFailure.createStopped(
             "the blocks of epoch %d end vnode %d at sequence %d; its index expects %d"
                 .formatted(counts.epoch, vnode, nextSequence, counts.getEndSequence(entry)));
       }
@@ -122,7 +123,7 @@ final class RowDecoder {
     boolean isLarge =
         rows.getAllocatedBytes() > Math.min(MAX_RETAINED_BATCH_BYTES, 2 * blockLimitBytes);
     if (isLarge) {
-      // Before the call, which may block in every lane at once.
+      // Before the call, which may block in every sink task at once.
       decoder = new BlockDecoder();
     }
     consumer.acceptRows(rows);
@@ -174,12 +175,12 @@ final class RowDecoder {
     }
     int rowCount = header.vnodeRowCounts()[group];
     long expectedSequence = nextSequences[vnode - firstVnode];
-    if (!block.tag.equals(cutTags[vnode - firstVnode])) {
-      cutTags[vnode - firstVnode] = block.tag;
-      cutFirstSequences[vnode - firstVnode] =
+    if (!block.tag.equals(segmentTags[vnode - firstVnode])) {
+      segmentTags[vnode - firstVnode] = block.tag;
+      segmentFirstSequences[vnode - firstVnode] =
           Math.max(expectedSequence, counts.firstSequences[entry]);
     }
-    long firstSequence = cutFirstSequences[vnode - firstVnode] + header.firstSequences()[group];
+    long firstSequence = segmentFirstSequences[vnode - firstVnode] + header.firstSequences()[group];
     // A repeated block was checked and counted the first time.
     if (!isInsideBlock()
         && (firstSequence != expectedSequence
@@ -198,7 +199,7 @@ final class RowDecoder {
     return true;
   }
 
-  private static LaneFailure createBlockFailure(PlannedBlock block, String reason) {
-    return LaneFailure.createStopped(block + ": invalid block: " + reason);
+  private static SinkTaskFailure createBlockFailure(PlannedBlock block, String reason) {
+    return SinkTaskFailure.createStopped(block + ": invalid block: " + reason);
   }
 }

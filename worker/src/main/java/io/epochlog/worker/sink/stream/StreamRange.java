@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * The part of a log that an {@link EpochStream} covers.
  *
- * @param start some or all of a lane's vnodes, at or after their truncation points
+ * @param start some or all of a sink task's vnodes, at or after their truncation points
  * @param held for each of those vnodes, the rows that the consumer has. They are skipped, and
  *     checked against the log.
  * @param lastEpoch the epoch after which the stream ends, or {@link Long#MAX_VALUE}
@@ -29,14 +29,14 @@ public record StreamRange(
   }
 
   /**
-   * Throws {@link LaneFailure} if the consumer is behind the start. The coordinator has not
+   * Throws {@link SinkTaskFailure} if the consumer is behind the start. The coordinator has not
    * recorded those commits yet, and reviews the next claim against them.
    */
   public void checkHeldRows() {
     for (int index = 0; index < held.size(); index++) {
       VnodeProgress progress = held.get(index);
       if (progress.nextSequence() < start.getNextSequences(index)) {
-        throw LaneFailure.createRetrying(
+        throw SinkTaskFailure.createRetrying(
             "the sink has lost commits: vnode %d is at sequence %d; expected %d"
                 .formatted(
                     progress.vnode(), progress.nextSequence(), start.getNextSequences(index)));

@@ -16,8 +16,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest bytes of the blobs that grow slowly. A small cut then costs a worker one read, in
- * place of one for the index and one for the blocks in every lane. Confined to the reader loop.
+ * The newest bytes of the blobs that grow slowly. A small segment then costs a worker one read, in
+ * place of one for the index and one for the blocks in every sink task. Confined to the reader
+ * loop.
  */
 public final class TailCache {
   private static final int MAX_SPAN_BYTES = 128 << 10;

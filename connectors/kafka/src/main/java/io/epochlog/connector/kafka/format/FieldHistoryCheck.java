@@ -184,7 +184,7 @@ final class FieldHistoryCheck {
 
   /** Returns whether a value is a large array, large bytes, or their base64. */
   private static boolean isLarge(ColumnVector values, int row) {
-    if (values.getLaneCount() > 0
+    if (values.getLongVectorCount() > 0
         || values.isNull(row)
         || values.getLength(row) < MIN_LARGE_BYTES) {
       return false;

@@ -79,7 +79,7 @@ final class UnavailableValues {
     for (int index = 0; index < rows.getSchema().getColumnCount(); index++) {
       ColumnVector column = rows.getColumn(index);
       try {
-        if (column.getLaneCount() == 0 && !column.isNull(row)) {
+        if (column.getLongVectorCount() == 0 && !column.isNull(row)) {
           checkValue(column.getData(), column.getOffsets()[row], column.getOffsets()[row + 1]);
         }
       } catch (InputException e) {

@@ -8,7 +8,7 @@ import io.epochlog.client.connector.Split;
 import io.epochlog.connector.kafka.common.ClientSettings;
 import io.epochlog.connector.kafka.format.RecordFormat;
 import io.epochlog.connector.kafka.source.deadletter.DeadLetterOptions;
-import io.epochlog.connector.kafka.source.deadletter.PendingLetters;
+import io.epochlog.connector.kafka.source.deadletter.PendingDeadLetters;
 import io.epochlog.connector.kafka.source.gap.CleanupConfig;
 import io.epochlog.connector.kafka.source.gap.TopicBaseline;
 import io.epochlog.core.schema.Schema;
@@ -261,7 +261,7 @@ public record KafkaOptions(
     PartitionPosition saved =
         split.offset().isEmpty()
             ? null
-            : PartitionPosition.decode(PendingLetters.getPositionBytes(split.offset()));
+            : PartitionPosition.decode(PendingDeadLetters.getPositionBytes(split.offset()));
     return saved == null || saved.lossCount() < baseline.recreationLossCount()
         ? getStartPosition(Integer.parseInt(split.id()))
         : saved;

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.epochlog.connector.kafka.format.FieldHistory;
-import io.epochlog.connector.kafka.source.deadletter.PendingLetters;
+import io.epochlog.connector.kafka.source.deadletter.PendingDeadLetters;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -69,7 +69,7 @@ public final class PartitionHistory {
     }
   }
 
-  /** Returns the part of a split's offset that {@link PendingLetters} has encoded. */
+  /** Returns the part of a split's offset that {@link PendingDeadLetters} has encoded. */
   public static ByteString removePrefix(ByteString offset) {
     return new PartitionHistory(offset).remainder;
   }

@@ -7,7 +7,7 @@ import io.epochlog.client.connector.Split;
 import io.epochlog.client.connector.SplitError;
 import io.epochlog.connector.kafka.format.DecoderUnavailableException;
 import io.epochlog.connector.kafka.format.RecordFormat;
-import io.epochlog.connector.kafka.source.deadletter.PendingLetters;
+import io.epochlog.connector.kafka.source.deadletter.PendingDeadLetters;
 import io.epochlog.connector.kafka.source.fetch.ChunkQueue;
 import io.epochlog.connector.kafka.source.fetch.Fetcher;
 import io.epochlog.connector.kafka.source.fetch.RecordChunk;
@@ -40,7 +40,7 @@ final class PartitionReader {
   private final Fetcher fetcher;
   private final String splitId;
   private final RecordHandler handler;
-  private final PendingLetters letters;
+  private final PendingDeadLetters letters;
   private final PartitionHistory history;
   private final KeyMoveWatch watch;
   private final PlacementCheck placement;
@@ -78,7 +78,7 @@ final class PartitionReader {
       String splitId,
       Fetcher fetcher,
       RecordHandler handler,
-      PendingLetters letters,
+      PendingDeadLetters letters,
       KeyMoveWatch watch,
       TriggeredWatch triggeredWatch,
       SnapshotSample snapshotSample,

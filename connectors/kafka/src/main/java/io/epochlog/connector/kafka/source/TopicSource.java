@@ -6,7 +6,7 @@ import io.epochlog.client.connector.MemoryAccount;
 import io.epochlog.client.connector.Split;
 import io.epochlog.client.connector.SplitProgress;
 import io.epochlog.connector.kafka.source.deadletter.DeadLetterPublisher;
-import io.epochlog.connector.kafka.source.deadletter.PendingLetters;
+import io.epochlog.connector.kafka.source.deadletter.PendingDeadLetters;
 import io.epochlog.connector.kafka.source.deadletter.PublishedOffsets;
 import io.epochlog.connector.kafka.source.fetch.Fetcher;
 import io.epochlog.core.schema.Schema;
@@ -106,7 +106,7 @@ final class TopicSource {
                     jobSplitIds.apply(split.id()),
                     fetchers.get(Integer.parseInt(split.id()) % fetchers.size()),
                     handler,
-                    new PendingLetters(options, split, publishedOffsets),
+                    new PendingDeadLetters(options, split, publishedOffsets),
                     watch,
                     triggeredWatch,
                     snapshotSample,

@@ -39,9 +39,10 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the records that a completed checkpoint lists as {@link PendingLetters} to the dead-letter
- * topic. One Kafka transaction writes them and moves a consumer group past them, and a new producer
- * fences the previous one before it reads that group. So each is written once. Thread-safe.
+ * Copies the records that a completed checkpoint lists as {@link PendingDeadLetters} to the
+ * dead-letter topic. One Kafka transaction writes them and moves a consumer group past them, and a
+ * new producer fences the previous one before it reads that group. So each is written once.
+ * Thread-safe.
  */
 public final class DeadLetterPublisher {
   /** Later letters are left to the next transaction. */
@@ -117,7 +118,7 @@ public final class DeadLetterPublisher {
   private List<RangeSet<Long>> decodeOffsets(List<Split> splits) {
     return splits.stream()
         .sorted(Comparator.comparing(split -> Integer.valueOf(split.id())))
-        .map(split -> PendingLetters.decodeOffsets(options, split))
+        .map(split -> PendingDeadLetters.decodeOffsets(options, split))
         .toList();
   }
 

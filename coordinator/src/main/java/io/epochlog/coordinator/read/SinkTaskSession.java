@@ -1,0 +1,287 @@
+package io.epochlog.coordinator.read;
+
+import static io.epochlog.coordinator.state.Refusals.require;
+
+import io.epochlog.coordinator.health.ConnectorUse;
+import io.epochlog.coordinator.phase.PhasePlan;
+import io.epochlog.coordinator.phase.PhaseTracker;
+import io.epochlog.coordinator.phase.RejectionReason;
+import io.epochlog.coordinator.phase.ReportResult;
+import io.epochlog.coordinator.plan.PlannedSinkTask;
+import io.epochlog.coordinator.proto.ActorGroup;
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.Truncate;
+import io.epochlog.coordinator.state.sink.SinkState;
+import io.epochlog.coordinator.term.CommandQueue;
+import io.epochlog.coordinator.term.Term;
+import io.epochlog.core.id.ActorId;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.AssignmentPager;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.Actor;
+import io.epochlog.rpc.proto.ClaimReport;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.FormerSinkMessage;
+import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.PhaseId;
+import io.epochlog.rpc.proto.ReaderAssignment;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.ReportSinkTaskRequest;
+import io.epochlog.rpc.proto.RpcError;
+import io.epochlog.rpc.proto.SinkTaskProgress;
+import io.epochlog.rpc.proto.SinkTaskState;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What one sink task last said, and its truncation on the way into the replicated state. */
+final class SinkTaskSession {
+  /** A few stale polls may be delayed ones. A sink task with a stale position sends no others. */
+  private static final int MAX_STALE_POLL_COUNT = 5;
+
+  /** A little more than the longest transaction that a sink task chooses. */
+  private static final long MAX_DISCARDED_WORK_MILLIS = 5000;
+
+  private final Term term;
+  private final SinkState sink;
+  private final PlannedSinkTask sinkTask;
+
+  /** The sink task's actors in the generation in which this leader first saw it. */
+  private final List<Actor> actors;
+
+  private final PhaseId startPhase;
+
+  /** Absent for a sink task that an earlier leader started, whose report went to that leader. */
+  private final @Nullable PhaseTracker startTracker;
+
+  private final long startActiveNanos;
+  private SinkTaskProgress progress = SinkTaskProgress.getDefaultInstance();
+  private SinkTaskState state = SinkTaskState.SINK_TASK_STARTING;
+  private @Nullable ClaimReport lastClaim;
+  private String error = "";
+  private String truncationError = "";
+  private long lastReportActiveNanos;
+  private @Nullable Truncate waitingTruncation;
+  private boolean truncationInFlight;
+  private boolean connectionFailed;
+  private boolean pauseConfirmed;
+  private boolean isFailoverSuspected;
+  private int stalePollCount;
+  private OptionalLong lastSentAtNanos = OptionalLong.empty();
+
+  SinkTaskSession(
+      Term term,
+      SinkState sink,
+      ActorGroup group,
+      PhaseId startPhase,
+      @Nullable PhaseTracker startTracker) {
+    this.term = term;
+    this.sink = sink;
+    this.startPhase = startPhase;
+    this.startTracker = startTracker;
+    sinkTask =
+        new PlannedSinkTask(
+            PhasePlan.getGroupRange(group),
+            group.getShardIndex(),
+            group.getWorker(),
+            startPhase.getGeneration());
+    actors = group.getActorsList();
+    startActiveNanos = term.getActiveNanos();
+    lastReportActiveNanos = startActiveNanos;
+  }
+
+  PlannedSinkTask getSinkTask() {
+    return sinkTask;
+  }
+
+  VnodeRange getRange() {
+    return sinkTask.vnodes();
+  }
+
+  SinkTaskProgress getProgress() {
+    return progress;
+  }
+
+  /** Returns the sink task's assignment, from the current truncation points. */
+  AssignmentPager.Reader describeReader(JobSpec job, List<FormerSinkMessage> formerSinks) {
+    return new AssignmentPager.Reader(startPhase, actors, () -> createAssignment(job, formerSinks));
+  }
+
+  private ReaderAssignment createAssignment(JobSpec job, List<FormerSinkMessage> formerSinks) {
+    return ReaderAssignment.newBuilder()
+        .setStartPhase(startPhase)
+        .setJob(job)
+        .setSink(sink.getSpec())
+        .setShardIndex(sinkTask.shardIndex())
+        .addAllActors(actors)
+        .setTruncation(sink.getTruncationPoints(getRange()))
+        .addAllStartingSequences(sink.getStartingSequences(getRange()))
+        .setClaimedVnodes(sink.getClaims().encodeClaimedVnodes(getRange()))
+        .setStore(sink.getClaims().getStore(getRange()))
+        .addAllFormerSinks(formerSinks)
+        .setRewound(sink.getClaims().getRewindCount() > 0)
+        .build();
+  }
+
+  /** Counts a start report for the sink task's vnodes. */
+  ReportResult recordStart(ReportPhaseRequest report) {
+    if (report.getPhase().getGeneration() != sinkTask.generation()) {
+      return new ReportResult.Rejected(RejectionReason.WRONG_GENERATION);
+    }
+    return startTracker == null ? new ReportResult.Duplicate() : startTracker.recordReport(report);
+  }
+
+  /** Names the sink task's actors that have not reported their start. */
+  Stream<String> describeMissingActors() {
+    return actors.stream()
+        .map(Actor::getActorId)
+        .filter(id -> startTracker != null && !startTracker.hasReported(new ActorId(id)))
+        .map(id -> "reader " + id + " on " + sinkTask.worker().getNodeId());
+  }
+
+  SinkTaskState getState() {
+    return truncationError.isEmpty() ? state : SinkTaskState.SINK_TASK_STOPPED;
+  }
+
+  String getError() {
+    return truncationError.isEmpty() ? error : truncationError;
+  }
+
+  boolean isFailoverSuspected() {
+    return isFailoverSuspected;
+  }
+
+  boolean hasConnectionFailed() {
+    return connectionFailed && state == SinkTaskState.SINK_TASK_RETRYING;
+  }
+
+  /**
+   * Returns whether the sink task has closed the target, and has not been told to open it since.
+   */
+  boolean isPauseConfirmed() {
+    return pauseConfirmed;
+  }
+
+  /** Records the answer to the sink task's last report. */
+  void recordDirective(boolean isPaused) {
+    pauseConfirmed = isPaused && state == SinkTaskState.SINK_TASK_PAUSED;
+  }
+
+  void recordPoll(boolean stale) {
+    stalePollCount = stale ? stalePollCount + 1 : 0;
+  }
+
+  /**
+   * Returns whether the sink task must be replaced, because it is silent or reads from a stale
+   * position.
+   */
+  boolean hasFailed() {
+    return stalePollCount > MAX_STALE_POLL_COUNT
+        || term.hasElapsed(lastReportActiveNanos, term.getOptions().sessionTimeout());
+  }
+
+  boolean isOlderThan(Duration age) {
+    return term.hasElapsed(startActiveNanos, age);
+  }
+
+  boolean hasCaughtUp() {
+    return getState() == SinkTaskState.SINK_TASK_RUNNING && progress.getCaughtUp();
+  }
+
+  boolean isCatchingUp() {
+    return !progress.getCaughtUp() && progress.getRowsPerSecond() > 0;
+  }
+
+  boolean isWaitingForSink() {
+    return getState() == SinkTaskState.SINK_TASK_RETRYING
+        || getState() == SinkTaskState.SINK_TASK_PAUSED;
+  }
+
+  boolean isCheapToRestart() {
+    return lastSentAtNanos.isPresent() && progress.getUncommittedMs() < MAX_DISCARDED_WORK_MILLIS;
+  }
+
+  /**
+   * Throws unless the sink task still waits for a verdict on {@code claim}, which it then repeats.
+   */
+  void checkClaimIsCurrent(ClaimReport claim) {
+    requireNoLaterReport(claim.equals(lastClaim));
+  }
+
+  /**
+   * A delayed claim would contradict the truncation points that its sink task has reported since.
+   */
+  private void requireNoLaterReport(boolean condition) {
+    require(
+        condition,
+        ErrorCode.FAILED_PRECONDITION,
+        "the sink task of vnodes %s has sent a later report",
+        getRange());
+  }
+
+  void recordReport(ReportSinkTaskRequest report, CommandQueue commands) {
+    requireNoLaterReport(
+        lastSentAtNanos.isEmpty() || report.getSentAtNanos() - lastSentAtNanos.getAsLong() >= 0);
+    lastClaim = report.hasClaim() ? report.getClaim() : null;
+    lastSentAtNanos = OptionalLong.of(report.getSentAtNanos());
+    state = report.getState();
+    connectionFailed = report.getConnectionFailed();
+    isFailoverSuspected = report.getFailoverSuspected();
+    error =
+        report.getError().isEmpty() ? "" : sinkTask.worker().getNodeId() + ": " + report.getError();
+    if (state == SinkTaskState.SINK_TASK_RUNNING || report.getConnectionFailed()) {
+      ConnectorUse use =
+          new ConnectorUse(
+              startPhase.getSinkId(),
+              sinkTask.shardIndex(),
+              sinkTask.worker().getNodeId(),
+              getRange());
+      term.getHealth().getConnectors().recordState(use, report.getError());
+    }
+    progress = report.getProgress();
+    lastReportActiveNanos = term.getActiveNanos();
+    if (report.getTruncation().getEpochsList().stream().mapToLong(Long::longValue).sum()
+        > sink.sumTruncatedEpochs(getRange())) {
+      require(
+          report.getTruncation().getVnodes().equals(VnodeRanges.toMessage(getRange())),
+          ErrorCode.INVALID_ARGUMENT,
+          "the sink task may truncate only vnodes %s",
+          getRange());
+      waitingTruncation =
+          Truncate.newBuilder()
+              .setLogId(startPhase.getLogId())
+              .setSinkId(startPhase.getSinkId())
+              .setGeneration(sinkTask.generation())
+              .setPoints(report.getTruncation())
+              .setRetainRows(true)
+              .build();
+      submitTruncation(commands);
+    }
+  }
+
+  /** A sink task has one command in flight; later points replace each other while they wait. */
+  private void submitTruncation(CommandQueue commands) {
+    if (truncationInFlight || waitingTruncation == null) {
+      return;
+    }
+    Command.Builder command = Command.newBuilder().setTruncate(waitingTruncation);
+    waitingTruncation = null;
+    truncationInFlight = true;
+    commands
+        .deferCommand(command)
+        .whenComplete(
+            (_, failure) -> {
+              RpcError refusal =
+                  failure == null
+                      ? RpcError.getDefaultInstance()
+                      : RpcException.convertFailure(failure).getError();
+              truncationError =
+                  refusal.getCode() == ErrorCode.INVALID_ARGUMENT ? refusal.getMessage() : "";
+              truncationInFlight = false;
+              submitTruncation(commands);
+            });
+  }
+}

@@ -1,0 +1,76 @@
+package io.epochlog.worker.sink;
+
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.runtime.GuardedLoop;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.Schemas;
+import io.epochlog.rpc.SinkTaskMessages;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.ReaderAssignment;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.SinkTaskId;
+import io.epochlog.rpc.proto.WorkerIdentity;
+import io.epochlog.worker.sink.stream.EpochStream;
+import io.epochlog.worker.sink.stream.ReaderContext;
+import io.epochlog.worker.sink.stream.ReaderOptions;
+import io.epochlog.worker.sink.stream.SinkTaskClient;
+import io.epochlog.worker.sink.stream.StreamRange;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** The identity of a sink task, and its access to the log. */
+record SinkTask(
+    ReaderContext context,
+    ReaderAssignment assignment,
+    SinkTaskId id,
+    String name,
+    VnodeRange vnodes,
+    Schema schema,
+    SinkTaskClient log) {
+  static SinkTask create(
+      ReaderContext context,
+      WorkerIdentity worker,
+      ReaderAssignment assignment,
+      SinkTaskClient.SharedPolls sharedPolls) {
+    SinkTaskId id = SinkTaskMessages.createSinkTaskId(assignment, worker);
+    return new SinkTask(
+        context,
+        assignment,
+        id,
+        "sink-task-%s-%s-%d"
+            .formatted(
+                assignment.getJob().getName(), assignment.getSink().getName(), id.getFirstVnode()),
+        VnodeRanges.fromMessage(assignment.getTruncation().getVnodes()),
+        Schemas.fromMessage(assignment.getJob().getSchema()),
+        new SinkTaskClient(context, id, sharedPolls));
+  }
+
+  GuardedLoop getLoop() {
+    return context.loop();
+  }
+
+  ReaderOptions getOptions() {
+    return context.options();
+  }
+
+  Duration getCommitInterval() {
+    return Duration.ofMillis(assignment.getSink().getCommitIntervalMs());
+  }
+
+  String getSinkId() {
+    return id.getSinkId();
+  }
+
+  /** See {@link EpochStream#EpochStream}. */
+  EpochStream openStream(StreamRange range, Runnable onChange) {
+    return new EpochStream(log, schema, range, onChange);
+  }
+
+  /** Sends a report of this worker. */
+  CompletableFuture<Response> reportPhase(ReportPhaseRequest.Builder report) {
+    return context.sendRequest(
+        Request.newBuilder().setReportPhase(report.setWorker(id.getWorker())));
+  }
+}

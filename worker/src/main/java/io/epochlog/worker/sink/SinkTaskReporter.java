@@ -1,0 +1,173 @@
+package io.epochlog.worker.sink;
+
+import io.epochlog.core.runtime.ScheduledTask;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.ReportSinkTaskRequest;
+import io.epochlog.rpc.proto.ReportSinkTaskResponse;
+import io.epochlog.rpc.proto.ReportSinkTasksRequest;
+import io.epochlog.rpc.proto.ReportSinkTasksResponse;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.worker.sink.stream.ReaderContext;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Sends the reports of one sink's sink tasks on this worker together, one request at a time. It
+ * never waits for the sink. Confined to the reader loop.
+ */
+final class SinkTaskReporter {
+  /**
+   * How long a commit's report waits for those of the other sink tasks, which commit the same
+   * epoch.
+   */
+  private static final long LINGER_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** A sink task's side of the exchange. */
+  interface Member {
+    ReportSinkTaskRequest createReport();
+
+    /** Applies the verdict on the claim of {@code report}, the pause and the rate limit. */
+    void handleResponse(ReportSinkTaskRequest report, ReportSinkTaskResponse response);
+
+    /**
+     * The coordinator does not know the sink task, which waits until it does or until it is closed.
+     */
+    void handleFencing();
+  }
+
+  private final ReaderContext context;
+  private final Set<Member> members = new LinkedHashSet<>();
+
+  /** The members with a change, which are reported at {@link #changeDueNanos}. */
+  private final Set<Member> changedMembers = new LinkedHashSet<>();
+
+  private long changeDueNanos;
+
+  /** When all members were last reported. */
+  private long fullReportNanos;
+
+  private long intervalNanos;
+  private ScheduledTask timer = () -> {};
+  private boolean requestInFlight;
+
+  SinkTaskReporter(ReaderContext context) {
+    this.context = context;
+    intervalNanos = context.options().reportInterval().toNanos();
+    fullReportNanos = context.loop().getNanoTime();
+  }
+
+  void addMember(Member member) {
+    members.add(member);
+    reportNow(member);
+  }
+
+  /** The member gets no further call. */
+  void removeMember(Member member) {
+    members.remove(member);
+    changedMembers.remove(member);
+  }
+
+  boolean hasMembers() {
+    return !members.isEmpty();
+  }
+
+  /**
+   * Reports a member that waits for the response: in the next task, or after the request in flight.
+   */
+  void reportNow(Member member) {
+    addChange(member, 0);
+  }
+
+  /** Reports a member as soon as all have a change, or after a short delay. */
+  void reportSoon(Member member) {
+    // Where the coordinator asks for fewer reports, sink tasks that commit at different times share
+    // one
+    // too.
+    addChange(
+        member,
+        Math.max(LINGER_NANOS, intervalNanos - context.options().reportInterval().toNanos()));
+  }
+
+  private void addChange(Member member, long delayNanos) {
+    if (members.contains(member)) {
+      long nowNanos = context.loop().getNanoTime();
+      long remainingNanos =
+          changedMembers.isEmpty() ? delayNanos : Math.min(delayNanos, changeDueNanos - nowNanos);
+      changedMembers.add(member);
+      changeDueNanos = nowNanos + (changedMembers.size() == members.size() ? 0 : remainingNanos);
+      scheduleRequest();
+    }
+  }
+
+  private void scheduleRequest() {
+    timer.cancel();
+    if (!requestInFlight && hasMembers()) {
+      long dueNanos = changedMembers.isEmpty() ? fullReportNanos + intervalNanos : changeDueNanos;
+      timer =
+          context
+              .loop()
+              .schedule(
+                  Duration.ofNanos(Math.max(0, dueNanos - context.loop().getNanoTime())),
+                  this::sendReports);
+    }
+  }
+
+  private void sendReports() {
+    long nowNanos = context.loop().getNanoTime();
+    if (nowNanos - fullReportNanos >= intervalNanos / 2
+        || changedMembers.size() == members.size()) {
+      changedMembers.addAll(members);
+      fullReportNanos = nowNanos;
+    }
+    List<Member> reported = List.copyOf(changedMembers);
+    changedMembers.clear();
+    if (reported.isEmpty()) {
+      scheduleRequest();
+      return;
+    }
+    List<ReportSinkTaskRequest> reports = reported.stream().map(Member::createReport).toList();
+    requestInFlight = true;
+    context
+        .loop()
+        .handleOutcome(
+            context.sendRequest(
+                Request.newBuilder()
+                    .setReportSinkTasks(
+                        ReportSinkTasksRequest.newBuilder().addAllSinkTasks(reports))),
+            response -> handleResponses(reported, reports, response.getReportSinkTasks()),
+            failure -> handleFailure(reported, RpcException.convertFailure(failure)));
+  }
+
+  private void handleResponses(
+      List<Member> reported,
+      List<ReportSinkTaskRequest> reports,
+      ReportSinkTasksResponse responses) {
+    intervalNanos =
+        Math.max(
+            context.options().reportInterval().toNanos(),
+            Duration.ofMillis(responses.getMinReportIntervalMs()).toNanos());
+    for (int index = 0; index < reported.size(); index++) {
+      Member member = reported.get(index);
+      ReportSinkTaskResponse response = responses.getSinkTasks(index);
+      if (members.contains(member) && response.getFenced()) {
+        member.handleFencing();
+      } else if (members.contains(member)) {
+        member.handleResponse(reports.get(index), response);
+      }
+    }
+    requestInFlight = false;
+    scheduleRequest();
+  }
+
+  /** The next periodic report repeats what was lost. */
+  private void handleFailure(List<Member> reported, RpcException failure) {
+    if (failure.getCode() == ErrorCode.FENCED) {
+      reported.stream().filter(members::contains).forEach(Member::handleFencing);
+    }
+    requestInFlight = false;
+    scheduleRequest();
+  }
+}

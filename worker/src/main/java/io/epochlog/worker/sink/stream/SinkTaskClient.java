@@ -1,0 +1,209 @@
+package io.epochlog.worker.sink.stream;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.primitives.Longs;
+import io.epochlog.core.id.LogId;
+import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
+import io.epochlog.rpc.proto.PollLogRequest;
+import io.epochlog.rpc.proto.PollLogResponse;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.SinkTaskId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One sink task's polls of the log and requests for budget, and what they last showed. Confined to
+ * the reader loop.
+ */
+public final class SinkTaskClient {
+  /** Shorter than the 10 s for which an epoch counts as the tail. */
+  private static final long TAIL_VALIDITY_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** The part of a grant that no read waits for expires, because the limit may have changed. */
+  private static final long BUDGET_EXPIRY_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Lets a catch-up start decoding soon. */
+  private static final long MAX_CATCH_UP_READ_BYTES = 4 << 20;
+
+  /** The polls for the next epoch that the sink tasks of one sink on this worker share. */
+  public static final class SharedPolls {
+    private final Map<Long, CompletableFuture<PollLogResponse>> pollsByEpoch = new HashMap<>();
+  }
+
+  private final ReaderContext context;
+  private final SinkTaskId sinkTaskId;
+  private final SharedPolls sharedPolls;
+  private long headEpoch = Long.MAX_VALUE;
+  private long lastReadableEpoch = -1;
+  private long minSequenceSum;
+  private long firstTailEpoch;
+  private long firstCurrentEpoch;
+  private long lastPollNanos;
+  private long maxHistoricalReadBytes;
+  private long budgetBytes;
+  private long lastGrantNanos;
+
+  /** Creates the client of the sink task {@code sinkTaskId}. */
+  public SinkTaskClient(ReaderContext context, SinkTaskId sinkTaskId, SharedPolls sharedPolls) {
+    this.context = context;
+    this.sinkTaskId = sinkTaskId;
+    this.sharedPolls = sharedPolls;
+  }
+
+  /** Sets the size of historical reads under the job's ceiling; 0 stands for no ceiling. */
+  public void setMaxHistoricalReadBytes(long byteCount) {
+    maxHistoricalReadBytes = byteCount;
+  }
+
+  boolean needsBudget() {
+    return maxHistoricalReadBytes > 0;
+  }
+
+  /** Returns the granted bytes that no stream of this sink task has spent. */
+  long getBudgetBytes() {
+    return budgetBytes;
+  }
+
+  void addBudget(long byteCount) {
+    budgetBytes += byteCount;
+    lastGrantNanos = context.loop().getNanoTime();
+  }
+
+  boolean tryTakeBudget(long byteCount) {
+    boolean isCovered = byteCount <= budgetBytes;
+    budgetBytes -= isCovered ? byteCount : 0;
+    return isCovered;
+  }
+
+  void expireBudget() {
+    if (context.loop().getNanoTime() - lastGrantNanos > BUDGET_EXPIRY_NANOS) {
+      budgetBytes = 0;
+    }
+  }
+
+  ReaderContext getContext() {
+    return context;
+  }
+
+  LogId getLogId() {
+    return LogId.parse(sinkTaskId.getLogId());
+  }
+
+  public String getSinkId() {
+    return sinkTaskId.getSinkId();
+  }
+
+  CompletableFuture<PollLogResponse> pollLog(long afterEpoch) {
+    return (isHead(afterEpoch) ? joinSharedPoll(afterEpoch) : sendPoll(afterEpoch, false))
+        .thenApply(
+            response -> {
+              response
+                  .getBlobsList()
+                  .forEach(
+                      blob ->
+                          context
+                              .tailCache()
+                              .recordLength(blob.getBlobId(), blob.getCommittedLength()));
+              headEpoch = response.getHeadEpoch();
+              // An earlier release does not send last_readable_epoch.
+              long locatedEpoch =
+                  response.getThroughEpoch() > afterEpoch ? response.getThroughEpoch() : 0;
+              if (response.getLastReadableEpoch() >= lastReadableEpoch) {
+                minSequenceSum = response.getMinSequenceSum();
+              }
+              lastReadableEpoch =
+                  Longs.max(lastReadableEpoch, response.getLastReadableEpoch(), locatedEpoch);
+              firstTailEpoch = Math.max(firstTailEpoch, response.getFirstTailEpoch());
+              firstCurrentEpoch = response.getFirstCurrentEpoch();
+
+              lastPollNanos = context.loop().getNanoTime();
+              return response;
+            });
+  }
+
+  /** Returns the granted bytes, which may be fewer than requested. */
+  CompletableFuture<Long> acquireReadBudget(AcquireReadBudgetRequest.Builder request) {
+    return context
+        .sendRequest(Request.newBuilder().setAcquireReadBudget(request.setSinkTask(sinkTaskId)))
+        .thenApply(response -> response.getAcquireReadBudget().getGrantedBytes());
+  }
+
+  /**
+   * Returns the highest epoch that any poll has allowed the sink task to read, once there was a
+   * poll.
+   */
+  public OptionalLong findLastReadableEpoch() {
+    return lastReadableEpoch < 0 ? OptionalLong.empty() : OptionalLong.of(lastReadableEpoch);
+  }
+
+  /** Returns whether the last poll showed committed epochs behind an order barrier. */
+  public boolean isHeldAtBarrier() {
+    return lastReadableEpoch >= 0 && lastReadableEpoch < headEpoch;
+  }
+
+  /** Returns the sum of sequences that the sink's store must hold before the sink task commits. */
+  public long getMinSequenceSum() {
+    return minSequenceSum;
+  }
+
+  /** Returns whether the last poll showed no committed epoch after {@code epoch}. */
+  boolean isHead(long epoch) {
+    return epoch >= headEpoch;
+  }
+
+  /** Returns whether {@code epoch} had left the tail by the last poll. */
+  public boolean isHistorical(long epoch) {
+    return epoch < firstTailEpoch;
+  }
+
+  /** Returns whether {@code epoch} was so recent at the last poll that its reads never wait. */
+  boolean isCurrent(long epoch) {
+    return epoch >= firstCurrentEpoch;
+  }
+
+  /** Returns the coordinator's limit on a read of several frames that starts in {@code epoch}. */
+  long getMaxReadBytes(long epoch) {
+    if (isHistorical(epoch) && needsBudget()) {
+      return maxHistoricalReadBytes;
+    }
+    return isCurrent(epoch) ? Long.MAX_VALUE : MAX_CATCH_UP_READ_BYTES;
+  }
+
+  /** Returns whether the last poll is recent enough to classify a read as a tail read. */
+  boolean isLastPollRecent() {
+    return context.loop().getNanoTime() - lastPollNanos <= TAIL_VALIDITY_NANOS;
+  }
+
+  /**
+   * A sink task that the response does not name may be fenced, as after a change of the schema, so
+   * it asks by itself.
+   */
+  private CompletableFuture<PollLogResponse> joinSharedPoll(long afterEpoch) {
+    sharedPolls.pollsByEpoch.values().removeIf(CompletableFuture::isDone);
+    return sharedPolls
+        .pollsByEpoch
+        .computeIfAbsent(afterEpoch, epoch -> sendPoll(epoch, true))
+        .thenCompose(
+            response ->
+                response.getGenerationsByFirstVnodeOrDefault(sinkTaskId.getFirstVnode(), 0)
+                        == sinkTaskId.getGeneration()
+                    ? completedFuture(response)
+                    : sendPoll(afterEpoch, false));
+  }
+
+  private CompletableFuture<PollLogResponse> sendPoll(long afterEpoch, boolean shared) {
+    PollLogRequest.Builder poll =
+        PollLogRequest.newBuilder()
+            .setSinkTask(sinkTaskId)
+            .setAfterEpoch(afterEpoch)
+            .setShared(shared);
+    return context
+        .sendRequest(Request.newBuilder().setPollLog(poll))
+        .thenApply(Response::getPollLog);
+  }
+}
