@@ -570,7 +570,7 @@ public final class GroupMonitor {
                   finishRoundTrip(session, sendNanos);
                 }
                 if (failure == null) {
-                  recordReport(peer, response.getBootId(), extractReport(peer, response));
+                  recordReport(peer, response.getBootId(), response.getReport());
                   if (measuring && extraCount > 0 && !stopped) {
                     sendReport(peer, isConnected(session), extraCount - 1);
                   }
@@ -585,20 +585,5 @@ public final class GroupMonitor {
 
   private synchronized void finishRoundTrip(PeerSession session, long sendNanos) {
     session.finishRoundTrip(loop.getNanoTime(), sendNanos);
-  }
-
-  /** A member of an earlier version sends no report, and holds elections on its own timeout. */
-  private MemberReport extractReport(NodeId peer, RaftResponse response) {
-    return response.hasReport()
-        ? response.getReport()
-        : MemberReport.newBuilder()
-            .setMemberId(peer.value())
-            .setState(
-                RaftMemberState.newBuilder()
-                    .setTerm(response.getTerm())
-                    .setCaughtUp(response.getCaughtUp()))
-            .setVoteToken(response.getVoteToken())
-            .addHeardIds(membership.self().value())
-            .build();
   }
 }
