@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  * Keeps a node's copies from delaying appends. While the node takes appends, it copies one chunk at
  * a time, and none around a barrier. Where it cannot avoid the barriers, and for a blob that lacks
  * no replica, it also pauses for as long as each chunk took. A busy disk, link or source therefore
- * slows the copies, with no configured rate. See journal/zones.md.
+ * slows the copies, with no configured rate. See journal/decisions/zones.md.
  */
 final class RepairPacer {
   /** One read and write of a copy. */

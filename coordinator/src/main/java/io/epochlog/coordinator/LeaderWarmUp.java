@@ -31,7 +31,7 @@ import org.slf4j.helpers.NOPLogger;
 /**
  * Runs a short term with imitated nodes on private, in-memory metadata, and discards it. A follower
  * has never run the leader's code, and would otherwise load, interpret and compile it during a
- * failover; see journal/degraded-coordinators.md. Confined to its loop.
+ * failover; see journal/decisions/degraded-coordinators.md. Confined to its loop.
  */
 final class LeaderWarmUp {
   private static final String NAME = "warm-up";

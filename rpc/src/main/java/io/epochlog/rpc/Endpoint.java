@@ -47,7 +47,7 @@ public interface Endpoint extends AutoCloseable {
   /**
    * Opens the connection to a blob node and sends it padding, once for each connection. The first
    * bulk transfer between two machines can take a retransmission timeout; see
-   * journal/checkpoint-tail-at-scale.md. Must be called on the loop.
+   * journal/measurements/checkpoint-tail-at-scale.md. Must be called on the loop.
    *
    * @return a future that completes normally when that has ended, even if it failed
    */

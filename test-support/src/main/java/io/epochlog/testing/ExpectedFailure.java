@@ -3,7 +3,7 @@ package io.epochlog.testing;
 import com.google.common.base.Throwables;
 import org.junit.jupiter.api.function.Executable;
 
-/** Keeps the test of an open bug in the build. The README lists these bugs as known issues. */
+/** Keeps the test of an open bug in the build. docs/known-issues.md lists these bugs. */
 public final class ExpectedFailure {
   private ExpectedFailure() {}
 
@@ -27,6 +27,6 @@ public final class ExpectedFailure {
     throw new AssertionError(
         "the known symptom '"
             + symptom
-            + "' is gone: make this an ordinary test, and remove its known issue from README.md");
+            + "' is gone: make this an ordinary test, and remove its line from docs/known-issues.md");
   }
 }

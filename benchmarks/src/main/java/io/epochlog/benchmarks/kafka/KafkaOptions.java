@@ -16,7 +16,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Kafka's layout and settings, as a picocli mixin. journal/kafka-baseline.md has the tuning. */
+/**
+ * Kafka's layout and settings, as a picocli mixin. journal/measurements/kafka-baseline.md has the
+ * tuning.
+ */
 final class KafkaOptions {
   static final int BROKER_COUNT = 3;
   static final String CONSUMER_ID = "bench-consumer";

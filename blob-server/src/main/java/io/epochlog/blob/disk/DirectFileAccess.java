@@ -19,7 +19,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 /**
  * Access with O_DIRECT, through aligned staging buffers. A write that ends inside a block pads it
  * with zeros, the next write rewrites that block, and closing the writer cuts the padding off. The
- * measurements are in journal/blob-disk-path.md.
+ * measurements are in journal/decisions/blob-disk-path.md.
  */
 final class DirectFileAccess implements FileAccess {
   static final int BLOCK_BYTES = 4096;

@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /**
  * The time around a barrier in which a node neither shrinks a file nor copies a chunk, because both
- * delay appends. It covers at most half of the time. Thread-safe. See journal/zones.md.
+ * delay appends. It covers at most half of the time. Thread-safe. See journal/decisions/zones.md.
  */
 public final class MaintenancePause {
   /** Covers the writers' flush ahead of the barrier. */

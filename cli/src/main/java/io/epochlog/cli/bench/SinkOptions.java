@@ -12,7 +12,8 @@ import picocli.CommandLine.Option;
 /** The flags that select a benchmark's sink, as a picocli mixin. */
 public final class SinkOptions {
   /**
-   * Sink tasks that share a SQLite file commit one after another; see journal/benchmark-method.md.
+   * Sink tasks that share a SQLite file commit one after another; see
+   * journal/measurements/benchmark-method.md.
    */
   private static final int DIGEST_SHARD_COUNT = 12;
 

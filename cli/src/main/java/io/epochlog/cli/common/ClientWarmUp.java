@@ -19,7 +19,7 @@ import javax.net.ssl.TrustManager;
 
 /**
  * Initializes a client's libraries on other threads while picocli builds its model. A short command
- * spends most of its time on that; see journal/command-start-up.md.
+ * spends most of its time on that; see journal/decisions/command-start-up.md.
  */
 public final class ClientWarmUp {
   private static volatile List<Thread> threads = List.of();

@@ -3,7 +3,7 @@ package io.epochlog.client.memory;
 /**
  * Divides a worker's memory among everything that grows with jobs, sink tasks or input. The two
  * sides never borrow from each other, so a checkpoint does not wait for a sink. See
- * journal/memory-budget.md.
+ * journal/decisions/memory-budget.md.
  */
 public record MemoryBudget(WritePart write, ReadPart read) {
   private static final long DEFAULT_HEAP_MEBIBYTES = 1024;

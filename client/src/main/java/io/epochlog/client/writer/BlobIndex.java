@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * Collects a blob's segment indexes, so that the one that reaches the blob's segment limit can
  * carry them all. A sink task then reads one frame for a blob of small epochs; see
- * journal/finding-blocks.md.
+ * journal/decisions/finding-blocks.md.
  */
 final class BlobIndex {
   /** Larger indexes gain little from being read together, and would delay that cut's barrier. */

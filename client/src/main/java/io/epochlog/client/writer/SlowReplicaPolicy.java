@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * others of the same append, so a slow writer or a slowdown of every disk blames nobody.
  *
  * <p>The class has no clock, timer or I/O. The writers of a process share one instance across jobs
- * and generations, on their loop. See journal/slow-replica.md.
+ * and generations, on their loop. See journal/decisions/slow-replica.md.
  */
 final class SlowReplicaPolicy {
   /** What a writer should do about its blob. */

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 
 /**
  * Divides the blob disks among the jobs, in bytes of one replica. A pure function of the space and
- * the jobs' usage, so every leader computes the same budget. See journal/disk-budget.md.
+ * the jobs' usage, so every leader computes the same budget. See journal/decisions/disk-budget.md.
  *
  * <ol>
  *   <li>A job's <em>share</em> is its cap and a quarter, and its default retention. If those exceed

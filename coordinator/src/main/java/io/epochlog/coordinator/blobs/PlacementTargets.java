@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 /**
  * The nodes that may get new replicas. A blob always has three replicas on three nodes. They lie in
  * three failure domains when that many are usable, and otherwise in two, never in one. See
- * journal/zones.md.
+ * journal/decisions/zones.md.
  *
  * @param domainCount the failure domains that a new blob spans, or 0 if none can be placed
  */

@@ -14,7 +14,7 @@ import java.time.Duration;
  *     a file adds fsyncs to one commit.
  */
 public record RaftOptions(Duration electionTimeout, long snapshotThresholdBytes, int segmentBytes) {
-  /** See journal/coordinator-consensus.md for the measurements behind these values. */
+  /** See journal/decisions/coordinator-consensus.md for the measurements behind these values. */
   public static final RaftOptions DEFAULTS =
       new RaftOptions(Duration.ofMillis(500), 16 << 20, 16 << 20);
 

@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  * a checkpoint aborts no barrier and makes the sources replay the fewest rows.
  */
 final class HandoverTimer {
-  /** A handover normally ends within this time; see journal/failover-under-load.md. */
+  /** A handover normally ends within this time; see journal/measurements/failover-under-load.md. */
   private static final long SUFFICIENT_GAP_NANOS = Duration.ofMillis(800).toNanos();
 
   private static final Duration MAX_WAIT = Duration.ofMillis(1200);

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 
 /**
  * Moves vnodes from the sink tasks that will finish their backlog last to the workers that will
- * finish first. Confined to the coordinator thread. See journal/lane-balancing.md.
+ * finish first. Confined to the coordinator thread. See journal/decisions/lane-balancing.md.
  *
  * <p>A sink task needs its remaining rows divided by its speed. A worker needs the sum of that over
  * its sink tasks, divided by its processors. A step splits or moves the last sink task, and merges

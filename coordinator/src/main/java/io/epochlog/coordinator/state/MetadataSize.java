@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * Estimates the heap that the metadata takes on the leader, with its copy during a snapshot. See
- * journal/bug-jobs-exhaust-coordinator-heap.md for the measurements.
+ * journal/bugs/log/jobs-exhaust-coordinator-heap.md for the measurements.
  */
 public final class MetadataSize {
   /** A blob's record, and its replicas in the blob nodes' inventories. */

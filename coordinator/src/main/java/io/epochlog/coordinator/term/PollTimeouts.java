@@ -7,7 +7,7 @@ import java.time.Duration;
 /**
  * How long the leader holds a poll that has no update, and how long nodes wait between reports.
  * Each period grows with the number of callers, so a small cluster reacts fast and a large one
- * sends few requests. See journal/barrier-fan-out.md.
+ * sends few requests. See journal/decisions/barrier-fan-out.md.
  *
  * @param periodPerCaller what each caller of one kind adds to the period of that kind
  */

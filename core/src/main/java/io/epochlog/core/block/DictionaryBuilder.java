@@ -9,7 +9,9 @@ package io.epochlog.core.block;
  * a hit is confirmed against the current entries.
  */
 final class DictionaryBuilder {
-  /** A smaller saving is not worth the CPU time of hashing; see journal/block-encoding.md. */
+  /**
+   * A smaller saving is not worth the CPU time of hashing; see journal/decisions/block-encoding.md.
+   */
   private static final int MIN_SAVED_BITS_PER_ROW = 4;
 
   private static final int SLOT_BITS = 14;

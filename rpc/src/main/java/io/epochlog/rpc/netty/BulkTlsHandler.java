@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Leaves the handshake and the closure to {@link SslHandler}, and passes application data to
  * BoringSSL itself: it decrypts large bodies straight into their final buffer, and encrypts each
  * write into one buffer. {@link SslHandler} copies each byte once more in either direction and
- * allocates a buffer for each record; see journal/rows-per-core.md.
+ * allocates a buffer for each record; see journal/measurements/rows-per-core.md.
  */
 final class BulkTlsHandler extends SslHandler {
   private static final int MAX_RECORD_PLAINTEXT_BYTES = 16 << 10;

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A task goes to the thread that became idle last, whose core still caches the buffers of the
  * previous task. The JDK's fixed pool rotates through all its threads; see
- * journal/rows-per-core.md.
+ * journal/measurements/rows-per-core.md.
  */
 final class PoolExecutor implements TaskExecutor {
   private static final Logger LOG = LoggerFactory.getLogger(PoolExecutor.class);

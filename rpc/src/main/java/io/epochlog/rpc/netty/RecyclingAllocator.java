@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reuses the memory of large direct buffers of fixed capacity, and leaves all other buffers to
  * Netty's adaptive allocator. That allocator maps and zeroes new memory for every buffer over 1
- * MiB, which costs more than receiving it; see journal/rows-per-core.md. Thread-safe.
+ * MiB, which costs more than receiving it; see journal/measurements/rows-per-core.md. Thread-safe.
  */
 final class RecyclingAllocator extends AbstractByteBufAllocator {
   private static final int MIN_RECYCLED_BYTES = 32 << 10;

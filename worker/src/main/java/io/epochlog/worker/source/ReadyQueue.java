@@ -9,8 +9,8 @@ import java.util.Queue;
 /**
  * The actors that wait for a poll. While a writer is short of capacity, it shares bytes in
  * proportion to each source's usual rate, so that all fall equally far behind. With equal turns the
- * busiest actor would bear the whole shortage; see journal/checkpoint-latency.md. The order is that
- * of start-time fair queuing. Not thread-safe.
+ * busiest actor would bear the whole shortage; see journal/measurements/checkpoint-latency.md. The
+ * order is that of start-time fair queuing. Not thread-safe.
  */
 final class ReadyQueue {
   // Limits of a weight, as a multiple of the mean rate. They keep any actor from starving.

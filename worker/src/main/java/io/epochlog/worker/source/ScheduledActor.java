@@ -31,7 +31,7 @@ final class ScheduledActor {
 
   /**
    * Limits the sleeps that input cuts short after an empty poll. A steady source is then left to
-   * the timer, which collects its rows into few polls; see journal/kafka-source.md.
+   * the timer, which collects its rows into few polls; see journal/decisions/kafka-source.md.
    */
   private static final int MAX_EARLY_WAKE_COUNT = 16;
 

@@ -180,7 +180,8 @@ final class AmbiguousInputTest {
   }
 
   /**
-   * Each file is also valid with the rows that it gives; see journal/bug-ambiguous-csv-records.md.
+   * Each file is also valid with the rows that it gives; see
+   * journal/bugs/file/ambiguous-csv-records.md.
    */
   @ParameterizedTest
   @CsvSource(

@@ -135,7 +135,7 @@ public final class EpochlogSink<T>
    * Returns a sink that lets an upsert sink delete the key of every {@code UPDATE_BEFORE} that has
    * timed out, or that the end of the input follows. Use it after a filter that drops {@code
    * UPDATE_AFTER} records. It is off by default, because a source that stalls within an update
-   * looks the same (journal/flink-changelogs.md).
+   * looks the same (journal/decisions/flink-changelogs.md).
    */
   public EpochlogSink<T> withDeleteOnUpdateTimeout() {
     return withFlag(SinkFlag.DELETE_ON_UPDATE_TIMEOUT);
@@ -144,7 +144,8 @@ public final class EpochlogSink<T>
   /**
    * Returns a sink that does not check its key selector, and discards the state of that check. Use
    * it for a correct selector that the check cannot prove, or to restore with a corrected one. It
-   * is off by default, because a wrong selector reorders rows (journal/flink-changelogs.md).
+   * is off by default, because a wrong selector reorders rows
+   * (journal/decisions/flink-changelogs.md).
    */
   public EpochlogSink<T> withUncheckedKeySelector() {
     return withFlag(SinkFlag.UNCHECKED_KEY_SELECTOR);

@@ -19,7 +19,7 @@ record WriterMemory(long limitBytes, int columnCount) {
 
   /**
    * Each row group hashes a column's values until its dictionary is this large. Iceberg's default
-   * of 2 MiB took 60% more CPU for the same file size; see journal/coordinated-commit.md.
+   * of 2 MiB took 60% more CPU for the same file size; see journal/decisions/coordinated-commit.md.
    */
   private static final long DEFAULT_DICTIONARY_BYTES = 64L << 10;
 

@@ -207,7 +207,9 @@ class MetadataCleanerTest {
     assertThat(Files.exists(backupFile)).isEqualTo(isFileKept);
   }
 
-  /** No REST request can depend on a property; see journal/bug-iceberg-takeover-race.md. */
+  /**
+   * No REST request can depend on a property; see journal/bugs/iceberg/iceberg-takeover-race.md.
+   */
   @Test
   void keepsAllFilesIfAUserDisablesTheDeletionDuringTheTakeover() throws Exception {
     Path backupFile =
@@ -336,7 +338,9 @@ class MetadataCleanerTest {
     }
   }
 
-  /** Registering writes only the other catalog; see journal/bug-iceberg-metadata-growth.md. */
+  /**
+   * Registering writes only the other catalog; see journal/bugs/iceberg/iceberg-metadata-growth.md.
+   */
   @Test
   void keepsTheFileOfARegisteredCopyWithoutACommit() throws Exception {
     Path registeredFile = Path.of(loadMetadata().metadataFileLocation());

@@ -181,7 +181,7 @@ class TableHistoryTest {
     assertThat(fixture.openDriver(SCHEMA).getCommittedRowCount()).isEqualTo(3);
   }
 
-  /** The metadata equals that after a rollback; see journal/bug-iceberg-open-limits.md. */
+  /** The metadata equals that after a rollback; see journal/bugs/iceberg/iceberg-open-limits.md. */
   @Test
   void continuesOnIntactTableWhoseHistoryAndFilesAreGone() throws Exception {
     runSteps("append compact append expire deleteMetadataLog");

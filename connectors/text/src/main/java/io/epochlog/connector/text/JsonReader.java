@@ -5,7 +5,8 @@ import java.util.List;
 
 /**
  * A cursor over the tokens of RFC 8259 JSON in a byte array. It validates all that it passes,
- * including the UTF-8, and allocates nothing; see journal/json-parser.md. Not thread-safe.
+ * including the UTF-8, and allocates nothing; see journal/decisions/json-parser.md. Not
+ * thread-safe.
  */
 final class JsonReader {
   /** The result of {@link #peekToken} after the last token. */

@@ -22,7 +22,6 @@ import io.epochlog.rpc.proto.NodeCounts;
 import io.epochlog.rpc.proto.ProbeLeaderRequest;
 import io.epochlog.rpc.proto.RaftMemberState;
 import io.epochlog.rpc.proto.RaftRequest;
-import io.epochlog.rpc.proto.RaftResponse;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import java.time.Duration;

@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Elects a leader and commits commands in a private group of two members without sockets. Ratis
  * would otherwise load its election and replication code during a follower's first election; see
- * journal/degraded-coordinators.md.
+ * journal/decisions/degraded-coordinators.md.
  */
 public final class RaftWarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(RaftWarmUp.class);

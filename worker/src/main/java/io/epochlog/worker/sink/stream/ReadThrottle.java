@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 
 /**
  * Makes the catch-up reads of one worker yield to its writers, on the link and on the processors.
- * Confined to the reader loop. See journal/reads-yield-to-writes.md.
+ * Confined to the reader loop. See journal/decisions/reads-yield-to-writes.md.
  *
  * <ul>
  *   <li>Only as many bytes are in flight as the link delivers in a short time, so that a barrier or

@@ -89,7 +89,8 @@ public final class Fetcher {
     long chunkBytes = queue.removeChunk().getMemoryBytes();
     bufferedBytes -= chunkBytes;
     unannouncedBytes += chunkBytes;
-    // The fetch thread wakes once for half of the buffer; see journal/kafka-fetch-cost.md.
+    // The fetch thread wakes once for half of the buffer; see
+    // journal/measurements/kafka-fetch-cost.md.
     if (unannouncedBytes >= bufferedBytes || queue.peekChunk() == null) {
       unannouncedBytes = 0;
       changeListener.run();

@@ -1,19 +1,0 @@
-# Five kinds of table differ from their Debezium copy
-
-**Found by** an independent model tester who read other projects' bug reports.
-
-**Symptom.** An unchanged TOAST array and a generated column became null, a null became the default, a deferrable key lost 19 of 20 rows, and deletes under another replica identity named the key 0.
-
-**Cause.** The events are incomplete or wrong before the source reads them.
-
-**Fix.** The array stops its partition; see `bug-debezium-toast-placeholder.md`.
-
-For the generated column, each offset keeps the columns that had a value in a snapshot event, and `FieldHistoryCheck` stops at the next streamed row if it lacks their fields. The set is cleared by the first streamed row that passes. Keeping every field ever seen would stop the job at each dropped column. An independent model tester showed that a partition without a snapshot row still stored null. Before its first event, a partition now takes those columns from the first 100 records of every partition (`SnapshotSample`), even if they precede the job's start. If they have no snapshot value of the column, its field is absent as one is that has not been added yet, so that case stays.
-
-The others cannot be told from correct changes by their events, and `docs/connectors/formats.md` has the setup that avoids each. A replaced null equals an update to the default. A delete under another replica identity equals the delete of the key 0. A deferrable key's shift is "delete 1, insert 2, delete 2, insert 3", which equals moving one row twice.
-
-One load had left 190 extra rows in each copy. Removing Kafka Connect's offset at a kill reproduced that with 299 rows: its new snapshot omitted their deletes, and all three copies had exactly the topic's keys.
-
-**Cost.** A column that is dropped between a snapshot and the next change needs `debezium.absent_columns`. A prefix in the offset during a snapshot. A partition's first event waits for the sample.
-
-**Test.** `ConnectRecordTest.rejectsAStreamedEventThatLacksAFieldOfTheSnapshot`, `MissingRecordsTest.snapshotColumnsSurviveARestartWithPendingDeadLetters`, `LateKeyMoveTest.partitionWithoutASnapshotRowKnowsTheColumnsOfTheSnapshot`. The rest is the expected failure `rejectsAnEventThatMisstatesItsRow`.

@@ -1,15 +1,0 @@
-# A restore within an update committed wrong rows after a `Row`'s fields were reordered
-
-**Found by** an independent model tester of [the fix for named rows](bug-flink-named-row-restore.md), which caused it.
-
-**Symptom.** The job finished with 200 of 300 sums wrong. The released jar fails instead.
-
-**Cause.** Flink does not compare a `Row`'s field names, and the class is the same, so the restore compared no rows. The copy gave the old values the new names.
-
-**Fix.** The digest covers the description of the stream's type, which has the names, also of nested rows.
-
-**Limit.** A savepoint of an earlier release has no digest, and its serializer's snapshot has no field names, so nothing shows the change. The changelog says to restore it with the former type. `refusesReorderedFieldsForTheTypedStateOfEarlierReleases` is the expected failure.
-
-**Cost.** None.
-
-**Test.** `HeldRecordStateTest.refusesRowsWhoseKeyFieldHasChangedPlaces`, which failed before the fix. [Stored column values](bug-flink-swapped-tuple-fields.md) have since replaced the digest.

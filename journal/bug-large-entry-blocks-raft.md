@@ -1,13 +1,0 @@
-# A Raft entry above one packet waits on links that drop large packets (open)
-
-**Found by** an independent model tester of [the padded reports](bug-lossy-leader-replaced-late.md).
-
-**Symptom.** Three real coordinators dropped each other's packets above 1,300 bytes for 40 s, under a job with offsets of 4 kB. One checkpoint took 32.9 s, until the links healed. Status did not answer meanwhile, and the leader changed. Every row arrived once.
-
-**Cause.** Without an ICMP error, TCP retransmits the same segment for ever. No majority stores the entry, and all later entries follow it. Another leader has the same links.
-
-**Not fixed.** No fix was built. Smaller messages would not suffice, because TCP merges them into full segments. A small fixed segment size would cost every healthy cluster, and would only guess the MTU.
-
-**Way on.** Correct the MTU, or let the kernel search for it. With `net.ipv4.tcp_mtu_probing=1` on the coordinators, the same run had a longest checkpoint of 4.5 s and a median of 17 ms. Each case ran once.
-
-**Expected failure.** `RatisLogTest.commitsALargeEntryWhileEveryLinkDropsLargePackets`. It refuses large requests at the receiver, since dropping packets needs privileges, so it would not notice a fix by a socket option.
