@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import io.epochlog.core.id.BlobId;
 import io.epochlog.core.runtime.TaskExecutor;
 import io.epochlog.rpc.CoordinatorClient;
+import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.BlobHeartbeatResponse;
@@ -64,6 +65,7 @@ final class HeartbeatSender {
         statusSupplier
             .get()
             .setHeartbeatNumber(++heartbeatNumber)
+            .setNodeVersion(NodeVersions.CURRENT)
             .setMetadataId(metadataId)
             .setInventoryToken(inventoryToken)
             .setFullInventory(fullInventoryNeeded)

@@ -9,6 +9,7 @@ import io.epochlog.coordinator.term.CoordinatorOptions;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.NewSink;
@@ -112,6 +113,7 @@ final class LeaderWarmUp {
     return Request.newBuilder()
         .setBlobHeartbeat(
             BlobHeartbeatRequest.newBuilder()
+                .setNodeVersion(NodeVersions.CURRENT)
                 .setNode(Replica.newBuilder().setNodeId(nodeId))
                 .setFailureDomain(nodeId)
                 .setHeartbeatNumber(number)

@@ -1,5 +1,6 @@
 package io.epochlog.coordinator;
 
+import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.SinkTaskMessages;
 import io.epochlog.rpc.proto.AllocateBlobsRequest;
 import io.epochlog.rpc.proto.BlobConstraint;
@@ -40,7 +41,10 @@ final class WarmUpWorker {
     leader
         .sendRequest(
             Request.newBuilder()
-                .setPollAssignments(PollAssignmentsRequest.newBuilder().setWorker(identity)))
+                .setPollAssignments(
+                    PollAssignmentsRequest.newBuilder()
+                        .setNodeVersion(NodeVersions.CURRENT)
+                        .setWorker(identity)))
         .thenAccept(
             response -> {
               response.getPollAssignments().getWritersList().forEach(this::pollWriter);

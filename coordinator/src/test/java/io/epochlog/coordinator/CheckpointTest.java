@@ -3,6 +3,7 @@ package io.epochlog.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.SinkTaskMessages;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.PhaseKind;
@@ -69,6 +70,7 @@ class CheckpointTest {
         Request.newBuilder()
             .setPollAssignments(
                 PollAssignmentsRequest.newBuilder()
+                    .setNodeVersion(NodeVersions.CURRENT)
                     .setWorker(ScriptedCoordinator.getWorker("worker-1"))
                     .setLeaving(true)));
     coordinator.runFor(Duration.ofMillis(200));

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.core.id.Epoch;
+import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
@@ -82,6 +83,7 @@ class HandoverTest {
           Request.newBuilder()
               .setPollAssignments(
                   PollAssignmentsRequest.newBuilder()
+                      .setNodeVersion(NodeVersions.CURRENT)
                       .setWorker(ScriptedCoordinator.getWorker("added-" + index))));
     }
     scripted.runFor(Duration.ofSeconds(1));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.coordinator.state.MetadataSize;
 import io.epochlog.rpc.AssignmentAssembler;
+import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.proto.DropJobRequest;
 import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
@@ -206,6 +207,7 @@ class MetadataBudgetTest {
       ScriptedCoordinator coordinator, AssignmentAssembler assembler) {
     PollAssignmentsRequest.Builder poll =
         PollAssignmentsRequest.newBuilder()
+            .setNodeVersion(NodeVersions.CURRENT)
             .setWorker(ScriptedCoordinator.getWorker("worker-0"))
             .setReceived(assembler.describeReceived());
     return coordinator.call(Request.newBuilder().setPollAssignments(poll)).getPollAssignments();

@@ -11,6 +11,7 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.fake.FakeCluster;
 import io.epochlog.fake.FakeNode;
+import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.SinkTaskMessages;
@@ -228,6 +229,7 @@ final class ScriptedCoordinator {
     liveBlobNodes.put(
         nodeId,
         BlobHeartbeatRequest.newBuilder()
+            .setNodeVersion(NodeVersions.CURRENT)
             .setNode(Replica.newBuilder().setNodeId(nodeId))
             .setFailureDomain(nodeId)
             .setFreeBytes(1L << 40)
@@ -390,7 +392,9 @@ final class ScriptedCoordinator {
       sendRequest(
               Request.newBuilder()
                   .setPollAssignments(
-                      PollAssignmentsRequest.newBuilder().setWorker(getWorker(nodeId))))
+                      PollAssignmentsRequest.newBuilder()
+                          .setNodeVersion(NodeVersions.CURRENT)
+                          .setWorker(getWorker(nodeId))))
           .thenAccept(response -> assignments.put(nodeId, response.getPollAssignments()));
       getAssignments(nodeId)
           .getReadersList()

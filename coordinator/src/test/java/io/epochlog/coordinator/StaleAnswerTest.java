@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.SinkTaskMessages;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -38,6 +39,7 @@ class StaleAnswerTest {
   void deposedLeaderReplacesNoAssignmentsOfAnotherTerm() {
     PollAssignmentsRequest.Builder poll =
         PollAssignmentsRequest.newBuilder()
+            .setNodeVersion(NodeVersions.CURRENT)
             .setWorker(ScriptedCoordinator.getWorker("worker-0"))
             .setVersion(Long.MAX_VALUE);
     Request.Builder request = Request.newBuilder().setPollAssignments(poll);
@@ -120,6 +122,7 @@ class StaleAnswerTest {
   void delayedPollOfADeadProcessDoesNotDisplaceTheLiveOne() {
     PollAssignmentsRequest.Builder poll =
         PollAssignmentsRequest.newBuilder()
+            .setNodeVersion(NodeVersions.CURRENT)
             .setWorker(ScriptedCoordinator.getWorker("worker-0").toBuilder().setIncarnation(7));
 
     assertFailure(

@@ -13,6 +13,7 @@ import io.epochlog.coordinator.term.CoordinatorOptions;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.rpc.CoordinatorClient;
 import io.epochlog.rpc.Endpoint;
+import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.SinkTaskMessages;
 import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.config.CoordinatorAddress;
@@ -295,7 +296,10 @@ class StaleReportsIT {
   private void sendHeartbeats() {
     endpoint.getLoop().schedule(Duration.ofMillis(100), this::sendHeartbeats);
     call(Request.newBuilder()
-            .setPollAssignments(PollAssignmentsRequest.newBuilder().setWorker(WORKER)))
+            .setPollAssignments(
+                PollAssignmentsRequest.newBuilder()
+                    .setNodeVersion(NodeVersions.CURRENT)
+                    .setWorker(WORKER)))
         .thenAccept(reply -> assignments = reply.getPollAssignments());
     for (WriterAssignment writer : assignments.getWritersList()) {
       WriterId.Builder id =

@@ -1,5 +1,6 @@
 package io.epochlog.benchmarks.headroom;
 
+import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.proto.AppendBlobRequest;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
@@ -30,6 +31,7 @@ final class LightBlobNode {
     this.client = client;
     heartbeat =
         BlobHeartbeatRequest.newBuilder()
+            .setNodeVersion(NodeVersions.CURRENT)
             .setNode(Replica.newBuilder().setNodeId(nodeId).setAddress(address))
             .setFailureDomain(nodeId)
             .setFreeBytes(1L << 44);

@@ -3,7 +3,9 @@ package io.epochlog.cli.admin;
 import io.epochlog.cli.admin.StatusWaiter.Progress;
 import io.epochlog.cli.common.ClientCommand;
 import io.epochlog.cli.common.CommandException;
+import io.epochlog.cli.common.Plugins;
 import io.epochlog.client.admin.AdminClient;
+import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.rpc.CommandSender.RetentionWait;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -29,6 +31,14 @@ abstract class AdminCommand extends ClientCommand {
       "For the target to hold its rows for the retention, or 60 s if that is less. Default: "
           + RETENTION_TIMEOUT
           + ".";
+
+  /** Loads the connectors at the feature level of the selected cluster, if one is selected. */
+  final ConnectorRegistry loadConnectors() {
+    ConnectorRegistry connectors = Plugins.loadConnectors();
+    return isClusterSelected()
+        ? connectors.withFeatureLevel(queryCluster(AdminClient::getFeatureLevel))
+        : connectors;
+  }
 
   /** Returns a wait that prints each new reason, so that a pause of a minute is explained. */
   final RetentionWait createRetentionWait(Duration timeout) {

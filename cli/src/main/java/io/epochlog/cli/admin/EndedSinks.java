@@ -9,6 +9,7 @@ import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.FormerSink;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.JobSpec;
@@ -49,7 +50,9 @@ final class EndedSinks {
     // The catalog has every target that a reader of an ended sink may have written.
     Optional<JobRecord> record = admin.findJobRecord(job.getLogId());
     if (record.isPresent()) {
-      ConnectorRegistry connectors = Plugins.loadConnectors();
+      ConnectorRegistry connectors =
+          Plugins.loadConnectors()
+              .withFeatureLevel(FeatureLevel.fromNumber(record.get().getFeatureLevel()));
       JobSpec spec = record.get().getSpec();
       for (String sinkId : sinkIds) {
         listTargets(connectors, record.get(), sinkId)

@@ -49,7 +49,7 @@ public final class JobCommand extends AdminCommand {
           boolean allowsReplay,
       @Option(names = ShardLayout.OPTION, description = ShardLayout.DESCRIPTION)
           boolean areRowsMoved) {
-    ConnectorRegistry connectors = Plugins.loadConnectors();
+    ConnectorRegistry connectors = dryRun ? Plugins.loadConnectors() : loadConnectors();
     SubmitJobRequest request = new JobFileParser(connectors).parseJobFile(file);
     if (!allowsReplay) {
       ReplayGuard.checkDistinctTargets(connectors, request);
@@ -92,7 +92,7 @@ public final class JobCommand extends AdminCommand {
       @Option(names = ReplayGuard.OPTION, description = ReplayGuard.DESCRIPTION)
           boolean allowsReplay) {
     JobUpdater updater =
-        new JobUpdater(Plugins.loadConnectors(), YamlValue.readFile(file), dryRun, allowsReplay);
+        new JobUpdater(loadConnectors(), YamlValue.readFile(file), dryRun, allowsReplay);
     try (AdminClient admin = createAdminClient(AdminClient.DEFAULT_TIMEOUT)) {
       updater.updateJob(admin, timeout, this::printLine);
     }
@@ -193,7 +193,7 @@ public final class JobCommand extends AdminCommand {
               arity = "1..*",
               description = "For Kafka, TOPIC:PARTITION:OFFSET or TOPIC:PARTITION:FIRST-LAST.")
           List<String> records) {
-    ConnectorRegistry connectors = Plugins.loadConnectors();
+    ConnectorRegistry connectors = loadConnectors();
     runTransaction(
         transaction -> {
           transaction.commitChange(
@@ -309,10 +309,7 @@ public final class JobCommand extends AdminCommand {
           StoredJob job =
               CatalogTransaction.runTransaction(admin, transaction -> transaction.getJob(jobName));
           ColumnCheck.checkColumn(
-              Plugins.loadConnectors(),
-              admin.getDetailedJobStatus(jobName),
-              job.getSinks(),
-              column);
+              loadConnectors(), admin.getDetailedJobStatus(jobName), job.getSinks(), column);
           admin.updateJob(createUpdate(jobName).setAddedColumn(column).build());
         },
         "Job %s has the column %s.".formatted(jobName, columnName));

@@ -2,7 +2,6 @@ package io.epochlog.cli.admin;
 
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.Limits;
-import io.epochlog.cli.common.Plugins;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.rpc.CommandSender.RetentionWait;
 import io.epochlog.rpc.RpcException;
@@ -97,7 +96,7 @@ public final class SinkCommand extends AdminCommand {
       @Option(names = ReplayGuard.OPTION, description = ReplayGuard.DESCRIPTION)
           boolean allowsReplay) {
     SinkChanger changer =
-        new SinkChanger(Plugins.loadConnectors(), jobName, file, allowsReplay, this::printLine);
+        new SinkChanger(loadConnectors(), jobName, file, allowsReplay, this::printLine);
     if (position != null && replacedName != null) {
       throw new CommandException("pass either --from or --replace");
     }
@@ -135,7 +134,7 @@ public final class SinkCommand extends AdminCommand {
       @Option(names = ReplayGuard.OPTION, description = ReplayGuard.DESCRIPTION)
           boolean allowsReplay) {
     SinkChanger changer =
-        new SinkChanger(Plugins.loadConnectors(), jobName, file, allowsReplay, this::printLine);
+        new SinkChanger(loadConnectors(), jobName, file, allowsReplay, this::printLine);
     printLine("Updated sink " + queryCluster(changer::updateSink) + ".");
   }
 

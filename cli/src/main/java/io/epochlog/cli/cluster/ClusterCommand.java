@@ -1,6 +1,8 @@
 package io.epochlog.cli.cluster;
 
-import io.epochlog.cli.common.BaseCommand;
+import io.epochlog.cli.common.ClientCommand;
+import io.epochlog.client.admin.AdminClient;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.tls.Role;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,8 +15,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code epochlog cluster}. */
-@Command(name = "cluster", description = "Run a local cluster, or configure a deployment.")
-public final class ClusterCommand extends BaseCommand {
+@Command(
+    name = "cluster",
+    description = "Run a local cluster, configure a deployment, or finalize an upgrade.")
+public final class ClusterCommand extends ClientCommand {
   private static final int DEFAULT_BASE_PORT = 7400;
   private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(3);
   private static final String DIRECTORY_DESCRIPTION = "The directory of the local cluster.";
@@ -124,6 +128,18 @@ public final class ClusterCommand extends BaseCommand {
       throws IOException {
     LocalCluster.open(directory).stopNodes();
     printLine("The cluster is stopped. Its data stays in " + directory + ".");
+  }
+
+  @Command(
+      name = "finalize-upgrade",
+      description = {
+        "Raise the feature level, once every node runs this release.",
+        "Afterwards no node can go back to the previous release."
+      })
+  void finalizeUpgrade() {
+    changeCluster(
+        AdminClient::finalizeUpgrade,
+        "The cluster is at feature level " + FeatureLevel.LATEST + ".");
   }
 
   @Command(

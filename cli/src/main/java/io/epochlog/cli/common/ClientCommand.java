@@ -33,14 +33,23 @@ public abstract class ClientCommand extends BaseCommand {
         inspector.clusterId().equals(selected.clusterId()) ? inspector : selected);
   }
 
+  /** Returns whether {@code --config} or {@code EPOCHLOG_CONFIG} is set. */
+  protected final boolean isClusterSelected() {
+    return findConfigPath().isPresent();
+  }
+
+  private Optional<Path> findConfigPath() {
+    return findConfigOption()
+        .or(
+            () ->
+                Optional.ofNullable(System.getenv("EPOCHLOG_CONFIG"))
+                    .filter(value -> !value.isBlank())
+                    .map(Path::of));
+  }
+
   private Path getConfigFile() {
     Path path =
-        findConfigOption()
-            .or(
-                () ->
-                    Optional.ofNullable(System.getenv("EPOCHLOG_CONFIG"))
-                        .filter(value -> !value.isBlank())
-                        .map(Path::of))
+        findConfigPath()
             .orElseThrow(
                 () ->
                     new CommandException(

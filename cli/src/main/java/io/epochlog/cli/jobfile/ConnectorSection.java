@@ -5,6 +5,7 @@ import io.epochlog.cli.common.Limits;
 import io.epochlog.cli.common.YamlValue;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.proto.ConnectorSpec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,7 +34,7 @@ final class ConnectorSection {
   private final ConnectorOptions options;
 
   /** Takes every key except {@code frameworkKeys}, which the parser reads itself, as an option. */
-  ConnectorSection(YamlValue section, Collection<String> frameworkKeys) {
+  ConnectorSection(YamlValue section, Collection<String> frameworkKeys, FeatureLevel featureLevel) {
     this.section = section;
     ConnectorSpec.Builder spec =
         ConnectorSpec.newBuilder()
@@ -47,7 +48,7 @@ final class ConnectorSection {
                 addOption(spec, key, value, 1);
               }
             });
-    this.options = ConnectorOptions.createRequested(spec.build());
+    this.options = ConnectorOptions.createRequested(spec.build()).withFeatureLevel(featureLevel);
   }
 
   ConnectorOptions getOptions() {

@@ -40,7 +40,7 @@ record SinkEntry(YamlValue entry, ConnectorSection section, Sink sink, SinkSpec 
 
   private static SinkEntry parseSink(ConnectorRegistry connectors, YamlValue entry, JobSpec job) {
     Schema schema = Schemas.fromMessage(job.getSchema());
-    ConnectorSection section = new ConnectorSection(entry, SINK_KEYS);
+    ConnectorSection section = new ConnectorSection(entry, SINK_KEYS, connectors.getFeatureLevel());
     ConnectorOptions options = section.getOptions();
     Sink sink =
         section.callConnector(

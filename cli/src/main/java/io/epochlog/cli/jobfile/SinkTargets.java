@@ -23,7 +23,7 @@ public final class SinkTargets {
   /** Returns the sorted ids, or none for stored options that the connector no longer accepts. */
   public static Set<String> identifyTargets(
       ConnectorRegistry connectors, JobSpec job, SinkSpec sink) {
-    ConnectorOptions options = new ConnectorOptions(sink.getConnector());
+    ConnectorOptions options = connectors.createOptions(sink.getConnector());
     try {
       return new TreeSet<>(
           connectors
@@ -39,7 +39,7 @@ public final class SinkTargets {
    */
   public static List<Set<String>> identifyShardTargets(
       ConnectorRegistry connectors, JobSpec job, SinkSpec sink) {
-    ConnectorOptions options = new ConnectorOptions(sink.getConnector());
+    ConnectorOptions options = connectors.createOptions(sink.getConnector());
     try {
       return connectors
           .getSinkFactory(options.getType())
@@ -86,7 +86,7 @@ public final class SinkTargets {
   /** Creates the sink, unless its connector no longer accepts the stored options. */
   public static Optional<Sink> createSink(
       ConnectorRegistry connectors, JobSpec job, SinkSpec sink) {
-    ConnectorOptions options = new ConnectorOptions(sink.getConnector());
+    ConnectorOptions options = connectors.createOptions(sink.getConnector());
     try {
       return Optional.of(
           connectors

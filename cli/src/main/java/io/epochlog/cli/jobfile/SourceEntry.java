@@ -21,7 +21,8 @@ record SourceEntry(ConnectorSection section, SourceFactory factory) {
 
   static SourceEntry parseSource(ConnectorRegistry connectors, YamlValue root) {
     // The source's rate and partitioning stay among its options, because a source may use them.
-    ConnectorSection section = new ConnectorSection(root.getField("source"), Set.of("type"));
+    ConnectorSection section =
+        new ConnectorSection(root.getField("source"), Set.of("type"), connectors.getFeatureLevel());
     return new SourceEntry(
         section,
         section.callConnector(() -> connectors.getSourceFactory(section.getOptions().getType())));

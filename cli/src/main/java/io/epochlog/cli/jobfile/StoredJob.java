@@ -12,6 +12,7 @@ import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.Split;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.JobRecord;
@@ -132,7 +133,8 @@ public record StoredJob(JobRecord record) {
 
   SourceState getSourceState(SchemaMessage schema) {
     return new SourceState(
-        new ConnectorOptions(getSpec().getSource().getConnector()),
+        new ConnectorOptions(getSpec().getSource().getConnector())
+            .withFeatureLevel(FeatureLevel.fromNumber(record.getFeatureLevel())),
         record.getSplitsList().stream().map(JobSources::createSplit).toList(),
         !record.getDropped() && !record.getInputEnded(),
         Schemas.fromMessage(schema),

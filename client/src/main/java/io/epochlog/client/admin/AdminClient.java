@@ -1,6 +1,7 @@
 package io.epochlog.client.admin;
 
 import io.epochlog.client.blob.BlobClient;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.text.Suggestions;
 import io.epochlog.rpc.BlockingCalls;
@@ -30,6 +31,7 @@ import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.LocateRowsRequest;
 import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.PollLogResponse;
+import io.epochlog.rpc.proto.RaiseFeatureLevelRequest;
 import io.epochlog.rpc.proto.RemoveNodeRequest;
 import io.epochlog.rpc.proto.RemoveSinkRequest;
 import io.epochlog.rpc.proto.Request;
@@ -93,6 +95,36 @@ public final class AdminClient implements AutoCloseable {
   /** Returns the status of all nodes and jobs. */
   public GetStatusResponse getStatus() {
     return requestStatus(GetStatusRequest.getDefaultInstance());
+  }
+
+  /** Returns the cluster's feature level. */
+  public FeatureLevel getFeatureLevel() {
+    return FeatureLevel.fromNumber(
+        sendRequest(
+                Request.newBuilder()
+                    .setGetJobCatalog(GetJobCatalogRequest.newBuilder().setNamesOnly(true)))
+            .getGetJobCatalog()
+            .getFeatureLevel());
+  }
+
+  /**
+   * Raises the feature level to that of this release, after which no node can be downgraded. It
+   * throws with {@link ErrorCode#FAILED_PRECONDITION} unless every node is up and supports that
+   * level.
+   */
+  public void finalizeUpgrade() {
+    GetStatusResponse status = getStatus();
+    if (status.getFeatureLevel() == 0) {
+      throw new RpcException(
+          ErrorCode.FAILED_PRECONDITION,
+          "feature level %s requires that every node supports it, but the leader %s runs release 0.3.0; upgrade every node"
+              .formatted(FeatureLevel.LATEST, status.getLeader()));
+    }
+    sendCommand(
+        Request.newBuilder()
+            .setRaiseFeatureLevel(
+                RaiseFeatureLevelRequest.newBuilder()
+                    .setFeatureLevel(FeatureLevel.LATEST.getNumber())));
   }
 
   /** Returns the status of one job, or throws with {@link ErrorCode#NOT_FOUND}. */

@@ -3,6 +3,7 @@ package io.epochlog.client.assignment;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.AssignmentAssembler;
 import io.epochlog.rpc.CoordinatorClient;
+import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
@@ -49,7 +50,10 @@ public final class AssignmentPoller {
       Consumer<PollAssignmentsResponse> listener) {
     this.loop = loop;
     this.coordinator = coordinator;
-    this.request = registration.toBuilder().setReceived(assembler.describeReceived());
+    this.request =
+        registration.toBuilder()
+            .setNodeVersion(NodeVersions.CURRENT)
+            .setReceived(assembler.describeReceived());
     this.variableNames = registration.getVariableNames();
     this.listener = listener;
   }

@@ -5,12 +5,14 @@ import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.Split;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SplitState;
+import io.epochlog.rpc.proto.WriterAssignment;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -22,12 +24,20 @@ public final class JobSources {
   /** Creates the source of {@code job}. It runs connector code, so not on an event loop. */
   public static Source createSource(
       ConnectorRegistry connectors, JobSpec job, List<SinkSpec> sinks) {
-    ConnectorOptions options = new ConnectorOptions(job.getSource().getConnector());
+    ConnectorOptions options = connectors.createOptions(job.getSource().getConnector());
     Schema schema = Schemas.fromMessage(job.getSchema());
     return connectors
         .getSourceFactory(options.getType())
         .createSource(
             options, schema, job.getVnodeCount(), collectRequirements(connectors, schema, sinks));
+  }
+
+  /** Creates the source of a worker's writer, at the feature level of {@code assignment}. */
+  public static Source createSource(ConnectorRegistry connectors, WriterAssignment assignment) {
+    return createSource(
+        connectors.withFeatureLevel(FeatureLevel.fromNumber(assignment.getFeatureLevel())),
+        assignment.getJob(),
+        assignment.getSinksList());
   }
 
   /** Converts a stored split to the form that connectors get. */
@@ -60,7 +70,7 @@ public final class JobSources {
 
   private static Set<InputRequirement> deriveRequirements(
       ConnectorRegistry connectors, Schema schema, SinkSpec sink) {
-    ConnectorOptions options = new ConnectorOptions(sink.getConnector());
+    ConnectorOptions options = connectors.createOptions(sink.getConnector());
     try {
       return connectors
           .getSinkFactory(options.getType())

@@ -2,6 +2,7 @@ package io.epochlog.client.connector;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.text.Quantities;
 import io.epochlog.core.text.Suggestions;
 import io.epochlog.rpc.VariableOption;
@@ -35,16 +36,19 @@ public final class ConnectorOptions {
   private final Set<String> requestedKeys;
   private final Set<String> pathKeys = ConcurrentHashMap.newKeySet();
   private final boolean stored;
+  private final FeatureLevel featureLevel;
 
   /** Wraps the options of {@code spec}, which the cluster has stored. */
   public ConnectorOptions(ConnectorSpec spec) {
-    this(spec, ConcurrentHashMap.newKeySet(), true);
+    this(spec, ConcurrentHashMap.newKeySet(), true, FeatureLevel.LATEST);
   }
 
-  private ConnectorOptions(ConnectorSpec spec, Set<String> requestedKeys, boolean stored) {
+  private ConnectorOptions(
+      ConnectorSpec spec, Set<String> requestedKeys, boolean stored, FeatureLevel featureLevel) {
     this.spec = spec;
     this.requestedKeys = requestedKeys;
     this.stored = stored;
+    this.featureLevel = featureLevel;
     for (ConnectorOption option : spec.getOptionsList()) {
       valuesByKey.put(option.getKey(), List.copyOf(option.getValuesList()));
     }
@@ -52,7 +56,7 @@ public final class ConnectorOptions {
 
   /** Wraps options that a user has typed, and that the cluster has not stored yet. */
   public static ConnectorOptions createRequested(ConnectorSpec spec) {
-    return new ConnectorOptions(spec, ConcurrentHashMap.newKeySet(), false);
+    return new ConnectorOptions(spec, ConcurrentHashMap.newKeySet(), false, FeatureLevel.LATEST);
   }
 
   /** Returns empty options for a connector of {@code type}. */
@@ -77,6 +81,20 @@ public final class ConnectorOptions {
     return stored;
   }
 
+  /**
+   * Returns the cluster's feature level, or the latest one without a cluster. A connector writes no
+   * offsets, options or tables of a higher level. When it rises, sources and sinks are created
+   * again.
+   */
+  public FeatureLevel getFeatureLevel() {
+    return featureLevel;
+  }
+
+  /** Returns a copy for a cluster at {@code level}. Both share their requested keys. */
+  public ConnectorOptions withFeatureLevel(FeatureLevel level) {
+    return new ConnectorOptions(spec, requestedKeys, stored, level);
+  }
+
   /** Returns the wire form. */
   public ConnectorSpec toSpec() {
     return spec;
@@ -89,7 +107,7 @@ public final class ConnectorOptions {
         .filter(option -> !option.getKey().equals(key))
         .forEach(copy::addOptions);
     copy.addOptionsBuilder().setKey(key).addAllValues(List.of(values));
-    return new ConnectorOptions(copy.build(), requestedKeys, stored);
+    return new ConnectorOptions(copy.build(), requestedKeys, stored, featureLevel);
   }
 
   /** Returns a copy in which each of {@code keys} that has no value has that of {@code other}. */
@@ -109,7 +127,8 @@ public final class ConnectorOptions {
     return new ConnectorOptions(
         spec.toBuilder().setBaseDirectory(baseDirectory.toAbsolutePath().toString()).build(),
         requestedKeys,
-        stored);
+        stored,
+        featureLevel);
   }
 
   /** Returns the options that have a value. It records no key as requested. */

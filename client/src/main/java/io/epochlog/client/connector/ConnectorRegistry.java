@@ -1,7 +1,9 @@
 package io.epochlog.client.connector;
 
 import com.google.common.collect.Iterables;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.text.Suggestions;
+import io.epochlog.rpc.proto.ConnectorSpec;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -17,14 +19,23 @@ import java.util.ServiceLoader;
 import java.util.TreeMap;
 import java.util.function.Function;
 
-/** The available types of sources and sinks. Immutable. */
+/** The available types of sources and sinks, and the feature level at which they run. Immutable. */
 public final class ConnectorRegistry {
   private final Map<String, SourceFactory> sourceFactories;
   private final Map<String, SinkFactory> sinkFactories;
+  private final FeatureLevel featureLevel;
 
   /** Creates a registry of exactly these factories. */
   public ConnectorRegistry(
       Iterable<? extends SourceFactory> sources, Iterable<? extends SinkFactory> sinks) {
+    this(sources, sinks, FeatureLevel.LATEST);
+  }
+
+  private ConnectorRegistry(
+      Iterable<? extends SourceFactory> sources,
+      Iterable<? extends SinkFactory> sinks,
+      FeatureLevel featureLevel) {
+    this.featureLevel = featureLevel;
     sourceFactories = indexByType(sources, SourceFactory::getType);
     sinkFactories = indexByType(sinks, SinkFactory::getType);
   }
@@ -60,6 +71,21 @@ public final class ConnectorRegistry {
         ServiceLoader.load(SourceFactory.class, loader),
         Iterables.concat(
             ServiceLoader.load(SinkFactory.class, loader), DeferredSinkFactory.listFactories()));
+  }
+
+  /** Returns a registry of the same factories for a cluster at {@code level}. */
+  public ConnectorRegistry withFeatureLevel(FeatureLevel level) {
+    return new ConnectorRegistry(sourceFactories.values(), sinkFactories.values(), level);
+  }
+
+  /** Returns the level of {@link #withFeatureLevel}, or else the latest one. */
+  public FeatureLevel getFeatureLevel() {
+    return featureLevel;
+  }
+
+  /** Wraps the stored options {@code spec}, with this registry's feature level. */
+  public ConnectorOptions createOptions(ConnectorSpec spec) {
+    return new ConnectorOptions(spec).withFeatureLevel(featureLevel);
   }
 
   /**

@@ -1,8 +1,11 @@
 package io.epochlog.coordinator.consensus;
 
+import io.epochlog.coordinator.consensus.ratis.MemberContext;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.rpc.Endpoint;
+import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.NodeVersion;
 import io.epochlog.rpc.proto.RaftRequest;
 import io.epochlog.rpc.proto.RaftResponse;
 import io.epochlog.rpc.proto.Request;
@@ -12,6 +15,7 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -25,17 +29,19 @@ public final class PeerClient {
   public record PeerReply(RaftResponse response, byte[] payload) {}
 
   private final Membership membership;
+  private final Map<NodeId, NodeVersion> peerVersions;
   private final Endpoint endpoint;
   private final RaftRequest template;
 
-  public PeerClient(Membership membership, Endpoint endpoint, long bootId) {
-    this.membership = membership;
+  public PeerClient(MemberContext context, Endpoint endpoint) {
+    membership = context.membership();
+    peerVersions = context.peerVersions();
     this.endpoint = endpoint;
     template =
         RaftRequest.newBuilder()
             .setSenderId(membership.self().value())
             .setGroupId(membership.computeGroupId().toString())
-            .setBootId(bootId)
+            .setBootId(context.bootId())
             .build();
   }
 
@@ -96,7 +102,12 @@ public final class PeerClient {
     Request envelope = Request.newBuilder().setRaft(request.setReceiverId(peer.value())).build();
     return endpoint
         .call(membership.getAddress(peer), envelope, Unpooled.wrappedBuffer(payload), timeout)
-        .thenApply(reply -> new PeerReply(reply.response().getRaft(), takeBytes(reply.payload())));
+        .thenApply(
+            reply -> {
+              RaftResponse response = reply.response().getRaft();
+              peerVersions.put(peer, NodeVersions.resolveVersion(response.getNodeVersion()));
+              return new PeerReply(response, takeBytes(reply.payload()));
+            });
   }
 
   /** Copies and releases {@code buffer}. */

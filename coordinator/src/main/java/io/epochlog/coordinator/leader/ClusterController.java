@@ -12,6 +12,7 @@ import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.LongPolls;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.AssignmentPager;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.BlobHeartbeatResponse;
@@ -41,6 +42,7 @@ final class ClusterController {
 
   private final Term term;
   private final CommandQueue backgroundCommands;
+  private final FeatureLevelController featureLevels;
   private final WorkerRegistry workers;
   private final BlobService blobs;
   private final HealthController health;
@@ -58,6 +60,7 @@ final class ClusterController {
   ClusterController(Term term) {
     this.term = term;
     backgroundCommands = new CommandQueue(term);
+    featureLevels = new FeatureLevelController(term);
     workers = new WorkerRegistry(term, backgroundCommands);
     blobs = new BlobService(term, backgroundCommands);
     health = new HealthController(term, workers, blobs.getNodes(), jobsByLogId.values());
@@ -160,6 +163,7 @@ final class ClusterController {
   }
 
   CompletableFuture<PollAssignmentsResponse> pollAssignments(PollAssignmentsRequest poll) {
+    featureLevels.admitNode(poll.getWorker().getNodeId(), poll.getNodeVersion());
     if (workers.isLastUnknownWorker(poll.getWorker().getNodeId())) {
       advanceSoon();
     }
@@ -167,6 +171,8 @@ final class ClusterController {
     return assignmentPolls.answerPoll(
         () -> poll.getLeaving() || lacksAssignments(poll),
         () -> {
+          // The level may have risen while the poll was held.
+          featureLevels.requireSupport(poll.getWorker().getNodeId(), poll.getNodeVersion());
           PollAssignmentsResponse.Builder response =
               lacksAssignments(poll) ? listAssignments(poll) : PollAssignmentsResponse.newBuilder();
           health.findProbeTask(poll.getWorker().getNodeId()).ifPresent(response::setProbe);
@@ -178,6 +184,7 @@ final class ClusterController {
   }
 
   BlobHeartbeatResponse recordBlobHeartbeat(BlobHeartbeatRequest heartbeat) {
+    featureLevels.admitNode(heartbeat.getNode().getNodeId(), heartbeat.getNodeVersion());
     if (blobs.getNodes().isLastUnknownNode(heartbeat.getNode().getNodeId())) {
       advanceSoon();
     }
@@ -218,6 +225,10 @@ final class ClusterController {
         .reduce(usesDefault ? defaultReadBudget.getBytesPerSecond() : 0, LongMath::saturatedAdd);
   }
 
+  FeatureLevelController getFeatureLevels() {
+    return featureLevels;
+  }
+
   WorkerRegistry getWorkers() {
     return workers;
   }
@@ -255,6 +266,11 @@ final class ClusterController {
   private void initializeMetadata() {
     if (term.getState().getMetadataId().isEmpty() && !initializing) {
       initializing = true;
+      if (featureLevels.canStartAtLatestLevel()) {
+        // Both commands share one log entry.
+        backgroundCommands.deferCommand(
+            Command.newBuilder().setRaiseFeatureLevel(FeatureLevel.LATEST.getNumber()));
+      }
       String id = new UUID(term.getRandom().nextLong(), term.getRandom().nextLong()).toString();
       backgroundCommands
           .submitCommand(Command.newBuilder().setInitializeMetadataId(id))

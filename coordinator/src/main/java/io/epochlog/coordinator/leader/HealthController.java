@@ -208,8 +208,9 @@ final class HealthController {
     health.getConnectors().removeExclusions(other -> other.ownerId().equals(use.ownerId()));
   }
 
-  private static WriterAssignment.Builder describeSource(LogState log, VnodeRange vnodes) {
+  private WriterAssignment.Builder describeSource(LogState log, VnodeRange vnodes) {
     return WriterAssignment.newBuilder()
+        .setFeatureLevel(term.getState().getFeatureLevel().getNumber())
         .setStartPhase(
             PhaseId.newBuilder()
                 .setLogId(log.getId().toString())
@@ -227,9 +228,12 @@ final class HealthController {
                 AssignmentPager.PAGE_BYTES));
   }
 
-  private static void addSink(
-      ProbeTask.Builder task, LogState log, SinkState sink, int shardIndex) {
-    task.addSinksBuilder().setJob(log.getSpec()).setSink(sink.getSpec()).setShardIndex(shardIndex);
+  private void addSink(ProbeTask.Builder task, LogState log, SinkState sink, int shardIndex) {
+    task.addSinksBuilder()
+        .setJob(log.getSpec())
+        .setSink(sink.getSpec())
+        .setShardIndex(shardIndex)
+        .setFeatureLevel(term.getState().getFeatureLevel().getNumber());
   }
 
   private void storeRecords() {

@@ -8,6 +8,7 @@ import io.epochlog.coordinator.phase.RejectionReason;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.read.LogLocator;
 import io.epochlog.coordinator.read.ReaderController;
+import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.SplitTable;
 import io.epochlog.coordinator.state.external.ExternalLog;
@@ -25,10 +26,14 @@ import io.epochlog.rpc.proto.AcquireReadBudgetResponse;
 import io.epochlog.rpc.proto.AddSplitsRequest;
 import io.epochlog.rpc.proto.AllocateBlobsRequest;
 import io.epochlog.rpc.proto.AllocateBlobsResponse;
+import io.epochlog.rpc.proto.DescribeLogRequest;
+import io.epochlog.rpc.proto.DescribeLogResponse;
 import io.epochlog.rpc.proto.Empty;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.GetHistoryRequest;
 import io.epochlog.rpc.proto.GetHistoryResponse;
+import io.epochlog.rpc.proto.GetJobCatalogRequest;
+import io.epochlog.rpc.proto.GetJobCatalogResponse;
 import io.epochlog.rpc.proto.GetStatusRequest;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.LocateRowsRequest;
@@ -69,7 +74,8 @@ public final class Leader {
     this.term = term;
     cluster = new ClusterController(term);
     nodeStatuses =
-        new NodeStatusReporter(term, cluster.getWorkers(), cluster.getBlobs().getNodes());
+        new NodeStatusReporter(
+            term, cluster.getWorkers(), cluster.getBlobs().getNodes(), cluster.getFeatureLevels());
     adminCommands = new CommandQueue(term);
     variableNames = new VariableNameGuard(term, cluster.getWorkers());
   }
@@ -146,6 +152,7 @@ public final class Leader {
           REMOVE_SINK,
           DROP_JOB,
           CHANGE_JOB,
+          RAISE_FEATURE_LEVEL,
           DRAIN_NODE,
           REMOVE_NODE ->
           handleCommand(request);
@@ -158,9 +165,7 @@ public final class Leader {
                           () -> response.setGetStatus(getStatus(request.getGetStatus()))));
       case GET_JOB_CATALOG ->
           term.readLinearizably(
-              () ->
-                  response.setGetJobCatalog(
-                      term.getState().describeJobs(request.getGetJobCatalog())));
+              () -> response.setGetJobCatalog(describeJobs(request.getGetJobCatalog())));
       case GET_HISTORY ->
           term.readLinearizably(() -> response.setGetHistory(getHistory(request.getGetHistory())));
       case LOCATE_ROWS ->
@@ -184,6 +189,9 @@ public final class Leader {
       case REMOVE_SINK -> runCommand(command.setRemoveSink(request.getRemoveSink()));
       case DROP_JOB -> runCommand(command.setDropJob(request.getDropJob()));
       case CHANGE_JOB -> runCommand(command.setChangeJob(request.getChangeJob()));
+      case RAISE_FEATURE_LEVEL ->
+          raiseFeatureLevel(
+              command.setRaiseFeatureLevel(request.getRaiseFeatureLevel().getFeatureLevel()));
       case DRAIN_NODE -> drainNode(command.setDrainNode(request.getDrainNode()));
       default -> removeNode(command.setRemoveNode(request.getRemoveNode()));
     };
@@ -244,12 +252,7 @@ public final class Leader {
     return switch (request.getBodyCase()) {
       case DESCRIBE_LOG ->
           term.readLinearizably(
-              () ->
-                  response.setDescribeLog(
-                      new ExternalLog(
-                              term.getState().getJob(request.getDescribeLog().getJobName()),
-                              term.getState().getBlobs())
-                          .describeLog(request.getDescribeLog().getRunId())));
+              () -> response.setDescribeLog(describeLog(request.getDescribeLog())));
       case VERIFY_RESTORE ->
           term.readLinearizably(
               () -> {
@@ -340,6 +343,40 @@ public final class Leader {
         .thenApply(bytes -> AcquireReadBudgetResponse.newBuilder().setGrantedBytes(bytes).build());
   }
 
+  private CompletableFuture<Response.Builder> raiseFeatureLevel(Command.Builder command) {
+    return waitForFirstHeartbeats()
+        .thenCompose(
+            _ -> {
+              cluster
+                  .getFeatureLevels()
+                  .checkRaise(
+                      command.getRaiseFeatureLevel(),
+                      nodeStatuses.describeNodes(),
+                      nodeStatuses::isUp);
+              return runCommand(command);
+            })
+        .thenApply(
+            response -> {
+              term.recordEvent("the feature level is " + term.getState().getFeatureLevel());
+              return response;
+            });
+  }
+
+  private GetJobCatalogResponse describeJobs(GetJobCatalogRequest request) {
+    require(
+        !term.getState().getMetadataId().isEmpty(),
+        ErrorCode.UNAVAILABLE,
+        "the new cluster has no feature level yet");
+    return term.getState().describeJobs(request);
+  }
+
+  private DescribeLogResponse.Builder describeLog(DescribeLogRequest request) {
+    ClusterState state = term.getState();
+    return new ExternalLog(state.getJob(request.getJobName()), state.getBlobs())
+        .describeLog(request.getRunId()).toBuilder()
+            .setFeatureLevel(state.getFeatureLevel().getNumber());
+  }
+
   private CompletableFuture<Response.Builder> drainNode(Command.Builder command) {
     nodeStatuses.getStorageOrWorkerNode(command.getDrainNode().getNodeId());
     return runCommand(command);
@@ -378,7 +415,8 @@ public final class Leader {
 
   /** A new leader would otherwise list the live nodes that have not found it yet as down. */
   private CompletableFuture<Void> waitForFirstHeartbeats() {
-    if (!cluster.getBlobs().isFirstSweepPending()
+    if (!term.getState().getMetadataId().isEmpty()
+        && !cluster.getBlobs().isFirstSweepPending()
         && (term.hasElapsed(0, FIRST_HEARTBEAT_TIMEOUT)
             || term.getState().getWorkers().keySet().stream()
                 .allMatch(cluster.getWorkers()::isUp))) {
@@ -396,6 +434,7 @@ public final class Leader {
     GetStatusResponse.Builder status =
         GetStatusResponse.newBuilder()
             .setLeader(self.value())
+            .setFeatureLevel(term.getState().getFeatureLevel().getNumber())
             .setHistoricalReadBudget(cluster.sumReadLimits())
             .addAllNodes(nodeStatuses.describeNodes())
             .addAllEvents(term.getEvents());

@@ -21,11 +21,17 @@ final class NodeStatusReporter {
   private final Term term;
   private final WorkerRegistry workers;
   private final BlobNodeRegistry blobNodes;
+  private final FeatureLevelController featureLevels;
 
-  NodeStatusReporter(Term term, WorkerRegistry workers, BlobNodeRegistry blobNodes) {
+  NodeStatusReporter(
+      Term term,
+      WorkerRegistry workers,
+      BlobNodeRegistry blobNodes,
+      FeatureLevelController featureLevels) {
     this.term = term;
     this.workers = workers;
     this.blobNodes = blobNodes;
+    this.featureLevels = featureLevels;
   }
 
   List<NodeStatus> describeNodes() {
@@ -49,7 +55,14 @@ final class NodeStatusReporter {
                 actorCounts.count(nodeId)));
       }
     }
-    return nodes.stream().map(this::addHealth).toList();
+    return nodes.stream().map(this::addHealth).map(featureLevels::addVersion).toList();
+  }
+
+  /** Returns whether {@code node} is up, which the state of a draining node does not show. */
+  boolean isUp(NodeStatus node) {
+    return node.getState().equals("up")
+        || workers.isUp(node.getId())
+        || blobNodes.isUp(node.getId());
   }
 
   private NodeStatus addHealth(NodeStatus node) {

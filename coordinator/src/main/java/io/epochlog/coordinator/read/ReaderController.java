@@ -187,7 +187,10 @@ public final class ReaderController {
     followGeneration();
     return needsReaders
         ? sinkTasksByWorker.get(worker).stream()
-            .map(sinkTask -> sinkTask.describeReader(log.getSpec(), formerSinks))
+            .map(
+                sinkTask ->
+                    sinkTask.describeReader(
+                        log.getSpec(), formerSinks, term.getState().getFeatureLevel()))
             .toList()
         : List.of();
   }

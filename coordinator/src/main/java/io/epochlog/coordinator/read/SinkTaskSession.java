@@ -14,6 +14,7 @@ import io.epochlog.coordinator.proto.Truncate;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.ActorId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.AssignmentPager;
@@ -106,11 +107,14 @@ final class SinkTaskSession {
   }
 
   /** Returns the sink task's assignment, from the current truncation points. */
-  AssignmentPager.Reader describeReader(JobSpec job, List<FormerSinkMessage> formerSinks) {
-    return new AssignmentPager.Reader(startPhase, actors, () -> createAssignment(job, formerSinks));
+  AssignmentPager.Reader describeReader(
+      JobSpec job, List<FormerSinkMessage> formerSinks, FeatureLevel featureLevel) {
+    return new AssignmentPager.Reader(
+        startPhase, actors, () -> createAssignment(job, formerSinks, featureLevel));
   }
 
-  private ReaderAssignment createAssignment(JobSpec job, List<FormerSinkMessage> formerSinks) {
+  private ReaderAssignment createAssignment(
+      JobSpec job, List<FormerSinkMessage> formerSinks, FeatureLevel featureLevel) {
     return ReaderAssignment.newBuilder()
         .setStartPhase(startPhase)
         .setJob(job)
@@ -122,6 +126,7 @@ final class SinkTaskSession {
         .setClaimedVnodes(sink.getClaims().encodeClaimedVnodes(getRange()))
         .setStore(sink.getClaims().getStore(getRange()))
         .addAllFormerSinks(formerSinks)
+        .setFeatureLevel(featureLevel.getNumber())
         .setRewound(sink.getClaims().getRewindCount() > 0)
         .build();
   }

@@ -11,6 +11,7 @@ import io.epochlog.coordinator.proto.WorkerRecord;
 import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.coordinator.state.job.JobCatalog;
 import io.epochlog.coordinator.state.sink.SinkState;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.proto.DrainNodeRequest;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.FormerSinkMessage;
@@ -43,9 +44,11 @@ public final class ClusterState {
   private final JobCatalog catalog;
   private final CommandLedger ledger;
   private String metadataId;
+  private FeatureLevel featureLevel;
 
   ClusterState(SnapshotHeader stored) {
     metadataId = stored.getMetadataId();
+    featureLevel = FeatureLevel.fromNumber(stored.getFormatVersion());
     blobs = new BlobTable(stored);
     catalog = new JobCatalog(stored);
     ledger = new CommandLedger(stored);
@@ -59,6 +62,7 @@ public final class ClusterState {
   SnapshotHeader.Builder createHeader() {
     SnapshotHeader.Builder header =
         SnapshotHeader.newBuilder()
+            .setFormatVersion(featureLevel.getNumber())
             .setMetadataId(metadataId)
             .addAllBlobNodes(blobNodes.values())
             .addAllWorkers(workers.values())
@@ -77,6 +81,24 @@ public final class ClusterState {
     return metadataId;
   }
 
+  /**
+   * Returns the level after the last applied command. Every change of a command's effect checks it.
+   */
+  public FeatureLevel getFeatureLevel() {
+    return featureLevel;
+  }
+
+  /** Refuses {@code feature} while the cluster is below the level {@code required}. */
+  public void requireFeatureLevel(FeatureLevel required, String feature) {
+    if (!featureLevel.isAtLeast(required)) {
+      throw createError(ErrorCode.FAILED_PRECONDITION, "%s", required.describeRequirement(feature));
+    }
+  }
+
+  void setFeatureLevel(FeatureLevel featureLevel) {
+    this.featureLevel = featureLevel;
+  }
+
   public BlobTable getBlobs() {
     return blobs;
   }
@@ -92,8 +114,10 @@ public final class ClusterState {
 
   /** Describes the sources and targets of the present and the dropped jobs. */
   public GetJobCatalogResponse describeJobs(GetJobCatalogRequest request) {
-    return catalog
-        .describeJobs(getLogs(), request)
+    GetJobCatalogResponse.Builder response = catalog.describeJobs(getLogs(), request);
+    response.getJobsBuilderList().forEach(job -> job.setFeatureLevel(featureLevel.getNumber()));
+    return response
+        .setFeatureLevel(featureLevel.getNumber())
         .setCommandCount(ledger.getCommandCount())
         .build();
   }

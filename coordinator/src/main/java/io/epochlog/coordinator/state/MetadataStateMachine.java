@@ -43,7 +43,10 @@ import org.jspecify.annotations.Nullable;
  * and the command.
  */
 public final class MetadataStateMachine {
-  /** The version of {@link CommandBatch} that this release writes. It reads earlier ones too. */
+  /**
+   * The version of {@link CommandBatch} that this release writes. It reads earlier ones too. The
+   * feature level in the state, and not this version, decides how a command is applied.
+   */
   public static final int COMMAND_FORMAT_VERSION = 3;
 
   /** An entry, and its only command, which has passed its checks against the current state. */
@@ -134,6 +137,8 @@ public final class MetadataStateMachine {
     JobCommands jobs = new JobCommands(state, command.hasIdentity());
     switch (command.getBodyCase()) {
       case INITIALIZE_METADATA_ID -> state.initializeMetadataId(command.getInitializeMetadataId());
+      case RAISE_FEATURE_LEVEL ->
+          new FeatureLevelUpgrade(state).raiseLevel(command.getRaiseFeatureLevel());
       case SUBMIT_JOB -> jobs.submitJob(command.getSubmitJob());
       case UPDATE_JOB -> jobs.updateJob(command.getUpdateJob());
       case UPDATE_SINK -> jobs.updateSink(command.getUpdateSink());

@@ -7,6 +7,7 @@ import io.epochlog.coordinator.consensus.ReplicatedStateMachine;
 import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.proto.LogRecord;
 import io.epochlog.coordinator.proto.SnapshotHeader;
+import io.epochlog.core.feature.FeatureLevel;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ import java.util.List;
 
 /** Writes and reads snapshots. The consensus layer adds the checksum. */
 final class SnapshotCodec {
-  private static final int FORMAT_VERSION = 3;
+  private static final int MAX_FORMAT_VERSION = FeatureLevel.LATEST.getNumber();
 
   private SnapshotCodec() {}
 
@@ -23,7 +24,7 @@ final class SnapshotCodec {
    * log is serialized at once, because its parsed record is larger than its state.
    */
   static ReplicatedStateMachine.Snapshot captureSnapshot(ClusterState state) {
-    SnapshotHeader header = state.createHeader().setFormatVersion(FORMAT_VERSION).build();
+    SnapshotHeader header = state.createHeader().build();
     List<ByteString> logs =
         state.getLogs().stream().map(log -> log.toRecord().toByteString()).toList();
     List<BlobRecord> blobs = new ArrayList<>(state.getBlobs().getBlobsAfter(0));
@@ -42,12 +43,12 @@ final class SnapshotCodec {
 
   static ClusterState readSnapshot(InputStream input) throws IOException {
     SnapshotHeader header = readRecord(SnapshotHeader.parser(), input);
-    if (header.getFormatVersion() < 1 || header.getFormatVersion() > FORMAT_VERSION) {
+    if (header.getFormatVersion() < 1 || header.getFormatVersion() > MAX_FORMAT_VERSION) {
       throw new IOException(
           "the snapshot has format version "
               + header.getFormatVersion()
               + " and this release reads versions 1 to "
-              + FORMAT_VERSION);
+              + MAX_FORMAT_VERSION);
     }
     ClusterState state = new ClusterState(header);
     for (int i = 0; i < header.getLogCount(); i++) {

@@ -182,6 +182,7 @@ public final class WriterPolls {
     long shareLimitBytes = credit.grantCredit(session.getCredit(), driver.getAvailableBytes());
     PollWriterResponse.Builder response =
         PollWriterResponse.newBuilder()
+            .setFeatureLevel(term.getState().getFeatureLevel().getNumber())
             .setCreditLimitBytes(Math.max(shareLimitBytes, driver.computeMinimumLimit(session)))
             .setMaxBlobBytes(disks.getMaxBlobBytes(log, creditHolders.size()))
             .addAllUnusableNodeIds(blobNodes.getUnusableNodeIds());

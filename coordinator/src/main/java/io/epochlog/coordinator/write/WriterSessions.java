@@ -46,6 +46,7 @@ final class WriterSessions {
           vnodes.start(),
           WriterAssignment.newBuilder()
               .setStartPhase(startPhase)
+              .setFeatureLevel(term.getState().getFeatureLevel().getNumber())
               .setJob(log.getSpec())
               .addAllSinks(log.getSinks().stream().map(SinkState::getSpec).toList())
               .setVnodes(VnodeRanges.toMessage(vnodes))

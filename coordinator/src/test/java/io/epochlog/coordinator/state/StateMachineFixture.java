@@ -16,6 +16,7 @@ import io.epochlog.coordinator.proto.ReplicaSet;
 import io.epochlog.coordinator.proto.StartGeneration;
 import io.epochlog.coordinator.proto.Truncate;
 import io.epochlog.coordinator.state.sink.SinkState;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.Actor;
@@ -61,6 +62,7 @@ abstract class StateMachineFixture {
 
   @BeforeEach
   void startJob() {
+    raiseFeatureLevel(getInitialFeatureLevel());
     for (String nodeId : Iterables.concat(NODE_IDS, List.of("blob-3"))) {
       applyCommand(
           Command.newBuilder()
@@ -84,6 +86,14 @@ abstract class StateMachineFixture {
                     .addSplitIds("split")
                     .addSinks(createSink(SINK_ID))));
     startWriters();
+  }
+
+  FeatureLevel getInitialFeatureLevel() {
+    return FeatureLevel.LATEST;
+  }
+
+  void raiseFeatureLevel(FeatureLevel level) {
+    applyCommand(Command.newBuilder().setRaiseFeatureLevel(level.getNumber()));
   }
 
   static byte[] writeSnapshot(MetadataStateMachine source) throws IOException {

@@ -1,8 +1,8 @@
 package io.epochlog.worker.probe;
 
 import com.google.common.base.Throwables;
+import io.epochlog.client.assignment.JobSinks;
 import io.epochlog.client.assignment.JobSources;
-import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceReader;
@@ -89,11 +89,7 @@ final class ConnectorProbe {
         executor ->
             executor.submitCall(
                 () -> {
-                  ConnectorOptions options =
-                      new ConnectorOptions(assignment.getSink().getConnector());
-                  connectors
-                      .getSinkFactory(options.getType())
-                      .createSink(options, Schemas.fromMessage(assignment.getJob().getSchema()))
+                  JobSinks.createSink(connectors, assignment)
                       .checkAccess(assignment.getShardIndex());
                   return true;
                 }),
@@ -187,8 +183,7 @@ final class ConnectorProbe {
     }
 
     private SourceReader createReader() {
-      Source source =
-          JobSources.createSource(connectors, assignment.getJob(), assignment.getSinksList());
+      Source source = JobSources.createSource(connectors, assignment);
       source.setMemoryAccount(new MemoryPool(SOURCE_MEMORY_BYTES, loop::getNanoTime).openAccount());
       return source.createReader(
           assignment.getSplitsList().stream()

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import io.epochlog.client.assignment.JobSinks;
 import io.epochlog.client.blob.BlobClient;
-import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.isolation.ConnectorThreads;
@@ -150,7 +150,6 @@ public final class ReaderHost {
   }
 
   private Sink createSink(SinkTask sinkTask) {
-    ConnectorOptions options = new ConnectorOptions(sinkTask.assignment().getSink().getConnector());
-    return connectors.getSinkFactory(options.getType()).createSink(options, sinkTask.schema());
+    return JobSinks.createSink(connectors, sinkTask.assignment());
   }
 }

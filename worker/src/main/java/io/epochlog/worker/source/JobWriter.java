@@ -89,7 +89,8 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
     boolean equal =
         ownJob.getSource().getConnector().equals(job.getSource().getConnector())
             && ownJob.getSchema().equals(job.getSchema())
-            && assignment.getSinksList().equals(next.getSinksList());
+            && assignment.getSinksList().equals(next.getSinksList())
+            && assignment.getFeatureLevel() == next.getFeatureLevel();
     return equal ? source : null;
   }
 

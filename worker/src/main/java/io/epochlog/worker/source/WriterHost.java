@@ -98,7 +98,7 @@ public final class WriterHost {
     if (reusable != null && threads.findRefusal(logId).isEmpty()) {
       writer.startPolling(reusable);
     } else {
-      writer.startSource(() -> JobSources.createSource(connectors, job, assignment.getSinksList()));
+      writer.startSource(() -> JobSources.createSource(connectors, assignment));
     }
     LOG.info(
         "Job {}: started {} writer actors for vnodes {} in generation {}",

@@ -68,7 +68,7 @@ public final class GroupJoiner {
     this.forceJoinFile = forceJoinFile;
     membership = context.membership();
     loop = context.loop();
-    peers = new PeerClient(membership, endpoint, context.bootId());
+    peers = new PeerClient(context, endpoint);
     joined.thenRun(onJoined);
     nextReportNanos = loop.getNanoTime() + FIRST_REPORT_DELAY.toNanos();
   }

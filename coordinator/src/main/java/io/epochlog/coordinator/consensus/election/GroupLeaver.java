@@ -51,9 +51,7 @@ public final class GroupLeaver {
             .build();
     GroupLeaver leaver =
         new GroupLeaver(
-            new PeerClient(membership, endpoint, context.bootId()),
-            departure,
-            membership.getMajorityCount() - 1);
+            new PeerClient(context, endpoint), departure, membership.getMajorityCount() - 1);
     CompletableFuture.allOf(
             membership.getPeers().stream()
                 .map(leaver::offerDeparture)

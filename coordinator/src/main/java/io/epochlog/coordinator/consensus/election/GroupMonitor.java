@@ -107,7 +107,7 @@ public final class GroupMonitor {
     this.engine = engine;
     membership = context.membership();
     voteGuard = context.voteGuard();
-    peers = new PeerClient(membership, endpoint, context.bootId());
+    peers = new PeerClient(context, endpoint);
     paddedReports = new PaddedReportSender(context, runtime);
     loop = endpoint.getLoop();
     random = runtime.createRandom();

@@ -26,7 +26,7 @@ final class PaddedReportSender {
 
   PaddedReportSender(MemberContext context, NodeRuntime runtime) {
     Endpoint endpoint = runtime.createEndpoint("raft-padded-reports");
-    peers = new PeerClient(context.membership(), endpoint, context.bootId());
+    peers = new PeerClient(context, endpoint);
     loop = endpoint.getLoop();
   }
 

@@ -11,6 +11,7 @@ import io.epochlog.coordinator.consensus.storage.SnapshotStore;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.runtime.TaskExecutor;
 import io.epochlog.core.storage.DurableFiles;
+import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -367,6 +368,7 @@ final class RaftMember implements GroupJoiner.Member {
 
   private RaftResponse.Builder createResponse() {
     return RaftResponse.newBuilder()
+        .setNodeVersion(NodeVersions.CURRENT)
         .setBootId(context.bootId())
         .setVoteToken(context.voteGuard().getOwnToken())
         .setCaughtUp(caughtUp);

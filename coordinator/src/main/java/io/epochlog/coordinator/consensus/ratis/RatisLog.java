@@ -20,6 +20,7 @@ import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.core.runtime.TaskExecutor;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.NodeRuntime;
+import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RequestHandler;
 import io.epochlog.rpc.RpcException;
@@ -112,7 +113,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
     RaftDirectory directory = new RaftDirectory(membership, dataDirectory);
     SnapshotStore snapshots = directory.getSnapshots();
     context = MemberContext.create(membership, runtime, loop);
-    peers = new PeerClient(membership, endpoint, context.bootId());
+    peers = new PeerClient(context, endpoint);
     monitor =
         new GroupMonitor(
             context,
@@ -121,7 +122,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
             new ProcessCpuMeter(runtime.createExecutor("cpu-probe", 1)),
             options.electionTimeout());
     // Replication has its own loop, so that it does not wait for a busy leader.
-    ratisPeers = new PeerClient(membership, runtime.createEndpoint("raft"), context.bootId());
+    ratisPeers = new PeerClient(context, runtime.createEndpoint("raft"));
     transport =
         new RatisTransport(
             membership,
@@ -252,7 +253,11 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
       error = reportsCaughtUp && transport.getLink(id).isCaughtUp() ? "" : "catching up";
     }
     Optional<String> evidence = monitor.findEvidence(id);
-    return NodeStatus.newBuilder()
+    NodeStatus.Builder status = NodeStatus.newBuilder();
+    Optional.ofNullable(
+            id.equals(membership.self()) ? NodeVersions.CURRENT : context.peerVersions().get(id))
+        .ifPresent(status::setVersion);
+    return status
         .setId(id.value())
         .setRole("coordinator")
         .setState(error.isEmpty() ? "up" : "down")
