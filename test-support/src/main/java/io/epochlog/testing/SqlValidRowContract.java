@@ -28,7 +28,13 @@ public abstract class SqlValidRowContract extends SqlSuccessionContract {
   private static final String PARENT_TABLE_SQL =
       "CREATE TABLE parents (id bigint PRIMARY KEY, name text)";
   private static final String CHILD_TABLE_SQL =
-      "CREATE TABLE events (id bigint REFERENCES parents (id), name text)";
+      "CREATE TABLE events (id bigint PRIMARY KEY REFERENCES parents (id), name text)";
+
+  /** Returns the options of a sink that stores violations of {@code foreignKey} as dead letters. */
+  protected static Map<String, String> createForeignKeyOptions(String mode, String foreignKey) {
+    return Map.of(
+        "mode", mode, "dead_letter_table", "rejects", "dead_letter_foreign_keys", foreignKey);
+  }
 
   /** Returns the options of a sink whose dead letters go to {@code rejects}. */
   protected static Map<String, String> createDeadLetterOptions(String mode) {
@@ -167,66 +173,62 @@ public abstract class SqlValidRowContract extends SqlSuccessionContract {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"_vnode", "other"})
-  void waitsForAParentRowOnlyIfASinkWritesItsTable(String parentColumn) throws Exception {
-    executeSql("CREATE TABLE parents (id bigint PRIMARY KEY, " + parentColumn + " integer)");
-    executeSql(
-        "CREATE TABLE events (id bigint REFERENCES parents (id), name text, _vnode integer)");
-    boolean waits = parentColumn.equals("_vnode");
-    if (waits) {
-      assertFailure(
-              REJECTED,
-              openDriver(SCHEMA, createDeadLetterOptions("append")).addRow(0, 1, "a")::commitRows)
-          .contains("Wait for that sink");
-      executeSql("INSERT INTO parents (id) VALUES (1)");
-    }
-
-    openDriver(SCHEMA, createDeadLetterOptions("append")).addRow(0, 1, "a").commitRows();
-
-    assertThat(readIds()).hasSize(waits ? 1 : 0);
-    assertThat(queryText("SELECT _seq FROM rejects")).hasSize(waits ? 0 : 1);
-  }
-
-  @Test
-  void waitsForTheSinkOfAParentTableWithoutLogPositions() throws Exception {
+  @ValueSource(strings = {"append", "upsert"})
+  void waitsForAParentSinkThatHasNeverConnected(String mode) throws Exception {
     executeSql(PARENT_TABLE_SQL);
-    try (SinkDriver parent =
-        createDriver(SCHEMA, Map.of("table", "parents"), new SinkId(new UUID(1, 1)), List.of())) {
-      parent.claimVnodes();
-      parent.getConnection().identifyStore();
-    }
     executeSql(CHILD_TABLE_SQL);
-    SinkDriver child = openDriver(SCHEMA, createDeadLetterOptions("append")).addRow(0, 1, "a");
-    assertFailure(REJECTED, child::commitRows).contains("Wait for that sink");
+    SinkDriver child = openDriver(SCHEMA, createDeadLetterOptions(mode)).addRow(0, 1, "a");
+    assertFailure(REJECTED, child::commitRows)
+        .contains("sequence 0", "add events_id_fkey to dead_letter_foreign_keys");
 
     executeSql("INSERT INTO parents (id) VALUES (1)");
-    openDriver(SCHEMA, createDeadLetterOptions("append")).addRow(0, 1, "a").commitRows();
+    openDriver(SCHEMA, createDeadLetterOptions(mode)).addRow(0, 1, "a").commitRows();
 
     assertThat(readIds()).containsExactly(1L);
+    assertThat(queryText("SELECT _seq FROM rejects")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"append", "upsert"})
+  void deadLettersViolationsOfListedForeignKeysOnly(String mode) throws Exception {
+    executeSql("CREATE TABLE parents (id bigint PRIMARY KEY, name text UNIQUE, _vnode integer)");
+    executeSql(
+        "CREATE TABLE events (id bigint PRIMARY KEY REFERENCES parents, name text REFERENCES parents (name))");
+    executeSql("INSERT INTO parents (id, name) VALUES (1, 'a'), (2, 'b'), (3, 'c')");
+    SinkDriver driver = openDriver(SCHEMA, createForeignKeyOptions(mode, "events_id_fkey"));
+
+    driver.addRow(0, 1, "a").addRow(0, 9, "a").addRow(0, 2, null).commitRows();
+
+    assertFailure(REJECTED, driver.addRow(0, 3, "missing")::commitRows)
+        .contains("sequence 3", "add events_name_fkey to");
+    assertThat(readIds()).containsExactly(1L, 2L);
+    assertThat(queryText("SELECT _seq FROM rejects")).containsExactly("1");
   }
 
   @Test
-  void waitsForAParentSinkThatHasNeverConnected() throws Exception {
-    executeSql(PARENT_TABLE_SQL);
-    executeSql(CHILD_TABLE_SQL);
-
-    openDriver(SCHEMA, createDeadLetterOptions("append")).addRow(0, 1, "a").commitRows();
-
-    List<String> letters = queryText("SELECT _seq FROM rejects");
-    ExpectedFailure.assertFailsWith(
-        "dead letters", () -> assertThat(letters).as("dead letters").isEmpty());
+  void refusesListedForeignKeysWithoutADeadLetterTable() {
+    assertThatThrownBy(
+            () -> createSink(SCHEMA, Map.of("dead_letter_foreign_keys", "events_id_fkey")))
+        .hasMessageContaining("requires dead_letter_table");
   }
 
   @Test
   void stopsAtADeleteThatTheRowsOfAnotherSinkStillReference() throws Exception {
     executeSql("CREATE TABLE events (id bigint PRIMARY KEY, name text)");
-    executeSql("CREATE TABLE children (parent bigint REFERENCES events (id), _vnode integer)");
+    executeSql("CREATE TABLE children (parent bigint REFERENCES events (id) ON DELETE RESTRICT)");
     executeSql("INSERT INTO events VALUES (1, 'a')");
-    executeSql("INSERT INTO children VALUES (1, 0)");
+    executeSql("INSERT INTO children VALUES (1)");
     SinkDriver driver = openDriver(SCHEMA, createDeadLetterOptions("upsert"));
 
     assertFailure(REJECTED, driver.addChange(Operation.DELETE, 0, 1, "a")::commitRows)
-        .contains("Wait for that sink");
+        .contains("add children_parent_fkey to");
+
+    openDriver(SCHEMA, createForeignKeyOptions("upsert", "children_parent_fkey"))
+        .addChange(Operation.DELETE, 0, 1, "a")
+        .commitRows();
+
+    assertThat(readIds()).containsExactly(1L);
+    assertThat(queryText("SELECT _op FROM rejects")).containsExactly("delete");
   }
 
   @ParameterizedTest

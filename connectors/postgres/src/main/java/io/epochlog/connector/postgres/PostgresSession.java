@@ -226,13 +226,6 @@ final class PostgresSession implements SqlSession {
   }
 
   @Override
-  public void registerTarget() throws SQLException {
-    if (!ColumnMapping.listTargetNames(writtenColumns).contains("_vnode")) {
-      new TargetRegistry(requireNonNull(connection), requireNonNull(sinkTables)).registerTarget();
-    }
-  }
-
-  @Override
   public void setRecordedStore(StoreIdentity store) {
     recordedStore = store;
   }
@@ -361,7 +354,12 @@ final class PostgresSession implements SqlSession {
     return RowErrors.isSequenceError(
             opened, requireNonNull(sinkTables).target(), writtenColumns, error)
         ? Violation.SEQUENCE
-        : RowErrors.classifyViolation(opened, sinkTables, options.sql().mode(), error);
+        : RowErrors.classifyViolation(options.sql().mode(), error);
+  }
+
+  @Override
+  public List<ForeignKey> listViolatedForeignKeys(SQLException error) throws SQLException {
+    return RowErrors.listViolatedForeignKeys(requireNonNull(connection), error);
   }
 
   @Override

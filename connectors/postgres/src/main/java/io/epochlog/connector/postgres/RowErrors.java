@@ -1,7 +1,6 @@
 package io.epochlog.connector.postgres;
 
 import io.epochlog.connector.sql.ColumnMapping;
-import io.epochlog.connector.sql.SinkTables;
 import io.epochlog.connector.sql.SqlSession;
 import io.epochlog.connector.sql.SqlSession.Violation;
 import io.epochlog.connector.sql.Statements;
@@ -41,18 +40,17 @@ final class RowErrors {
   private static final String PARTITION_ROUTINE = "ExecFindPartition";
 
   /**
-   * Selects whether a foreign key stays in one table, whether another has log positions, and its
-   * tables other than the target, or 0.
+   * Selects the declared name of a foreign key, of which partitions have derived copies, and
+   * whether it stays in one table. Unlike to_regclass, it needs no privilege on the schema.
    */
   private static final String FOREIGN_KEY_SQL =
       """
-      SELECT coalesce(pg_partition_root(conrelid), conrelid) = coalesce(pg_partition_root(confrelid), confrelid),
-        EXISTS (SELECT FROM pg_attribute WHERE attrelid IN (conrelid, confrelid) AND attname = '_vnode'
-          AND coalesce(pg_partition_root(attrelid), attrelid) <> coalesce(pg_partition_root(target), target)),
-        nullif(coalesce(pg_partition_root(conrelid), conrelid), coalesce(pg_partition_root(target), target))::oid,
-        nullif(coalesce(pg_partition_root(confrelid), confrelid), coalesce(pg_partition_root(target), target))::oid
-      FROM pg_constraint, to_regclass(?) target
-      WHERE conname = ? AND conrelid = to_regclass(quote_ident(?) || '.' || quote_ident(?))
+      WITH RECURSIVE chain (id) AS (
+        SELECT pg_constraint.oid FROM pg_constraint JOIN pg_class ON pg_class.oid = conrelid
+        JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE conname = ? AND nspname = ? AND relname = ?
+        UNION ALL SELECT conparentid FROM chain JOIN pg_constraint ON oid = id)
+      SELECT conname, coalesce(pg_partition_root(conrelid), conrelid) = coalesce(pg_partition_root(confrelid), confrelid)
+      FROM chain JOIN pg_constraint ON oid = id WHERE conparentid = 0
       """;
 
   /**
@@ -206,9 +204,7 @@ final class RowErrors {
   }
 
   /** In mode append no row gives up a unique value, so a duplicate is one in any order. */
-  static Violation classifyViolation(
-      Connection connection, SinkTables tables, WriteMode mode, SQLException error)
-      throws SQLException {
+  static Violation classifyViolation(WriteMode mode, SQLException error) {
     if (hasRoutine(error, POLICY_ROUTINE) && "42501".equals(error.getSQLState())) {
       return Violation.ROW_SECURITY;
     }
@@ -221,36 +217,33 @@ final class RowErrors {
           mode == WriteMode.APPEND || !isFromStatement(error)
               ? Violation.OTHER
               : Violation.CROSS_KEY;
-      case "23503" -> classifyForeignKey(connection, tables, findMessage(error).orElseThrow());
       case "23514" ->
           hasRoutine(error, PARTITION_ROUTINE) ? Violation.MISSING_PARTITION : Violation.OTHER;
       default -> Violation.OTHER;
     };
   }
 
-  private static Violation classifyForeignKey(
-      Connection connection, SinkTables tables, ServerErrorMessage message) throws SQLException {
-    return Statements.queryRows(
+  /** A trigger that raises the same SQLSTATE without a constraint has rejected the row itself. */
+  static List<SqlSession.ForeignKey> listViolatedForeignKeys(
+      Connection connection, SQLException error) throws SQLException {
+    ServerErrorMessage message = findMessage(error).orElse(null);
+    if (message == null
+        || message.getConstraint() == null
+        || !"23503".equals(error.getSQLState())) {
+      return List.of();
+    }
+    List<SqlSession.ForeignKey> keys =
+        Statements.queryRows(
             connection,
             FOREIGN_KEY_SQL,
-            row -> {
-              if (row.getBoolean(1)) {
-                return Violation.CROSS_KEY;
-              }
-              TargetRegistry registry = new TargetRegistry(connection, tables);
-              return row.getBoolean(2)
-                      || registry.isRegistered(row.getLong(3))
-                      || registry.isRegistered(row.getLong(4))
-                  ? Violation.OTHER_SINK
-                  : Violation.OTHER;
-            },
-            tables.target().toString(),
-            String.valueOf(message.getConstraint()),
+            row -> new SqlSession.ForeignKey(row.getString(1), row.getBoolean(2)),
+            message.getConstraint(),
             String.valueOf(message.getSchema()),
-            String.valueOf(message.getTable()))
-        .stream()
-        .findFirst()
-        .orElse(Violation.OTHER);
+            String.valueOf(message.getTable()));
+    // The constraint may have been dropped since the error.
+    return keys.isEmpty()
+        ? List.of(new SqlSession.ForeignKey(message.getConstraint(), false))
+        : keys;
   }
 
   private static boolean isFromStatement(SQLException error) {

@@ -317,6 +317,24 @@ abstract class PostgresRejectionContract extends PostgresLockContract {
     assertThat(queryText("SELECT _seq FROM rejects")).containsExactly("1");
   }
 
+  /** The server derives a constraint with another name for each referenced partition. */
+  @Test
+  void matchesAListedForeignKeyThatReferencesAPartitionedTable() throws Exception {
+    executeSql(
+        """
+        CREATE TABLE events (id bigint PRIMARY KEY, name text) PARTITION BY RANGE (id);
+        CREATE TABLE first PARTITION OF events DEFAULT;
+        CREATE TABLE children (parent bigint CONSTRAINT has_parent REFERENCES events);
+        INSERT INTO events VALUES (1); INSERT INTO children VALUES (1)
+        """);
+
+    openDriver(SCHEMA, createForeignKeyOptions("upsert", "has_parent"))
+        .addChange(Operation.DELETE, 0, 1, "")
+        .commitRows();
+
+    assertThat(queryText("SELECT _seq FROM rejects")).containsExactly("0");
+  }
+
   /** Each transaction has the change that the other waits for, and is rolled back as a whole. */
   @Test
   void commitsTheRowsThatTheSinkOfAChildTableWaitsFor() throws Exception {

@@ -17,6 +17,7 @@ final class RejectionPolicy {
 
   private final SqlSession session;
   private final TableName table;
+  private final SqlSinkOptions options;
 
   /** The columns that were added to the schema, and that take no null. */
   private final List<ColumnMapping> addedRequiredColumns;
@@ -29,6 +30,7 @@ final class RejectionPolicy {
       int initialColumnCount) {
     this.session = session;
     this.table = table;
+    this.options = options;
     addedRequiredColumns =
         columns.stream()
             .limit(options.schema().getColumnCount())
@@ -68,11 +70,15 @@ final class RejectionPolicy {
     if (error instanceof RejectedRowException rejection) {
       return rejection.isRowValid() ? Optional.of("") : Optional.empty();
     }
+    List<SqlSession.ForeignKey> foreignKeys = session.listViolatedForeignKeys(error);
+    if (!foreignKeys.isEmpty()) {
+      return foreignKeys.stream()
+              .anyMatch(key -> options.deadLetterForeignKeys().contains(key.name()))
+          ? Optional.empty()
+          : Optional.of(buildForeignKeyAdvice(foreignKeys.getFirst()));
+    }
     return switch (session.classifyViolation(error)) {
       case CROSS_KEY -> Optional.of(CROSS_KEY_ADVICE);
-      case OTHER_SINK ->
-          Optional.of(
-              "; a sink writes the foreign key's other table too, so the row may be valid and is no dead letter. Wait for that sink. If it has stopped at this constraint too, drop the constraint");
       case MISSING_PARTITION ->
           Optional.of(
               "; the row may be valid and is no dead letter. Create its partition, or a DEFAULT partition");
@@ -88,5 +94,16 @@ final class RejectionPolicy {
               .map(column -> "; " + column.describeAddedNotNull());
       case OTHER -> Optional.empty();
     };
+  }
+
+  private String buildForeignKeyAdvice(SqlSession.ForeignKey key) {
+    if (key.isSelfReferencing()) {
+      return CROSS_KEY_ADVICE;
+    }
+    return ("; the writer of the foreign key's other table may be behind, so the row may be valid and is no dead letter."
+            + " The sink resumes once that table permits the row. If its sink has stopped at this constraint too, drop the constraint."
+            + " To store such rows as dead letters, %sadd %s to dead_letter_foreign_keys")
+        .formatted(
+            options.deadLetterTable() == null ? "set dead_letter_table and " : "", key.name());
   }
 }

@@ -25,12 +25,13 @@ public interface SqlSession {
    */
   record TransactionStart(int progressRowCount, List<TableColumn> columns) {}
 
-  /** The kinds of row error that a valid row can cause. */
+  /** A foreign key, with the name that {@code dead_letter_foreign_keys} lists it by. */
+  record ForeignKey(String name, boolean isSelfReferencing) {}
+
+  /** The kinds of row error, other than a foreign key's, that a valid row can cause. */
   enum Violation {
     /** A constraint that relates rows of different keys, and so depends on their order. */
     CROSS_KEY,
-    /** A foreign key to or from a table with log positions, which another sink may fill later. */
-    OTHER_SINK,
     /** No partition takes the row yet. */
     MISSING_PARTITION,
     NOT_NULL,
@@ -128,6 +129,9 @@ public interface SqlSession {
   /** Classifies a row error, after its statement has been rolled back. */
   Violation classifyViolation(SQLException error) throws SQLException;
 
+  /** Returns the foreign keys that caused a single row's error, after its rollback. */
+  List<ForeignKey> listViolatedForeignKeys(SQLException error) throws SQLException;
+
   /**
    * Is present if a row error may end the whole transaction, so that rows are written one by one.
    */
@@ -192,7 +196,4 @@ public interface SqlSession {
 
   /** Throws {@code REJECTED} if the sink of {@code tables} has found committed rows missing. */
   default void verifyInheritedProgress(SinkTables tables) throws SQLException, SinkException {}
-
-  /** Records that a sink writes the target, for {@link Violation#OTHER_SINK}. Follows a claim. */
-  default void registerTarget() throws SQLException {}
 }

@@ -90,7 +90,6 @@ public final class SqlSinkConnection implements SinkConnection {
           && store.readHistory().filter(history -> !history.hasCommittedRows()).isPresent()) {
         formerSinks.supersedeProgress();
       }
-      session.registerTarget();
       session.verifyCommit();
       progress = store;
       return stored;

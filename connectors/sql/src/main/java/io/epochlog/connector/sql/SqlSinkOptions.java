@@ -6,6 +6,7 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.schema.Schema;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param progressTable null selects the default table in the target table's schema
  * @param deadLetterTable null if a rejected row stops the sink
+ * @param deadLetterForeignKeys the foreign keys whose violations are dead letters
  * @param bufferBytes how many bytes of rows a connection collects before it sends them
  * @param verifiesWrites whether a row that a trigger, rule or policy has skipped is rejected
  * @param combinesRows whether the reader may combine the rows of a key
@@ -24,6 +26,7 @@ public record SqlSinkOptions(
     WriteMode mode,
     @Nullable TableName progressTable,
     @Nullable TableName deadLetterTable,
+    Set<String> deadLetterForeignKeys,
     long bufferBytes,
     ColumnNames columnNames,
     KeyOrderOptions keyOrder,
@@ -42,6 +45,7 @@ public record SqlSinkOptions(
             options.getEnum("mode", WriteMode.APPEND),
             parseProgressTable(options),
             options.findValue("dead_letter_table", TableName::parse).orElse(null),
+            Set.copyOf(options.getList("dead_letter_foreign_keys")),
             options.getByteSize("buffer_size", DEFAULT_BUFFER_BYTES),
             ColumnNames.parse(options),
             KeyOrderOptions.parse(options, schema),
@@ -156,6 +160,10 @@ public record SqlSinkOptions(
         && IntStream.range(0, schema.getColumnCount()).noneMatch(this::isSummed)) {
       throw new InvalidOptionException(
           "mode", "mode increment requires a numeric column outside schema.key");
+    }
+    if (deadLetterTable == null && !deadLetterForeignKeys.isEmpty()) {
+      throw new InvalidOptionException(
+          "dead_letter_foreign_keys", "dead_letter_foreign_keys requires dead_letter_table");
     }
     if (table.equals(deadLetterTable)) {
       throw new InvalidOptionException(

@@ -207,18 +207,20 @@ final class SqliteSession implements SqlSession {
         options.mode() == WriteMode.APPEND
             ? rowWriter
             : orderKeys(rowWriter, tables, options.listKeyColumns(columns));
-    return new RowWriter() {
-      @Override
-      public void writeRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
-        checkNotAborted();
-        writer.writeRows(rows, rowIndexes);
-      }
+    RowWriter abortableWriter =
+        new RowWriter() {
+          @Override
+          public void writeRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
+            checkNotAborted();
+            writer.writeRows(rows, rowIndexes);
+          }
 
-      @Override
-      public Optional<RowWriter> findFallback(SQLException error) {
-        return writer.findFallback(error);
-      }
-    };
+          @Override
+          public Optional<RowWriter> findFallback(SQLException error) {
+            return writer.findFallback(error);
+          }
+        };
+    return new ForeignKeyTracer(opened, abortableWriter);
   }
 
   /** Only a collation merges keys: {@link SqliteValues} refuses what an affinity would alter. */
@@ -333,9 +335,6 @@ final class SqliteSession implements SqlSession {
         };
   }
 
-  /**
-   * SQLite does not say which foreign key has failed, and reports RESTRICT as a trigger's error.
-   */
   @Override
   public Violation classifyViolation(SQLException error) throws SQLException {
     if (!(error instanceof SQLiteException failure)) {
@@ -346,20 +345,16 @@ final class SqliteSession implements SqlSession {
           hasCrossKeyConstraint && options.mode() != WriteMode.APPEND
               ? Violation.CROSS_KEY
               : Violation.OTHER;
-      case SQLITE_CONSTRAINT_FOREIGNKEY, SQLITE_CONSTRAINT_TRIGGER ->
-          String.valueOf(failure.getMessage()).contains("FOREIGN KEY constraint failed")
-              ? classifyForeignKey()
-              : Violation.OTHER;
       case SQLITE_CONSTRAINT_NOTNULL -> Violation.NOT_NULL;
       default -> Violation.OTHER;
     };
   }
 
-  private Violation classifyForeignKey() throws SQLException {
-    if (requireNonNull(targetTable).referencesItself(requireNonNull(connection))) {
-      return Violation.CROSS_KEY;
-    }
-    return targetTable.isRelatedToSinkTable(connection) ? Violation.OTHER_SINK : Violation.OTHER;
+  @Override
+  public List<ForeignKey> listViolatedForeignKeys(SQLException error) {
+    return error instanceof ForeignKeyTracer.ViolationException violation
+        ? violation.getForeignKeys()
+        : List.of();
   }
 
   @Override

@@ -155,27 +155,6 @@ record SqliteTable(
                     && (names.contains("") || !Collections.disjoint(names, logNames)));
   }
 
-  boolean referencesItself(Connection connection) throws SQLException {
-    String sql = "SELECT 1 FROM pragma_foreign_key_list(?1) WHERE \"table\" = ?1 COLLATE NOCASE";
-    return !Statements.queryRows(connection, sql, row -> row.getInt(1), name.name()).isEmpty();
-  }
-
-  /**
-   * Returns whether a foreign key leads to or from another table that has log positions or a sink's
-   * marker.
-   */
-  boolean isRelatedToSinkTable(Connection connection) throws SQLException {
-    String sql =
-        """
-        SELECT 1 FROM sqlite_schema child, pragma_foreign_key_list(child.name) parent,
-          pragma_table_info(iif(child.name = ?1 COLLATE NOCASE, parent."table", child.name)) other
-        WHERE child.type = 'table' AND ?1 COLLATE NOCASE IN (child.name, parent."table") AND (other.name = '_vnode'
-          OR other.arg COLLATE NOCASE IN (SELECT tbl_name FROM sqlite_schema WHERE %s))
-        """
-            .formatted(TableMarkers.TARGET_FILTER);
-    return !Statements.queryRows(connection, sql, row -> row.getInt(1), name.name()).isEmpty();
-  }
-
   private static List<String> readDefinitions(Connection connection, TableName table, String type)
       throws SQLException {
     String sql =
