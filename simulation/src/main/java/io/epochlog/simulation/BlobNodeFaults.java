@@ -44,8 +44,6 @@ import org.slf4j.LoggerFactory;
  * backlog and production timeouts, and its checkpoints are held to deadlines.
  */
 final class BlobNodeFaults implements Observer {
-  /** Seeds of at least this magnitude run this scenario. */
-  static final long FIRST_SEED = 3_000_000_000L;
 
   private enum Kind {
     ZONE_LOST,

@@ -8,6 +8,7 @@ import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.SubmitJobRequest;
+import io.epochlog.simulation.Scenario.FaultModel;
 import io.epochlog.simulation.invariant.BacklogStaysWithinCap;
 import io.epochlog.simulation.invariant.BarriersFollowTheirRows;
 import io.epochlog.simulation.invariant.BlobsUseThreeHealthyDomains;
@@ -50,9 +51,6 @@ import org.slf4j.LoggerFactory;
 final class Simulation {
   static final Duration MAX_MESSAGE_DELAY = Duration.ofSeconds(4);
 
-  /** Seeds of at least this magnitude run on small disks. */
-  static final long FIRST_SMALL_DISK_SEED = 1_000_000_000;
-
   /** The simulation that the current thread runs, for the time stamps of log lines. */
   static final ThreadLocal<@Nullable FakeCluster> CURRENT_CLOCK = new ThreadLocal<>();
 
@@ -74,22 +72,23 @@ final class Simulation {
   private final @Nullable SparseJobFaults sparseJobFaults;
   private boolean offering = true;
 
-  private Simulation(World world, long seed) {
-    hasStaleAnswers = Math.abs(seed) >= StaleAnswerFaults.FIRST_SEED;
-    boolean hasLastingFault = Math.abs(seed) >= BlobNodeFaults.FIRST_SEED && !hasStaleAnswers;
-    boolean hasSparseJob = hasLastingFault && seed >= SparseJobFaults.FIRST_SEED;
-    boolean hasWorkerFaults = hasLastingFault && seed >= WorkerFaults.FIRST_SEED && !hasSparseJob;
-    boolean hasBlobNodeFaults = hasLastingFault && seed < WorkerFaults.FIRST_SEED;
-    boolean hasSmallDisks =
-        Math.abs(seed) >= FIRST_SMALL_DISK_SEED && Math.abs(seed) < BlobNodeFaults.FIRST_SEED;
-    hasExternalCheckpoints = seed < 0;
+  private Simulation(World world, Scenario scenario, long seed) {
+    FaultModel model = scenario.getFaultModel();
+    hasStaleAnswers = model == FaultModel.STALE_ANSWERS;
+    boolean hasSparseJob = model == FaultModel.SPARSE_JOB;
+    boolean hasWorkerShortage = model == FaultModel.WORKER_SHORTAGE;
+    boolean hasWorkerFaults = model == FaultModel.WORKER_FAULT || hasWorkerShortage;
+    boolean hasBlobNodeFaults = model == FaultModel.BLOB_NODE_FAULT;
+    boolean hasLastingFault = hasSparseJob || hasWorkerFaults || hasBlobNodeFaults;
+    boolean hasSmallDisks = model == FaultModel.SMALL_DISKS;
+    hasExternalCheckpoints = scenario.hasExternalCheckpoints();
     this.world = world;
     draws = world.getDraws();
     hasInfrastructureFaults = hasLastingFault || hasStaleAnswers || draws.drawChance(0.85);
     if (hasSparseJob) {
       cluster = SparseJobFaults.createCluster(world, seed);
     } else if (hasWorkerFaults) {
-      cluster = WorkerFaults.createCluster(world, seed);
+      cluster = WorkerFaults.createCluster(world, hasWorkerShortage);
     } else {
       cluster =
           hasBlobNodeFaults ? BlobNodeFaults.createCluster(world) : new SimulatedCluster(world);
@@ -127,23 +126,24 @@ final class Simulation {
     }
     recovery = new RecoveryCheck(world, cluster, admin, output);
     diskPressure = hasSmallDisks ? new DiskPressure(world, cluster, admin, recovery) : null;
-    workerFaults = hasWorkerFaults ? new WorkerFaults(seed, world, cluster, admin) : null;
+    workerFaults =
+        hasWorkerFaults ? new WorkerFaults(seed, hasWorkerShortage, world, cluster, admin) : null;
     sparseJobFaults = hasSparseJob ? new SparseJobFaults(seed, world, cluster, admin) : null;
     blobNodeFaults =
-        hasBlobNodeFaults ? new BlobNodeFaults(seed, world, cluster, admin, recovery) : null;
+        hasBlobNodeFaults
+            ? new BlobNodeFaults(scenario.saltSeed(seed), world, cluster, admin, recovery)
+            : null;
   }
 
-  /**
-   * Runs a seed. A negative one has jobs with external checkpoints, and the others have sources.
-   */
-  static SeedResult runSeed(long seed) {
+  static SeedResult runSeed(Scenario scenario, long seed) {
     return runWorld(
         seed,
+        new World(scenario.saltSeed(seed)),
         world -> {
-          if (seed >= RaftSimulation.FIRST_SEED) {
+          if (scenario == Scenario.RAFT) {
             RaftSimulation.runSeed(world);
           } else {
-            new Simulation(world, seed).runPhases();
+            new Simulation(world, scenario, seed).runPhases();
           }
         });
   }
@@ -152,8 +152,9 @@ final class Simulation {
   static SeedResult runScript(long seed, WorkerFaults.Script script) {
     return runWorld(
         seed,
+        new World(Scenario.WORKER_FAULT.saltSeed(seed)),
         world -> {
-          Simulation simulation = new Simulation(world, seed);
+          Simulation simulation = new Simulation(world, Scenario.WORKER_FAULT, seed);
           while (simulation.cluster.workers.size() < SCRIPT_WORKER_COUNT) {
             simulation.cluster.addWorker(world);
           }
@@ -162,12 +163,15 @@ final class Simulation {
         });
   }
 
-  static SeedResult runWorld(long seed, Consumer<World> scenario) {
-    World world = new World(seed);
+  static SeedResult runWorld(long seed, Consumer<World> script) {
+    return runWorld(seed, new World(seed), script);
+  }
+
+  private static SeedResult runWorld(long seed, World world, Consumer<World> script) {
     FakeCluster clock = world.getCluster();
     CURRENT_CLOCK.set(clock);
     try {
-      scenario.accept(world);
+      script.accept(world);
     } catch (RuntimeException | Error failure) {
       world.recordViolation("a task threw " + Throwables.getStackTraceAsString(failure));
     } finally {

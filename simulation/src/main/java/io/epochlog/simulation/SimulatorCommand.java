@@ -24,11 +24,13 @@ import picocli.CommandLine.Option;
     showDefaultValues = true)
 public final class SimulatorCommand implements Callable<Integer> {
   @Option(
-      names = "--first-seed",
-      paramLabel = "N",
-      description =
-          "The first seed. Negative seeds have external checkpoints. Those of magnitude 1000000000 and more have small disks, and from 3000000000 a lost zone or a degraded blob node. Seeds from 4000000000 have a degraded worker.")
-  private long firstSeed = 1;
+      names = "--scenario",
+      paramLabel = "NAME",
+      description = "One of ${COMPLETION-CANDIDATES}.")
+  private Scenario scenario = Scenario.ORDINARY;
+
+  @Option(names = "--first-seed", paramLabel = "N", description = "The first seed.")
+  private long firstSeed;
 
   @Option(names = "--seeds", paramLabel = "N", description = "How many consecutive seeds to run.")
   private int seedCount = 1000;
@@ -72,7 +74,7 @@ public final class SimulatorCommand implements Callable<Integer> {
       ((LoggerContext) LoggerFactory.getILoggerFactory())
           .getLogger("io.epochlog")
           .setLevel(logsMessages ? Level.DEBUG : Level.INFO);
-      recordResult(Simulation.runSeed(replayedSeed));
+      recordResult(Simulation.runSeed(scenario, replayedSeed));
     } else {
       runSeeds();
     }
@@ -90,7 +92,7 @@ public final class SimulatorCommand implements Callable<Integer> {
         threads.execute(
             () -> {
               if (!hasReachedFailureLimit()) {
-                recordResult(Simulation.runSeed(seed));
+                recordResult(Simulation.runSeed(scenario, seed));
               }
             });
       }

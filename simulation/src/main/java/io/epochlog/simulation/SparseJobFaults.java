@@ -29,8 +29,6 @@ import org.slf4j.LoggerFactory;
  * Most vnodes have no row in a cut, and a writer or sink task has no peer to be compared with.
  */
 final class SparseJobFaults {
-  /** Seeds from this one, up to the next billion, run this scenario. */
-  static final long FIRST_SEED = 5_000_000_000L;
 
   private enum Kind {
     DEPOSED_LEADER,
@@ -75,7 +73,7 @@ final class SparseJobFaults {
   }
 
   private static Kind getKind(long seed) {
-    return Kind.values()[Math.floorMod(seed - FIRST_SEED, Kind.values().length)];
+    return Kind.values()[Math.floorMod(seed, Kind.values().length)];
   }
 
   static SimulatedCluster createCluster(World world, long seed) {

@@ -8,8 +8,6 @@ import java.util.Optional;
 
 /** Faults that send the clients of the current leader to a deposed one. */
 final class StaleAnswerFaults {
-  /** Seeds of this magnitude, up to the next billion, add these faults to the random ones. */
-  static final long FIRST_SEED = 6_000_000_000L;
 
   private final World world;
   private final SimulatedCluster cluster;

@@ -23,11 +23,6 @@ import org.slf4j.LoggerFactory;
  * production timeouts, which is held to the bounds of docs/node-health.md.
  */
 final class WorkerFaults {
-  /** Seeds from this one on run this scenario. */
-  static final long FIRST_SEED = 4_000_000_000L;
-
-  /** Seeds from this one on leave too little capacity without an excluded worker. */
-  static final long FIRST_SHORTAGE_SEED = 4_500_000_000L;
 
   /** Applies a fault to a healthy cluster, and measures the load. */
   interface Script {
@@ -73,20 +68,20 @@ final class WorkerFaults {
   private final boolean hasShortage;
 
   /** Consecutive seeds have consecutive kinds of fault. */
-  WorkerFaults(long seed, World world, SimulatedCluster cluster, Administrator admin) {
+  WorkerFaults(
+      long seed, boolean hasShortage, World world, SimulatedCluster cluster, Administrator admin) {
     this.world = world;
     this.cluster = cluster;
     this.admin = admin;
     draws = world.getDraws();
     faults = new LastingFaults(world);
-    hasShortage = seed >= FIRST_SHORTAGE_SEED;
+    this.hasShortage = hasShortage;
     kind = hasShortage ? Kind.CRASHING : getKind(seed);
   }
 
   static LongStream streamSlowProcessorSeeds() {
     return LongStream.iterate(
-        FIRST_SEED + List.of(Kind.values()).indexOf(Kind.SLOW_PROCESSOR),
-        seed -> seed + getKindCount());
+        List.of(Kind.values()).indexOf(Kind.SLOW_PROCESSOR), seed -> seed + getKindCount());
   }
 
   static int getKindCount() {
@@ -94,11 +89,11 @@ final class WorkerFaults {
   }
 
   private static Kind getKind(long seed) {
-    return Kind.values()[Math.floorMod(seed - FIRST_SEED, Kind.values().length)];
+    return Kind.values()[Math.floorMod(seed, Kind.values().length)];
   }
 
   /** Sizes are about a thirtieth of production's, as the load of each worker is. */
-  static SimulatedCluster createCluster(World world, long seed) {
+  static SimulatedCluster createCluster(World world, boolean hasShortage) {
     BufferOptions buffers =
         new BufferOptions(
             8 << 10,
@@ -114,9 +109,8 @@ final class WorkerFaults {
             NodeSettings.createWithProductionTimeouts(
                 SourceOptions.DEFAULT, buffers, 32 << 10, ReaderOptions.DEFAULT),
             _ -> IntStream.range(0, 6).mapToObj(index -> "zone-" + index % 3).toList());
-    int workerCount =
-        seed >= FIRST_SHORTAGE_SEED ? 2 : world.getDraws().drawElement(List.of(2, 3, 6));
-    if (seed >= FIRST_SHORTAGE_SEED && cluster.workers.size() > workerCount) {
+    int workerCount = hasShortage ? 2 : world.getDraws().drawElement(List.of(2, 3, 6));
+    if (hasShortage && cluster.workers.size() > workerCount) {
       // Further healthy workers would take the load, and the excluded one would not be needed.
       cluster.workers.subList(workerCount, cluster.workers.size()).clear();
     }

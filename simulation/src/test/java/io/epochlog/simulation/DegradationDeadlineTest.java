@@ -11,14 +11,15 @@ import org.junit.jupiter.api.Test;
 class DegradationDeadlineTest {
   @Test
   void excludesAWorkerWithASlowProcessorWithinTenSeconds() {
-    assertNoViolation(WorkerFaults.streamSlowProcessorSeeds().limit(100), Simulation::runSeed);
+    assertNoViolation(
+        WorkerFaults.streamSlowProcessorSeeds().limit(100),
+        seed -> Simulation.runSeed(Scenario.WORKER_FAULT, seed));
   }
 
   @Test
   void endsAProbationIfTheOtherWorkerFallsBehind() {
     assertNoViolation(
-        LongStream.range(0, 4).map(index -> WorkerFaults.FIRST_SHORTAGE_SEED + index),
-        Simulation::runSeed);
+        LongStream.range(0, 4), seed -> Simulation.runSeed(Scenario.WORKER_SHORTAGE, seed));
   }
 
   @Test

@@ -2,76 +2,72 @@ package io.epochlog.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Streams;
 import io.epochlog.simulation.model.Coverage;
-import io.epochlog.simulation.raft.RaftSimulation;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class SimulationTest {
-  private static final int SEED_COUNT = 600;
-  private static final int EXTERNAL_SEED_COUNT = 200;
-  private static final int RAFT_SEED_COUNT = 100;
-  private static final int SMALL_DISK_SEED_COUNT = 50;
-  private static final int BLOB_NODE_FAULT_SEED_COUNT = 26;
-  private static final int STALE_ANSWER_SEED_COUNT = 30;
-  private static final int REPLAYED_SEED_COUNT = 30;
-
-  private static List<SeedResult> results;
+  private static final Map<Scenario, List<SeedResult>> RESULTS = new EnumMap<>(Scenario.class);
 
   @BeforeAll
   static void runFixedSeeds() {
-    results =
-        Streams.concat(
-                LongStream.rangeClosed(1, SEED_COUNT),
-                LongStream.rangeClosed(-EXTERNAL_SEED_COUNT, -1),
-                LongStream.range(0, RAFT_SEED_COUNT)
-                    .map(index -> RaftSimulation.FIRST_SEED + index),
-                LongStream.range(0, SMALL_DISK_SEED_COUNT)
-                    .map(index -> Simulation.FIRST_SMALL_DISK_SEED + index)
-                    .flatMap(seed -> LongStream.of(seed, -seed)),
-                LongStream.range(0, WorkerFaults.getKindCount())
-                    .map(index -> WorkerFaults.FIRST_SEED + index),
-                LongStream.range(0, 4L * SparseJobFaults.getKindCount())
-                    .map(index -> SparseJobFaults.FIRST_SEED + index),
-                LongStream.range(0, STALE_ANSWER_SEED_COUNT)
-                    .map(index -> StaleAnswerFaults.FIRST_SEED + index)
-                    .flatMap(seed -> LongStream.of(seed, -seed)),
-                LongStream.range(0, BLOB_NODE_FAULT_SEED_COUNT)
-                    .map(index -> BlobNodeFaults.FIRST_SEED + index)
-                    .flatMap(seed -> LongStream.of(seed, -seed)))
-            .parallel()
-            .mapToObj(Simulation::runSeed)
-            .toList();
+    for (Scenario scenario : Scenario.values()) {
+      RESULTS.put(
+          scenario,
+          streamFixedSeeds(scenario)
+              .parallel()
+              .mapToObj(seed -> Simulation.runSeed(scenario, seed))
+              .toList());
+    }
   }
 
-  @Test
-  void keepsEveryInvariant() {
-    assertThat(results)
+  @ParameterizedTest
+  @EnumSource
+  void keepsEveryInvariant(Scenario scenario) {
+    assertThat(RESULTS.get(scenario))
         .filteredOn(result -> result.violation() != null)
         .extracting(
-            result -> "simulation/run --replay " + result.seed() + ": " + result.violation())
+            result ->
+                "simulation/run --scenario %s --replay %d: %s"
+                    .formatted(scenario, result.seed(), result.violation()))
         .isEmpty();
   }
 
   @Test
   void reachesEveryRareBranch() {
     assertThat(
-            results.stream().flatMap(result -> result.coverage().elementSet().stream()).distinct())
+            RESULTS.values().stream()
+                .flatMap(List::stream)
+                .flatMap(result -> result.coverage().elementSet().stream())
+                .distinct())
         .containsExactlyInAnyOrder(Coverage.values());
   }
 
-  @Test
-  void replaysSeedsExactly() {
-    for (SeedResult result :
-        Iterables.concat(
-            results.subList(0, REPLAYED_SEED_COUNT),
-            List.of(results.get(SEED_COUNT + EXTERNAL_SEED_COUNT)),
-            results.subList(SEED_COUNT, SEED_COUNT + REPLAYED_SEED_COUNT))) {
-      assertThat(Simulation.runSeed(result.seed())).isEqualTo(result);
+  @ParameterizedTest
+  @CsvSource({"ORDINARY, 30", "EXTERNAL, 30", "RAFT, 1"})
+  void replaysSeedsExactly(Scenario scenario, int seedCount) {
+    for (SeedResult result : RESULTS.get(scenario).subList(0, seedCount)) {
+      assertThat(Simulation.runSeed(scenario, result.seed())).isEqualTo(result);
     }
+  }
+
+  private static LongStream streamFixedSeeds(Scenario scenario) {
+    return switch (scenario.getFaultModel()) {
+      case RANDOM -> LongStream.rangeClosed(1, scenario.hasExternalCheckpoints() ? 200 : 600);
+      case SMALL_DISKS -> LongStream.range(0, 50);
+      case BLOB_NODE_FAULT -> LongStream.range(0, 26);
+      case WORKER_FAULT -> LongStream.range(0, WorkerFaults.getKindCount());
+      case WORKER_SHORTAGE -> LongStream.range(0, 1);
+      case SPARSE_JOB -> LongStream.range(0, 4L * SparseJobFaults.getKindCount());
+      case STALE_ANSWERS -> LongStream.range(0, 30);
+      case RAFT -> LongStream.range(0, 100);
+    };
   }
 }

@@ -22,7 +22,7 @@ class TimeBoundIssuesTest {
   private static final long MAX_CHECKPOINT_MILLIS = 3000;
   private static final Duration ROLLBACK_WINDOW = Duration.ofMinutes(10);
 
-  private static final long SEED = WorkerFaults.FIRST_SEED + 2;
+  private static final long SEED = 2;
 
   @Test
   void completesCheckpointsInTimeWhileEveryDiskIsSlow() {

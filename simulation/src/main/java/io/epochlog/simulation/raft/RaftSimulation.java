@@ -7,8 +7,6 @@ import java.util.List;
 
 /** One seed: faults that test the voting rules, a recovery, and then one lasting degradation. */
 public final class RaftSimulation {
-  /** Seeds from this one on simulate only the coordinators' group. */
-  public static final long FIRST_SEED = 9_000_000_000L;
 
   /** Longer than the backoff of a member that was flapping. */
   private static final Duration SETTLING_DURATION = Duration.ofSeconds(25);

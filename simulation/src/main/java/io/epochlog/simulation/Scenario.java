@@ -1,0 +1,67 @@
+package io.epochlog.simulation;
+
+import java.util.Locale;
+
+/**
+ * What a seed simulates. In an {@code EXTERNAL} scenario an outside engine writes the jobs and
+ * takes their checkpoints, and in the others the jobs have sources.
+ */
+enum Scenario {
+  ORDINARY(FaultModel.RANDOM, false),
+  EXTERNAL(FaultModel.RANDOM, true),
+  SMALL_DISKS(FaultModel.SMALL_DISKS, false),
+  EXTERNAL_SMALL_DISKS(FaultModel.SMALL_DISKS, true),
+  BLOB_NODE_FAULT(FaultModel.BLOB_NODE_FAULT, false),
+  EXTERNAL_BLOB_NODE_FAULT(FaultModel.BLOB_NODE_FAULT, true),
+  WORKER_FAULT(FaultModel.WORKER_FAULT, false),
+  WORKER_SHORTAGE(FaultModel.WORKER_SHORTAGE, false),
+  SPARSE_JOB(FaultModel.SPARSE_JOB, false),
+  STALE_ANSWERS(FaultModel.STALE_ANSWERS, false),
+  EXTERNAL_STALE_ANSWERS(FaultModel.STALE_ANSWERS, true),
+  RAFT(FaultModel.RAFT, false);
+
+  /** The cluster and the faults of a scenario. */
+  enum FaultModel {
+    RANDOM(0),
+    SMALL_DISKS(1_000_000_000L),
+    BLOB_NODE_FAULT(3_000_000_000L),
+    WORKER_FAULT(4_000_000_000L),
+    WORKER_SHORTAGE(4_500_000_000L),
+    SPARSE_JOB(5_000_000_000L),
+    STALE_ANSWERS(6_000_000_000L),
+    RAFT(9_000_000_000L);
+
+    private final long salt;
+
+    FaultModel(long salt) {
+      this.salt = salt;
+    }
+  }
+
+  private final FaultModel faultModel;
+  private final boolean hasExternalCheckpoints;
+
+  Scenario(FaultModel faultModel, boolean hasExternalCheckpoints) {
+    this.faultModel = faultModel;
+    this.hasExternalCheckpoints = hasExternalCheckpoints;
+  }
+
+  FaultModel getFaultModel() {
+    return faultModel;
+  }
+
+  boolean hasExternalCheckpoints() {
+    return hasExternalCheckpoints;
+  }
+
+  /** Salts {@code seed}, so that it draws other random numbers in each scenario. */
+  long saltSeed(long seed) {
+    return (hasExternalCheckpoints ? -1 : 1) * (faultModel.salt + seed);
+  }
+
+  /** Returns the name on the command line. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}
