@@ -20,6 +20,31 @@
   </properties>
 
   <dependencies>
+    <!-- For RowData. The sink also runs without it. -->
+    <dependency>
+      <groupId>org.apache.flink</groupId>
+      <artifactId>flink-table-common</artifactId>
+      <version>${flink.version}</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.flink</groupId>
+      <artifactId>flink-table-api-java-bridge</artifactId>
+      <version>${flink.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.flink</groupId>
+      <artifactId>flink-table-planner-loader</artifactId>
+      <version>${flink.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.flink</groupId>
+      <artifactId>flink-table-runtime</artifactId>
+      <version>${flink.version}</version>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>io.epochlog</groupId>
       <artifactId>epochlog-client</artifactId>
@@ -186,6 +211,9 @@
                   <includes>
                     <include>ChangelogModelIT</include>
                     <include>CheckpointProtocolIT</include>
+                    <include>OpenUpdateIT</include>
+                    <include>OwnershipIT</include>
+                    <include>SqlChangelogIT</include>
                   </includes>
                   <groups>oldest-flink</groups>
                   <reportsDirectory>${project.build.directory}/failsafe-reports-oldest-flink</reportsDirectory>
@@ -198,6 +226,21 @@
                     <dependency>
                       <groupId>org.apache.flink</groupId>
                       <artifactId>flink-clients</artifactId>
+                      <version>${flink.oldest.version}</version>
+                    </dependency>
+                    <dependency>
+                      <groupId>org.apache.flink</groupId>
+                      <artifactId>flink-table-api-java-bridge</artifactId>
+                      <version>${flink.oldest.version}</version>
+                    </dependency>
+                    <dependency>
+                      <groupId>org.apache.flink</groupId>
+                      <artifactId>flink-table-planner-loader</artifactId>
+                      <version>${flink.oldest.version}</version>
+                    </dependency>
+                    <dependency>
+                      <groupId>org.apache.flink</groupId>
+                      <artifactId>flink-table-runtime</artifactId>
                       <version>${flink.oldest.version}</version>
                     </dependency>
                   </additionalClasspathDependencies>

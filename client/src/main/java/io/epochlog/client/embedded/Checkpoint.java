@@ -1,19 +1,15 @@
 package io.epochlog.client.embedded;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.epochlog.rpc.proto.CheckpointId;
 import io.epochlog.rpc.proto.ExternalCheckpoint;
-import io.epochlog.rpc.proto.WriterId;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * One epoch of a log: its predecessor, and a staged cut for every vnode. An application stores it
@@ -76,7 +72,6 @@ public final class Checkpoint {
    * @param cuts the latest cut of each writer, in any order
    * @param vnodeCount the vnode count of the log
    * @throws IllegalArgumentException unless each vnode belongs to exactly one cut
-   * @throws IllegalStateException if the cuts end within an update and the job has an upsert sink
    */
   public Checkpoint createNext(Collection<StagedCut> cuts, int vnodeCount) {
     List<StagedCut> sorted =
@@ -102,33 +97,8 @@ public final class Checkpoint {
       next.addSegments(cut.message);
     }
     checkArgument(nextVnode == vnodeCount, "the cuts cover %s of %s vnodes", nextVnode, vnodeCount);
-    checkState(
-        !mayHaveOpenUpdate(cuts),
-        "the cuts of epoch %s have an UPDATE_BEFORE without an UPDATE_AFTER, so an upsert sink would delete its key; write its UPDATE_AFTER and stage new cuts, or use DELETE instead of UPDATE_BEFORE to remove a key",
-        getEpoch() + 1);
     next.getIdBuilder().setEpoch(getEpoch() + 1).setDigest(digest.hash().asLong());
     return new Checkpoint(next.build());
-  }
-
-  /**
-   * The open rows since this checkpoint are key changes if each has one {@code UPDATE_AFTER}. That
-   * is no evidence if the writers have had surplus rows, also in earlier checkpoints.
-   */
-  private boolean mayHaveOpenUpdate(Collection<StagedCut> cuts) {
-    Map<WriterId, Long> cutNumbersByWriter = new HashMap<>();
-    message
-        .getSegmentsList()
-        .forEach(cut -> cutNumbersByWriter.put(cut.getWriter(), cut.getSegmentNumber()));
-    long openCount = 0;
-    long surplusCount = 0;
-    long totalSurplusCount = 0;
-    for (StagedCut cut : cuts) {
-      long previousCutNumber = cutNumbersByWriter.getOrDefault(cut.message.getWriter(), 0L);
-      openCount += cut.unpairedRows.countOpenRowsAfter(previousCutNumber);
-      surplusCount += cut.unpairedRows.countSurplusRowsAfter(previousCutNumber);
-      totalSurplusCount += cut.unpairedRows.countSurplusRowsAfter(0);
-    }
-    return openCount > 0 && (surplusCount != 0 || totalSurplusCount != 0);
   }
 
   @Override

@@ -3,6 +3,8 @@ package io.epochlog.client.embedded;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.KeyHasher;
+import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 
 /**
@@ -13,8 +15,10 @@ final class CutCheck {
   /** For all writers of a client. An application's own function from key to vnode is unknown. */
   static final int MAX_KEY_COUNT = 1 << 20;
 
+  /** Bounds the heap while no sink needs whole updates. */
+  private static final int MAX_OPEN_UPDATE_COUNT = 1 << 18;
+
   private final VnodeRange vnodes;
-  private final boolean isOnlyWriter;
   private final SinkRequirements requirements;
   private final KeyVnodeTable writerKeys;
 
@@ -39,7 +43,7 @@ final class CutCheck {
     this.vnodes = vnodes;
     this.requirements = requirements;
     this.clientKeys = clientKeys;
-    isOnlyWriter = vnodes.equals(allVnodes);
+
     refusesHashedVnodes = hasNewRange && requirements.requiresKeyOrder();
     writerKeys = new KeyVnodeTable(MAX_KEY_COUNT / allVnodes.getSize() * vnodes.getSize());
   }
@@ -57,35 +61,29 @@ final class CutCheck {
       writerKeys.addRows(rows);
     }
     // Also without an upsert sink, because one may have been added since the last refresh.
-    openUpdates.addRows(rows);
-    if (!requirements.requiresPairedUpdates()) {
-      openUpdates.trimKeys();
+    long maxKeyCount =
+        requirements.requiresPairedUpdates() ? Long.MAX_VALUE : MAX_OPEN_UPDATE_COUNT;
+    KeyHasher hasher = new KeyHasher(rows.getSchema());
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      Operation operation = rows.getOperation(row);
+      if (operation == Operation.UPDATE_BEFORE || !openUpdates.isEmpty()) {
+        openUpdates.addRow(operation, hasher.computeHash(rows, row), maxKeyCount);
+      }
     }
   }
 
   /** Throws if the rows so far must not end a cut. */
-  void checkSegment() {
+  void checkCut() {
     synchronized (clientKeys) {
       clientKeys.addSerialized(writerKeys.takeChanges());
       checkState(
           !clientKeys.hasConflict(),
           "the writers of this client have given one key several vnodes, so a sink would apply its rows out of order; write each key to one writer and one vnode, connect again and restore the last checkpoint");
     }
-    boolean requiresPairs =
-        openUpdates.hasOpenRow()
-            ? requirements.fetchRequiresPairedUpdates()
-            : requirements.requiresPairedUpdates();
     checkState(
-        !isOnlyWriter || !requiresPairs || !openUpdates.hasUnexplainedRow(),
-        "the writer of vnodes %s has an UPDATE_BEFORE without an UPDATE_AFTER, so a cut here would make an upsert sink delete its key; write its UPDATE_AFTER before the cut, or use DELETE to remove a key",
+        openUpdates.isEmpty() || !requirements.fetchRequiresPairedUpdates(),
+        "the writer of vnodes %s has an UPDATE_BEFORE without a later row of its key, so a cut here would make an upsert sink delete that key; write its UPDATE_AFTER before the cut. To remove a key, also the old key of a key change, restore the last checkpoint and write DELETE instead of UPDATE_BEFORE",
         vnodes);
-    if (isOnlyWriter || !requiresPairs) {
-      openUpdates.clear();
-    }
-  }
-
-  /** Follows {@link #checkSegment}, and returns what only all cuts together can decide. */
-  UnpairedRowCounts endSegment(long segmentNumber) {
-    return openUpdates.endSegment(segmentNumber);
+    openUpdates.clear();
   }
 }

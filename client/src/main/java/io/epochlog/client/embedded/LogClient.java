@@ -214,7 +214,6 @@ public final class LogClient implements AutoCloseable {
    *
    * @param cuts the latest cut of each writer, in any order
    * @throws IllegalArgumentException unless each vnode belongs to exactly one cut
-   * @throws IllegalStateException if the cuts end within an update and the job has an upsert sink
    */
   public Checkpoint createCheckpoint(Checkpoint previous, Collection<StagedCut> cuts) {
     Checkpoint next = checkpoints.createNext(previous, cuts, /* endsRun= */ false);

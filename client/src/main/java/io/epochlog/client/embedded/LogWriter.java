@@ -204,9 +204,9 @@ public final class LogWriter implements AutoCloseable {
     // The cut must follow the last rows, so another thread would only add a hand-off.
     flushRows(MoreExecutors.directExecutor());
     checkFailure();
-    cutCheck.checkSegment();
+    cutCheck.checkCut();
     long segmentNumber = writer.endSegment();
-    UnpairedRowCounts unpairedRows = cutCheck.endSegment(segmentNumber);
+
     CompletableFuture<Long> staging = new CompletableFuture<>();
     stagingsByCut.put(segmentNumber, staging);
     completeStagings();
@@ -216,8 +216,7 @@ public final class LogWriter implements AutoCloseable {
                 .setWriter(writer.getWriterId())
                 .setVnodes(VnodeRanges.toMessage(vnodes))
                 .setSegmentNumber(segmentNumber)
-                .build(),
-            unpairedRows),
+                .build()),
         staging);
   }
 

@@ -54,10 +54,10 @@ class CutCheckTest {
   }
 
   @Test
-  void droppedCutHidesNoOpenUpdateAndADeleteEndsIt() throws IOException {
+  void refusedCutHidesNoOpenUpdateAndADeleteEndsIt() throws IOException {
     openWriters(2);
     writeRow(Operation.UPDATE_BEFORE, 0);
-    stageCuts();
+    assertThatThrownBy(this::stageCuts).hasMessageContaining("write its UPDATE_AFTER");
 
     assertThatThrownBy(this::createCheckpoint).hasMessageContaining("write its UPDATE_AFTER");
     writeRow(Operation.DELETE, 0);
@@ -67,17 +67,14 @@ class CutCheckTest {
   }
 
   @Test
-  void acceptedKeyChangesExplainNoLaterUpdate() throws IOException {
-    openWriters(2);
-    for (int key = 0; key < 100; key++) {
-      writeRow(Operation.UPDATE_BEFORE, key);
-      writeRow(Operation.UPDATE_AFTER, key + 1);
-      createCheckpoint();
-    }
-    writeRow(Operation.UPDATE_BEFORE, 100);
-    writeRow(Operation.INSERT, 0);
+  void updateAfterOfAnotherKeyEndsNoUpdate() {
+    for (int writerCount = 1; writerCount <= 2; writerCount++) {
+      openWriters(writerCount);
+      writeRow(Operation.UPDATE_BEFORE, 0);
+      writeRow(Operation.UPDATE_AFTER, 1);
 
-    assertThatThrownBy(this::createCheckpoint).hasMessageContaining("write its UPDATE_AFTER");
+      assertThatThrownBy(this::createCheckpoint).hasMessageContaining("write DELETE instead");
+    }
   }
 
   @Test
@@ -145,14 +142,13 @@ class CutCheckTest {
     }
 
     StagedCut stageCut() {
-      check.checkSegment();
+      check.checkCut();
       return new StagedCut(
           StagedCutMessage.newBuilder()
               .setWriter(WriterId.newBuilder().setGeneration(attempt))
               .setVnodes(VnodeRanges.toMessage(vnodes))
               .setSegmentNumber(++segmentNumber)
-              .build(),
-          check.endSegment(segmentNumber));
+              .build());
     }
   }
 }

@@ -14,7 +14,6 @@ import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.state.OperatorStateStore;
 import org.apache.flink.api.common.typeutils.base.IntSerializer;
 import org.apache.flink.api.common.typeutils.base.array.BytePrimitiveArraySerializer;
-import org.apache.flink.api.common.typeutils.base.array.LongPrimitiveArraySerializer;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.runtime.checkpoint.CheckpointException;
 import org.apache.flink.runtime.checkpoint.CheckpointFailureReason;
@@ -58,9 +57,7 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
   private transient ListState<Checkpoint> checkpointState;
   private transient ListState<Integer> keyGroupCountState;
   private transient ListState<byte[]> keyOrderState;
-  private transient ListState<long[]> keyChangeState;
   private transient CutCollector cutCollector;
-  private transient KeyChangeCheck keyChangeCheck;
   private transient KeyOrderCheck keyOrderCheck;
   private transient List<String> keyColumnNames;
   private transient Checkpoint lastCheckpoint;
@@ -91,11 +88,6 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
     keyOrderState =
         store.getListState(
             new ListStateDescriptor<>("key-order", BytePrimitiveArraySerializer.INSTANCE));
-    keyChangeState =
-        store.getListState(
-            new ListStateDescriptor<>("key-changes", LongPrimitiveArraySerializer.INSTANCE));
-    keyChangeCheck = new KeyChangeCheck();
-    keyChangeState.get().forEach(keyChangeCheck::restoreState);
     lastBarrierId = context.getRestoredCheckpointId().orElse(0);
     JobID flinkJob = getRuntimeContext().getJobInfo().getJobId();
     run =
@@ -135,25 +127,22 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
       keyGroupCount = next.keyGroupCount();
       keyOrderCheck.addReport(next.keyReport());
       verifyKeyOrder();
-      keyChangeCheck.addReport(message.getCheckpointIdOrEOI(), next.updateReport());
-      cutCollector.addSegment(message.getCheckpointIdOrEOI(), next.cut());
+      cutCollector.addCut(message.getCheckpointIdOrEOI(), next.cut());
     }
   }
 
   @Override
   public void prepareSnapshotPreBarrier(long checkpointId) {
     lastBarrierId = checkpointId;
-    verifyUpdates(checkpointId);
-    emitCheckpoint(checkpointId, cutCollector.takeSegments(checkpointId), /* endsRun= */ false);
+    emitCheckpoint(checkpointId, cutCollector.takeCuts(checkpointId), /* endsRun= */ false);
   }
 
   /** The final checkpoint's id is unknown here, but it is above that of the last barrier. */
   @Override
   public void finish() {
-    verifyUpdates(Long.MAX_VALUE);
     emitCheckpoint(
         lastBarrierId + 1,
-        cutCollector.takeSegments(Long.MAX_VALUE),
+        cutCollector.takeCuts(Long.MAX_VALUE),
         /* endsRun= */ !isCheckpointingEnabled());
   }
 
@@ -163,7 +152,6 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
     checkpointState.update(List.of(lastCheckpoint));
     keyGroupCountState.update(List.of(keyGroupCount));
     keyOrderState.update(List.of(keyOrderCheck.toBytes()));
-    keyChangeState.update(List.of(keyChangeCheck.toState()));
   }
 
   /** A failure of the asynchronous part declines a savepoint and does not fail the task. */
@@ -211,16 +199,6 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
         new IllegalStateException(
             "the key selector %s different hash codes for rows with equal values in the schema's key %s, which a sink of job %s would apply out of order; select exactly those columns, as a value, tuple, list or record. To restore the newest checkpoint with a correct selector, use withUncheckedKeySelector(); a sharded or coordinated sink cannot follow a changed selector, and needs new tables"
                 .formatted(finding, keyColumnNames, address.jobName())));
-  }
-
-  /** Allows restarts, because each holds the record for another timeout, which outlasts a stall. */
-  private void verifyUpdates(long barrierId) {
-    if (!keyChangeCheck.tryApplyReports(barrierId)
-        && !flags.contains(SinkFlag.DELETE_ON_UPDATE_TIMEOUT)) {
-      throw new IllegalStateException(
-          "an UPDATE_BEFORE has had no UPDATE_AFTER for the update timeout, or until the end of the input, and is no evident key change, so an upsert sink of job %s would delete its key; if the source can stall within an update, raise withUpdateTimeout, and stop the job without --drain; if the key is to be deleted, as after a filter, emit DELETE or use withDeleteOnUpdateTimeout()"
-              .formatted(address.jobName()));
-    }
   }
 
   /** Returns the checkpoint to continue from, or refuses the job before any row is committed. */

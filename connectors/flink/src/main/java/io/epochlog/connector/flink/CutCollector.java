@@ -15,12 +15,12 @@ final class CutCollector {
   private final Map<Integer, StagedCut> cutsByFirstVnode = new TreeMap<>();
   private final NavigableMap<Long, List<StagedCut>> newCutsByBarrierId = new TreeMap<>();
 
-  void addSegment(long barrierId, StagedCut cut) {
+  void addCut(long barrierId, StagedCut cut) {
     newCutsByBarrierId.computeIfAbsent(barrierId, id -> new ArrayList<>()).add(cut);
   }
 
   /** Returns each writer's latest cut up to {@code barrierId}, or none if no such cut is new. */
-  List<StagedCut> takeSegments(long barrierId) {
+  List<StagedCut> takeCuts(long barrierId) {
     Map<Long, List<StagedCut>> newCuts = newCutsByBarrierId.headMap(barrierId, true);
     if (newCuts.isEmpty()) {
       return List.of();

@@ -27,7 +27,6 @@ import org.apache.flink.streaming.api.connector.sink2.CommittableMessageTypeInfo
 import org.apache.flink.streaming.api.connector.sink2.SupportsPreCommitTopology;
 import org.apache.flink.streaming.api.connector.sink2.SupportsPreWriteTopology;
 import org.apache.flink.streaming.api.datastream.DataStream;
-import org.apache.flink.streaming.api.datastream.KeyedStream;
 import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
 import org.apache.flink.streaming.api.operators.ChainingStrategy;
 import org.apache.flink.streaming.api.transformations.PartitionTransformation;
@@ -65,6 +64,12 @@ public final class EpochlogSink<T>
 
   /** Drawn while Flink builds the job's graph. See {@link SinkRun}. */
   private long graphToken;
+
+  /**
+   * Set while Flink builds the job's graph. A stream of inserts gets no {@link UpdatePairer}, for
+   * which Flink would copy each record.
+   */
+  private boolean hasPairer;
 
   /**
    * Creates a sink that partitions its input by key.
@@ -122,8 +127,8 @@ public final class EpochlogSink<T>
 
   /**
    * Returns a sink that holds an {@code UPDATE_BEFORE} for {@code timeout}, and not for 10 s, while
-   * no other record of its key follows. After that the old key of a key change is deleted, and any
-   * other such record fails the job. A timeout of zero implies {@link #withDeleteOnUpdateTimeout}.
+   * no other record of its key follows. After that the job fails, unless {@link
+   * #withDeleteOnUpdateTimeout} is set, which a timeout of zero implies.
    */
   public EpochlogSink<T> withUpdateTimeout(Duration timeout) {
     checkArgument(!timeout.isNegative(), "timeout is %s; expected at least 0", timeout);
@@ -133,9 +138,9 @@ public final class EpochlogSink<T>
 
   /**
    * Returns a sink that lets an upsert sink delete the key of every {@code UPDATE_BEFORE} that has
-   * timed out, or that the end of the input follows. Use it after a filter that drops {@code
-   * UPDATE_AFTER} records. It is off by default, because a source that stalls within an update
-   * looks the same (journal/decisions/flink-changelogs.md).
+   * timed out, or that the end of the input follows. Use it if updates change the key, or after a
+   * filter that drops {@code UPDATE_AFTER} records. It is off by default, because a source that
+   * stalls within an update looks the same (journal/decisions/flink-changelogs.md).
    */
   public EpochlogSink<T> withDeleteOnUpdateTimeout() {
     return withFlag(SinkFlag.DELETE_ON_UPDATE_TIMEOUT);
@@ -151,27 +156,33 @@ public final class EpochlogSink<T>
     return withFlag(SinkFlag.UNCHECKED_KEY_SELECTOR);
   }
 
+  /**
+   * Returns a sink that restores the held {@code UPDATE_BEFORE} records of a savepoint of release
+   * 0.2.0. The caller declares that the record type has the same fields in the same order, which
+   * that savepoint does not record. It is off by default, because other fields would give wrong
+   * rows (journal/bugs/flink/flink-reordered-row-fields.md).
+   */
+  public EpochlogSink<T> withUnchangedRecordType() {
+    return withFlag(SinkFlag.UNCHANGED_RECORD_TYPE);
+  }
+
   @Override
   @SuppressWarnings("unchecked") // Flink passes the elements to createWriter's result as they are.
   public DataStream<T> addPreWriteTopology(DataStream<T> input) {
     JobValidation.verifyLogHasOneSink(input.getExecutionEnvironment(), address);
     stagingLimitPolicy = JobValidation.selectStagingLimitPolicy(input);
     graphToken = new SecureRandom().nextLong();
+    hasPairer = overridesGetOperation() || RowKinds.mayHaveKind(input.getType());
     DataStream<T> partitioned =
         flags.contains(SinkFlag.PARTITIONED_INPUT) ? input : partitionByKey(input);
-    if (!mapsOperations()) {
+    if (!hasPairer) {
       return partitioned;
     }
     SingleOutputStreamOperator<Either<T, byte[]>> paired =
         partitioned.transform(
             "Update pairer",
             Types.EITHER(input.getType(), PrimitiveArrayTypeInfo.BYTE_PRIMITIVE_ARRAY_TYPE_INFO),
-            new UpdatePairer<>(
-                address,
-                keySelector,
-                mapper,
-                updateTimeout,
-                /* hasTags= */ !flags.contains(SinkFlag.PARTITIONED_INPUT)));
+            new UpdatePairer<>(address, keySelector, mapper, updateTimeout, flags));
     allowChaining(paired);
     return (DataStream<T>) paired;
   }
@@ -190,7 +201,7 @@ public final class EpochlogSink<T>
               mapper,
               stagingLimitPolicy,
               !flags.contains(SinkFlag.UNCHECKED_KEY_SELECTOR));
-      return mapsOperations() ? (SinkWriter<T>) new PairedInputWriter<>(writer) : writer;
+      return hasPairer ? (SinkWriter<T>) new PairedInputWriter<>(writer) : writer;
     } catch (RuntimeException failure) {
       log.close();
       throw failure;
@@ -205,7 +216,7 @@ public final class EpochlogSink<T>
     // Unless the parallelism counts as configured, the batch scheduler divides the key groups among
     // the subtasks by data volume, and not into the equal ranges that the writers open.
     writer.setParallelism(writer.getParallelism(), true);
-    if (mapsOperations()) {
+    if (hasPairer) {
       Transformation<?> pairer = writer.getInputs().get(0);
       pairer.setParallelism(writer.getParallelism(), true);
       if (uid != null) {
@@ -216,7 +227,7 @@ public final class EpochlogSink<T>
     }
     // Without a uid, an operator's id depends on its index in the graph. The pairer then replaces
     // the gate, so that the state of a graph without a pairer can be restored.
-    boolean hasGate = uid != null || !mapsOperations();
+    boolean hasGate = uid != null || !hasPairer;
     SingleOutputStreamOperator<CommittableMessage<Checkpoint>> checkpoints =
         (hasGate ? addStagingGate(cuts, uid != null) : cuts)
             .global()
@@ -272,12 +283,8 @@ public final class EpochlogSink<T>
   }
 
   private DataStream<T> partitionByKey(DataStream<T> input) {
-    KeyedStream<T, ?> keyed = input.keyBy(keySelector);
     PartitionTransformation<T> shuffle =
-        mapsOperations()
-            ? new PartitionTransformation<>(
-                input.getTransformation(), new UpdateTagger<>(keyed.getKeySelector(), mapper))
-            : (PartitionTransformation<T>) keyed.getTransformation();
+        (PartitionTransformation<T>) input.keyBy(keySelector).getTransformation();
     // After a rescale any upstream subtask may replay the output buffers of an unaligned
     // checkpoint, while another already sends newer records of the same keys.
     shuffle.getPartitioner().disableUnalignedCheckpoints();
@@ -285,8 +292,7 @@ public final class EpochlogSink<T>
     return new DataStream<>(input.getExecutionEnvironment(), shuffle);
   }
 
-  /** A stream of inserts gets no {@link UpdatePairer}, for which Flink would copy each record. */
-  private boolean mapsOperations() {
+  private boolean overridesGetOperation() {
     return Arrays.stream(mapper.getClass().getMethods())
         .anyMatch(
             method ->

@@ -10,6 +10,7 @@ import org.apache.flink.api.common.state.OperatorStateStore;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.common.typeutils.TypeSerializerSnapshot;
 import org.apache.flink.api.common.typeutils.base.ListSerializer;
+import org.apache.flink.api.common.typeutils.base.TypeSerializerSingleton;
 import org.apache.flink.api.common.typeutils.base.array.BytePrimitiveArraySerializer;
 import org.apache.flink.core.memory.DataInputDeserializer;
 import org.apache.flink.core.memory.DataOutputSerializer;
@@ -35,7 +36,7 @@ final class HeldRecordState<T> {
 
   private static final String NAME = "held-record-bytes";
 
-  /** The state of earlier releases. Flink keeps it and its serializer, also once it is empty. */
+  /** The state of release 0.2.0. Flink keeps it and its serializer, also once it is empty. */
   private static final String TYPED_NAME = "held-records";
 
   private final OperatorStateStore store;
@@ -43,12 +44,24 @@ final class HeldRecordState<T> {
   private final HeldRows<T> rows;
 
   /**
+   * The typed state has no column values, and Flink restores it into renamed or reordered fields.
+   */
+  private final boolean acceptsTypedRecords;
+
+  /**
    * Union state lets each subtask select its keys after a rescale. It is registered only when
    * needed, because Flink takes no checkpoint while only some subtasks with it have finished.
    */
   private @Nullable ListState<byte[]> state;
 
-  HeldRecordState(OperatorStateStore store, TypeSerializer<T> recordSerializer, HeldRows<T> rows) {
+  HeldRecordState(
+      OperatorStateStore store,
+      TypeSerializer<T> recordSerializer,
+      HeldRows<T> rows,
+      boolean isTypeUnchanged) {
+    boolean isScalar =
+        recordSerializer instanceof TypeSerializerSingleton && recordSerializer.isImmutableType();
+    acceptsTypedRecords = isTypeUnchanged || isScalar;
     this.rows = rows;
     this.store = store;
     serializer = new ListSerializer<>(recordSerializer);
@@ -67,6 +80,11 @@ final class HeldRecordState<T> {
         ListState<List<T>> typed =
             store.getUnionListState(new ListStateDescriptor<>(TYPED_NAME, serializer));
         for (List<T> element : typed.get()) {
+          if (!element.isEmpty() && !acceptsTypedRecords) {
+            throw new SuppressRestartsException(
+                new IllegalStateException(
+                    "the epochlog sink's restored state holds UPDATE_BEFORE records of release 0.2.0, which did not record their field names; restore it once with the former record type and mapper, and with withUnchangedRecordType(). A savepoint of that job allows other fields"));
+          }
           for (T record : copyRecords(element)) {
             records.add(new StoredRecord<>(record, rows.encodeValues(record)));
           }

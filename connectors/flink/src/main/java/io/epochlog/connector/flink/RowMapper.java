@@ -10,8 +10,11 @@ public interface RowMapper<T> extends Serializable {
   /** Sets the columns, by their index in the job file. A column that is not set is null. */
   void setColumns(T record, RowBuilder row);
 
-  /** Returns what the row does to the sink's table. */
+  /**
+   * Returns what the row does to the sink's table. By default that is the {@code RowKind} of a
+   * {@code Row} or a {@code RowData}, and {@code INSERT} for any other record.
+   */
   default Operation getOperation(T record) {
-    return Operation.INSERT;
+    return RowKinds.getOperation(record);
   }
 }

@@ -17,7 +17,7 @@ final class Serializers {
       new Versioned<>(Checkpoint::toBytes, Checkpoint::fromBytes);
 
   static final SimpleVersionedSerializer<WriterCut> WRITER_CUT =
-      new Versioned<>(Serializers::serializeCut, Serializers::parseSegment);
+      new Versioned<>(Serializers::serializeCut, Serializers::parseCut);
 
   private static final int FORMAT_VERSION = 1;
 
@@ -30,24 +30,19 @@ final class Serializers {
         Ints.toByteArray(cut.keyGroupCount()),
         Ints.toByteArray(cut.keyReport().length),
         cut.keyReport(),
-        Ints.toByteArray(cut.updateReport().length),
-        cut.updateReport(),
         cut.cut().toBytes());
   }
 
   /** Flink aligns the barriers that follow a writer, so no checkpoint holds these bytes. */
-  private static WriterCut parseSegment(byte[] bytes) throws IOException {
+  private static WriterCut parseCut(byte[] bytes) throws IOException {
     ByteBuffer input = ByteBuffer.wrap(bytes);
     int keyGroupCount = input.getInt();
     byte[] keyReport = new byte[input.getInt()];
     input.get(keyReport);
-    byte[] updateReport = new byte[input.getInt()];
-    input.get(updateReport);
     return new WriterCut(
         StagedCut.fromBytes(Arrays.copyOfRange(bytes, input.position(), bytes.length)),
         keyGroupCount,
-        keyReport,
-        updateReport);
+        keyReport);
   }
 
   private record Versioned<T>(

@@ -41,10 +41,7 @@ final class StagingGate extends AbstractStreamOperator<CommittableMessage<Writer
       lastStaging = message.getCommittable().staging();
       output.collect(
           element.replace(
-              message.map(
-                  cut ->
-                      new WriterCut(
-                          cut.cut(), cut.keyGroupCount(), cut.keyReport(), cut.updateReport()))));
+              message.map(cut -> new WriterCut(cut.cut(), cut.keyGroupCount(), cut.keyReport()))));
     } else {
       output.collect(element);
     }

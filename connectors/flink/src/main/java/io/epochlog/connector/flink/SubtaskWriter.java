@@ -60,7 +60,6 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
   /** The rows that precede the attempt, or null once {@link #writer} has them. */
   private @Nullable RowBatch earlyRows;
 
-  private UpdateReport updateReport = new UpdateReport();
   private boolean inputEnded;
 
   /** Takes ownership of {@code log}. */
@@ -129,11 +128,6 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
     sentRecords.inc();
   }
 
-  /** Adds a result of {@link UpdateReport#toBytes} to the next cut. */
-  void addUpdateReport(byte[] report) {
-    updateReport.addSerialized(report);
-  }
-
   /** Flink calls {@link #prepareCommit} next, which does the work. */
   @Override
   public void flush(boolean endOfInput) {
@@ -148,14 +142,11 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
     if (inputEnded) {
       pending.staging().thenRunAsync(open::close, lifecycleThread);
     }
-    byte[] updateCounts = updateReport.toBytes();
-    updateReport = new UpdateReport();
     return List.of(
         new WriterCut(
             pending.cut(),
             partitioning.getKeyGroupCount(),
             keyOrderCheck.takeReport(),
-            updateCounts,
             pending.staging()));
   }
 

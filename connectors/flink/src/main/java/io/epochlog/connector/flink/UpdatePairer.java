@@ -4,16 +4,17 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Longs;
 import io.epochlog.client.embedded.LogClient;
+import io.epochlog.client.embedded.OpenUpdates;
 import io.epochlog.client.embedded.SinkRequirements;
 import io.epochlog.connector.flink.HeldRecordState.StoredRecord;
 import io.epochlog.core.row.Operation;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.common.typeutils.base.IntSerializer;
@@ -32,9 +33,9 @@ import org.jspecify.annotations.Nullable;
  * key, in Flink's state if a barrier comes first. Both halves of an update then have one epoch, so
  * no upsert sink commits the first alone, as a delete.
  *
- * <p>An update that changes the key has no such record. Its {@code UPDATE_BEFORE} is emitted after
- * a timeout, or at the end of the input. The output has an {@link UpdateReport} before each
- * barrier, from which {@link KeyChangeCheck} decides whether such a record may be committed.
+ * <p>A key change, a filtered update and a stalled source all leave an {@code UPDATE_BEFORE}
+ * without such a record. At the timeout, or at the end of the input, it fails the job unless the
+ * user has declared it a delete.
  */
 @SuppressWarnings("NullAway.Init") // Flink calls initializeState before any other method.
 final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
@@ -48,17 +49,8 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
       Longs.constrainToRange(
           Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_HELD_RECORD, 1 << 16, 1 << 21);
 
-  /** Which held records are emitted, and whether they must prove to be key changes. */
-  private enum Release {
-    AT_TIMEOUT,
-    AS_TIMED_OUT,
-    UNCHECKED
-  }
-
   private static final class HeldRecord<T> {
     final T record;
-    final long interval;
-    final long tag;
 
     /** The column values of a restored record. */
     byte @Nullable [] values;
@@ -66,9 +58,7 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
     /** Set by a completed checkpoint, which shows that no backpressure delays the successor. */
     OptionalLong timeoutStartNanos = OptionalLong.empty();
 
-    HeldRecord(T record, long interval, long tag) {
-      this.tag = tag;
-      this.interval = interval;
+    HeldRecord(T record) {
       this.record = record;
     }
   }
@@ -77,16 +67,12 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
   private final KeySelector<T, ?> keySelector;
   private final RowMapper<T> mapper;
   private final Duration timeout;
-
-  /** Whether the timestamps of the input are the tags of an {@link UpdateTagger}. */
-  private final boolean hasTags;
+  private final Set<SinkFlag> flags;
 
   private transient LogLease log;
   private transient SinkRequirements requirements;
   private transient TypeSerializer<T> serializer;
   private transient HeldRows<T> rows;
-  private transient UpdateReport report;
-  private transient long lastBarrierId;
 
   /** In order of arrival. A collision of two hashes only emits a record earlier. */
   private transient Map<Long, HeldRecord<T>> heldRecordsByKeyHash;
@@ -95,9 +81,7 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
    * The keys whose last record since the barrier is an {@code UPDATE_BEFORE} that was not held. An
    * upsert sink may have been added just before it.
    */
-  private transient Set<Long> unheldKeyHashes;
-
-  private transient long untrackedRecordCount;
+  private transient OpenUpdates unheldUpdates;
 
   private transient HeldRecordState<T> state;
 
@@ -106,8 +90,8 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
       KeySelector<T, ?> keySelector,
       RowMapper<T> mapper,
       Duration timeout,
-      boolean hasTags) {
-    this.hasTags = hasTags;
+      Set<SinkFlag> flags) {
+    this.flags = flags;
     this.address = address;
     this.keySelector = keySelector;
     this.mapper = mapper;
@@ -122,22 +106,25 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
     serializer = getOperatorConfig().getTypeSerializerIn(0, getUserCodeClassloader());
     rows = new HeldRows<>(client.getSchema(), mapper);
     heldRecordsByKeyHash = new LinkedHashMap<>();
-    unheldKeyHashes = new HashSet<>();
+    unheldUpdates = new OpenUpdates();
     requirements = client.getSinkRequirements();
-    report = new UpdateReport();
     // Flink does not learn that a subtask without any state has finished. If another has union
     // state, it then refuses the final checkpoint and the savepoint that stops the job.
     context
         .getOperatorStateStore()
         .getListState(new ListStateDescriptor<>("empty", IntSerializer.INSTANCE));
-    state = new HeldRecordState<>(context.getOperatorStateStore(), serializer, rows);
+    state =
+        new HeldRecordState<>(
+            context.getOperatorStateStore(),
+            serializer,
+            rows,
+            flags.contains(SinkFlag.UNCHANGED_RECORD_TYPE));
     KeyPartitioning partitioning =
         new KeyPartitioning(client.getVnodes(), getRuntimeContext().getTaskInfo());
     for (StoredRecord<T> stored : state.restoreRecords(getUserCodeClassloader())) {
       T record = stored.record;
       if (partitioning.ownsKey(keySelector.getKey(record))) {
-        HeldRecord<T> held =
-            new HeldRecord<>(record, UpdateReport.RESTORED_INTERVAL, UpdateTagger.NO_PREDECESSOR);
+        HeldRecord<T> held = new HeldRecord<>(record);
         held.values = stored.values;
         heldRecordsByKeyHash.put(rows.computeKeyHash(record), held);
       }
@@ -149,31 +136,19 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
     T record = element.getValue();
     Operation operation = mapper.getOperation(record);
     boolean isUpdateBefore = operation == Operation.UPDATE_BEFORE;
-    long tag = hasTags ? element.getTimestamp() : UpdateTagger.NO_PREDECESSOR;
+    boolean isHeld = isUpdateBefore && requirements.requiresPairedUpdates();
     long keyHash = isUpdateBefore || hasOpenUpdate() ? rows.computeKeyHash(record) : 0;
-    boolean followsUnheldRecord = !unheldKeyHashes.isEmpty() && unheldKeyHashes.remove(keyHash);
     HeldRecord<T> predecessor = heldRecordsByKeyHash.remove(keyHash);
     if (predecessor != null) {
       emitHeldRecord(predecessor);
     }
-    if (operation == Operation.UPDATE_AFTER && !followsUnheldRecord) {
-      report.hasDistantHalves |= tag == UpdateTagger.NO_PREDECESSOR;
-      if (predecessor == null) {
-        report.addUnpairedAfter(tag);
-      } else {
-        report.addPairedAfter(tag, predecessor.interval, predecessor.tag);
-      }
-    }
-    if (!isUpdateBefore || !requirements.requiresPairedUpdates()) {
-      if (isUpdateBefore) {
-        trackUnheldRecord(keyHash);
-      }
+    if (!isHeld) {
+      unheldUpdates.addRow(operation, keyHash, MAX_HELD_RECORD_COUNT);
       output.collect(new StreamRecord<>(Either.Left(record)));
       return;
     }
-    report.getCounts(lastBarrierId).arrivedCount++;
     T retained = getExecutionConfig().isObjectReuseEnabled() ? serializer.copy(record) : record;
-    heldRecordsByKeyHash.put(keyHash, new HeldRecord<>(retained, lastBarrierId, tag));
+    heldRecordsByKeyHash.put(keyHash, new HeldRecord<>(retained));
     if (heldRecordsByKeyHash.size() > MAX_HELD_RECORD_COUNT) {
       emitExcessRecords();
     }
@@ -181,14 +156,7 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
 
   @Override
   public void prepareSnapshotPreBarrier(long checkpointId) {
-    emitDueRecords(0, confirmRequiresPairs() ? Release.AT_TIMEOUT : Release.UNCHECKED);
-    for (HeldRecord<T> held : heldRecordsByKeyHash.values()) {
-      if (hasTags && held.interval == lastBarrierId) {
-        report.getCounts(held.interval).heldTags.add(held.tag);
-      }
-    }
-    emitReport();
-    lastBarrierId = checkpointId;
+    prepareCut(this::isExpired);
   }
 
   @Override
@@ -223,8 +191,7 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
 
   @Override
   public void finish() {
-    emitDueRecords(0, confirmRequiresPairs() ? Release.AS_TIMED_OUT : Release.UNCHECKED);
-    emitReport();
+    prepareCut(held -> true);
   }
 
   @Override
@@ -243,8 +210,7 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
 
   /** Fails if the oldest record may still get its successor, since a sink would delete its key. */
   private void emitExcessRecords() {
-    emitDueRecords(
-        MAX_HELD_RECORD_COUNT, timeout.isZero() ? Release.UNCHECKED : Release.AT_TIMEOUT);
+    emitExpiredRecords(MAX_HELD_RECORD_COUNT, held -> timeout.isZero() || isExpired(held));
     if (heldRecordsByKeyHash.size() > MAX_HELD_RECORD_COUNT) {
       throw new SuppressRestartsException(
           new IllegalStateException(
@@ -254,64 +220,52 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
   }
 
   private boolean hasOpenUpdate() {
-    return !heldRecordsByKeyHash.isEmpty() || !unheldKeyHashes.isEmpty();
-  }
-
-  private void trackUnheldRecord(long keyHash) {
-    if (unheldKeyHashes.size() < MAX_HELD_RECORD_COUNT) {
-      unheldKeyHashes.add(keyHash);
-    } else {
-      untrackedRecordCount++;
-    }
-  }
-
-  /** Returns whether the held records must stay so at a cut, and fails if others should have. */
-  private boolean confirmRequiresPairs() {
-    boolean hasUnheldRecord = untrackedRecordCount > 0 || !unheldKeyHashes.isEmpty();
-    boolean requiresPairs =
-        (hasUnheldRecord || hasOpenUpdate()) && requirements.fetchRequiresPairedUpdates();
-    checkState(
-        !hasUnheldRecord || !requiresPairs,
-        "an upsert sink was added to job %s between an UPDATE_BEFORE and its UPDATE_AFTER, and would delete that key; the restart of the Flink job writes the update again",
-        address.jobName());
-    report.unheldBeforeCount += unheldKeyHashes.size() + untrackedRecordCount;
-    unheldKeyHashes.clear();
-    untrackedRecordCount = 0;
-    return requiresPairs;
+    return !heldRecordsByKeyHash.isEmpty() || !unheldUpdates.isEmpty();
   }
 
   /**
-   * Emits the oldest records that {@code release} allows, while more than {@code retainedCount} are
-   * held.
+   * Emits the held records that belong to the next cut, and fails if that would split an update.
    */
-  private void emitDueRecords(long retainedCount, Release release) {
+  private void prepareCut(Predicate<HeldRecord<T>> isExpired) {
+    if (hasOpenUpdate() && requirements.fetchRequiresPairedUpdates()) {
+      checkState(
+          unheldUpdates.isEmpty(),
+          "an upsert sink was added to job %s between an UPDATE_BEFORE and its UPDATE_AFTER, and would delete that key; the restart of the Flink job writes the update again",
+          address.jobName());
+      emitExpiredRecords(0, isExpired);
+    } else {
+      heldRecordsByKeyHash.values().forEach(this::emitHeldRecord);
+      heldRecordsByKeyHash.clear();
+      unheldUpdates.clear();
+    }
+  }
+
+  /**
+   * Emits the oldest records while they are expired and more than {@code retainedCount} are held.
+   * The failure allows restarts, because each holds the record for another timeout, which outlasts
+   * a stall.
+   */
+  private void emitExpiredRecords(long retainedCount, Predicate<HeldRecord<T>> isExpired) {
     Iterator<HeldRecord<T>> heldRecords = heldRecordsByKeyHash.values().iterator();
     while (heldRecordsByKeyHash.size() > retainedCount) {
       HeldRecord<T> held = heldRecords.next();
-      if (release == Release.AT_TIMEOUT && !isExpired(held)) {
+      if (!isExpired.test(held)) {
         return;
       }
-      if (release != Release.UNCHECKED) {
-        report.getCounts(held.interval).expiredCount++;
-      }
+      checkState(
+          flags.contains(SinkFlag.DELETE_ON_UPDATE_TIMEOUT),
+          "an UPDATE_BEFORE has had no later record of its key for the update timeout of %s ms, or until the end of the input, so an upsert sink of job %s would delete that key. If the key is to be deleted, as after a key change or a filter, restore the newest checkpoint with withDeleteOnUpdateTimeout(); a stream that emits DELETE for such keys needs no option. If the source can stall within an update, raise withUpdateTimeout, and stop the job without --drain",
+          timeout.toMillis(),
+          address.jobName());
       heldRecords.remove();
       emitHeldRecord(held);
     }
   }
 
   private void emitHeldRecord(HeldRecord<T> held) {
-    report.getCounts(held.interval).emittedCount++;
     if (held.values != null) {
-      output.collect(new StreamRecord<>(PairedInputWriter.createValuesMessage(held.values)));
+      output.collect(new StreamRecord<>(Either.Right(held.values)));
     }
     output.collect(new StreamRecord<>(Either.Left(held.record)));
-  }
-
-  /** Emits nothing at a barrier that follows the end of the input. */
-  private void emitReport() {
-    if (!report.isEmpty()) {
-      output.collect(new StreamRecord<>(PairedInputWriter.createReportMessage(report)));
-      report = new UpdateReport();
-    }
   }
 }

@@ -9,12 +9,10 @@ import java.util.concurrent.Future;
  * drops {@code staging} must keep the checkpoint from completing before it has succeeded.
  *
  * @param keyReport the result of {@link KeyOrderCheck#takeReport}
- * @param updateReport the result of {@link UpdateReport#toBytes}
  */
-public record WriterCut(
-    StagedCut cut, int keyGroupCount, byte[] keyReport, byte[] updateReport, Future<?> staging) {
+public record WriterCut(StagedCut cut, int keyGroupCount, byte[] keyReport, Future<?> staging) {
   /** Creates a cut that nobody has to wait for. */
-  WriterCut(StagedCut cut, int keyGroupCount, byte[] keyReport, byte[] updateReport) {
-    this(cut, keyGroupCount, keyReport, updateReport, CompletableFuture.completedFuture(cut));
+  WriterCut(StagedCut cut, int keyGroupCount, byte[] keyReport) {
+    this(cut, keyGroupCount, keyReport, CompletableFuture.completedFuture(cut));
   }
 }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.apache.flink.api.common.functions.MapFunction;
 import org.apache.flink.api.common.typeinfo.Types;
@@ -31,6 +32,7 @@ import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.state.KeyGroupRangeAssignment;
 import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.datastream.DataStreamSink;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -98,13 +100,17 @@ abstract class ChangelogFixture {
   }
 
   JobClient startJob(EpochlogSink<long[]> sink, long idleIndex) throws Exception {
+    return startJob(records -> records.sinkTo(sink), idleIndex);
+  }
+
+  JobClient startJob(Function<DataStream<long[]>, DataStreamSink<?>> addSink, long idleIndex)
+      throws Exception {
     StreamExecutionEnvironment environment =
         StreamExecutionEnvironment.createLocalEnvironment(configuration);
     DataStream<Long> indexes = IndexSource.addSource(environment, changes.size(), idleIndex);
-    indexes
-        .keyBy(index -> getId(new long[] {index}), Types.LONG)
-        .map(new RecordFactory())
-        .sinkTo(sink)
+    addSink
+        .apply(
+            indexes.keyBy(index -> getId(new long[] {index}), Types.LONG).map(new RecordFactory()))
         .uid("sink");
     return environment.executeAsync();
   }
@@ -156,6 +162,23 @@ abstract class ChangelogFixture {
         jobName, job -> job.getSavedRows() >= changes.size() && job.getBacklogRows() == 0);
     assertThat(fixture.getJob(jobName).getSavedRows()).isEqualTo(changes.size());
     tables.assertMatchModel(changes);
+  }
+
+  /** Returns an update of key 2 within one of key 1, and then a change of key 3 to key 4. */
+  static List<Change> createInterleavedUpdates() {
+    return List.of(
+        new Change(Operation.UPDATE_BEFORE, 1, 0L, 0L, null),
+        new Change(Operation.UPDATE_BEFORE, 2, 0L, 0L, null),
+        new Change(Operation.UPDATE_AFTER, 2, 1L, 5L, null),
+        new Change(Operation.UPDATE_AFTER, 1, 1L, 6L, null),
+        new Change(Operation.UPDATE_BEFORE, 3, 0L, 0L, null),
+        new Change(Operation.UPDATE_AFTER, 4, 1L, 7L, null));
+  }
+
+  static List<Change> createUpdatesWithDeletedOldKey() {
+    List<Change> updates = new ArrayList<>(createInterleavedUpdates());
+    updates.set(4, new Change(Operation.DELETE, 3, 0L, 0L, null));
+    return updates;
   }
 
   static int computeSubtask(long key) {

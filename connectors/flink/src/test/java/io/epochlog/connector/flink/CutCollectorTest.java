@@ -12,35 +12,35 @@ class CutCollectorTest {
 
   @Test
   void holdsBackTheCutOfALaterBarrier() {
-    StagedCut early = addSegment(0, 1);
-    StagedCut overtaking = addSegment(0, 2);
-    StagedCut slow = addSegment(1, 1);
-    assertThat(collector.takeSegments(1)).containsExactly(early, slow);
+    StagedCut early = addCut(0, 1);
+    StagedCut overtaking = addCut(0, 2);
+    StagedCut slow = addCut(1, 1);
+    assertThat(collector.takeCuts(1)).containsExactly(early, slow);
 
-    StagedCut next = addSegment(1, 2);
-    assertThat(collector.takeSegments(2)).containsExactly(overtaking, next);
+    StagedCut next = addCut(1, 2);
+    assertThat(collector.takeCuts(2)).containsExactly(overtaking, next);
   }
 
   @Test
   void replacesTheCutOfAnAbortedCheckpointAndRepeatsThatOfAFinishedWriter() {
-    addSegment(0, 1);
-    StagedCut finished = addSegment(1, 1);
-    StagedCut second = addSegment(0, 2);
-    assertThat(collector.takeSegments(2)).containsExactly(second, finished);
-    assertThat(collector.takeSegments(3)).isEmpty();
+    addCut(0, 1);
+    StagedCut finished = addCut(1, 1);
+    StagedCut second = addCut(0, 2);
+    assertThat(collector.takeCuts(2)).containsExactly(second, finished);
+    assertThat(collector.takeCuts(3)).isEmpty();
 
-    StagedCut last = addSegment(0, 4);
-    assertThat(collector.takeSegments(Long.MAX_VALUE)).containsExactly(last, finished);
+    StagedCut last = addCut(0, 4);
+    assertThat(collector.takeCuts(Long.MAX_VALUE)).containsExactly(last, finished);
   }
 
-  private StagedCut addSegment(int vnode, long barrierId) {
+  private StagedCut addCut(int vnode, long barrierId) {
     StagedCut cut =
         new StagedCut(
             StagedCutMessage.newBuilder()
                 .setVnodes(VnodeRangeMessage.newBuilder().setStart(vnode).setEnd(vnode + 1))
                 .setSegmentNumber(barrierId)
                 .build());
-    collector.addSegment(barrierId, cut);
+    collector.addCut(barrierId, cut);
     return cut;
   }
 }

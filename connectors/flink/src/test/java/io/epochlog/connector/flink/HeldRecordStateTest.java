@@ -12,7 +12,6 @@ import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
-import io.epochlog.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -54,11 +53,12 @@ class HeldRecordStateTest {
   @TempDir Path directory;
   private OperatorStateBackend backend;
   private HeldRecordState<Row> state;
+  private boolean isTypeUnchanged;
 
   @BeforeEach
   void startJob() throws Exception {
     backend = createBackend(List.of());
-    state = new HeldRecordState<>(backend, createSerializer(2), createRows(ID_MAPPER));
+    state = createState(createSerializer(2), createRows(ID_MAPPER));
   }
 
   @AfterEach
@@ -103,8 +103,7 @@ class HeldRecordStateTest {
     storeRows(RECORDS);
     restoreBackend();
     state =
-        new HeldRecordState<>(
-            backend,
+        createState(
             createSerializer(2),
             createRows((record, row) -> row.setLong(0, record.<Long>getFieldAs(1))));
 
@@ -135,6 +134,7 @@ class HeldRecordStateTest {
 
   @Test
   void migratesTheTypedStateOfEarlierReleases() throws Exception {
+    isTypeUnchanged = true;
     storeTypedState();
     assertThat(restoreJob(2)).isEqualTo(RECORDS);
     state.storeRecords(List.of());
@@ -154,11 +154,23 @@ class HeldRecordStateTest {
     storeTypedState();
     restoreBackend();
 
-    List<StoredRecord<Row>> records =
-        createNamedState("f0", "f1", "f0").restoreRecords(getClass().getClassLoader());
+    assertThatThrownBy(
+            () -> createNamedState("f0", "f1", "f0").restoreRecords(getClass().getClassLoader()))
+        .hasStackTraceContaining("withUnchangedRecordType()");
+  }
 
-    ExpectedFailure.assertFailsWith(
-        "but was: 2L", () -> assertThat(records.get(0).record.getField("f0")).isEqualTo(1L));
+  @Test
+  void typedStateWithoutRecordsNeedsNoDeclaration() throws Exception {
+    backend
+        .getUnionListState(
+            new ListStateDescriptor<>("held-records", new ListSerializer<>(createSerializer(2))))
+        .add(List.of());
+
+    assertThat(restoreJob(2)).isEmpty();
+  }
+
+  private <T> HeldRecordState<T> createState(TypeSerializer<T> serializer, HeldRows<T> rows) {
+    return new HeldRecordState<>(backend, serializer, rows, isTypeUnchanged);
   }
 
   private void storeTypedState() throws Exception {
@@ -170,8 +182,7 @@ class HeldRecordStateTest {
 
   private HeldRecordState<Row> createNamedState(String keyName, String... fieldNames) {
     TypeInformation<Row> type = Types.ROW_NAMED(fieldNames, Types.LONG, Types.LONG);
-    return new HeldRecordState<>(
-        backend,
+    return createState(
         type.createSerializer(new SerializerConfigImpl()),
         createRows((record, row) -> row.setLong(0, record.<Long>getFieldAs(keyName))));
   }
@@ -236,8 +247,7 @@ class HeldRecordStateTest {
       Function<Class<Object>, TypeInformation<Object>> typeCreator,
       Class<?> type,
       String amountName) {
-    return new HeldRecordState<>(
-        backend,
+    return createState(
         typeCreator.apply((Class<Object>) type).createSerializer(new SerializerConfigImpl()),
         createRows(createPaymentMapper(type, amountName)));
   }
@@ -256,7 +266,7 @@ class HeldRecordStateTest {
   /** Takes a checkpoint, and restores it with rows of {@code fieldCount} fields. */
   private List<Row> restoreJob(int fieldCount) throws Exception {
     restoreBackend();
-    state = new HeldRecordState<>(backend, createSerializer(fieldCount), createRows(ID_MAPPER));
+    state = createState(createSerializer(fieldCount), createRows(ID_MAPPER));
     return state.restoreRecords(getClass().getClassLoader()).stream()
         .map(stored -> stored.record)
         .toList();

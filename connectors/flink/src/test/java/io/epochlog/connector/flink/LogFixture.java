@@ -21,9 +21,11 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.flink.configuration.Configuration;
 
 /** A small cluster of real processes with TLS, whose external jobs write to SQLite. */
@@ -59,6 +61,28 @@ final class LogFixture implements AutoCloseable {
             "10ms"));
   }
 
+  /** Returns the directory of the highest checkpoint below {@code directory} that is complete. */
+  static Path findNewestCheckpoint(Path directory) throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files
+          .filter(file -> file.endsWith("_metadata"))
+          .map(Path::getParent)
+          .max(
+              Comparator.comparingLong(
+                  path -> Long.parseLong(path.getFileName().toString().replace("chk-", ""))))
+          .orElseThrow();
+    }
+  }
+
+  /** Makes Flink keep its newest checkpoint after a job has ended, and returns the directory. */
+  Path retainCheckpoints(Configuration configuration, String jobName) {
+    Path directory = getDirectory().resolve(jobName + "-checkpoints");
+    configuration.setString("execution.checkpointing.dir", directory.toUri().toString());
+    configuration.setString(
+        "execution.checkpointing.externalized-checkpoint-retention", "RETAIN_ON_CANCELLATION");
+    return directory;
+  }
+
   Path getDirectory() {
     return temporary.getDirectory();
   }
@@ -83,13 +107,14 @@ final class LogFixture implements AutoCloseable {
             - {name: id, type: int64}
             - {name: running_count, type: int64}
         sinks:
-          - {name: local, type: sqlite, path: job-%d.db, table: events}
+          - {name: local, type: sqlite, path: %s.db, table: events}
         """
-            .formatted(jobCount + 1));
+            .formatted(getNextJobName()));
   }
 
   String submitJob(String backlogCap, String schemaAndSinks) throws IOException {
-    String name = "job-" + ++jobCount;
+    String name = getNextJobName();
+    jobCount++;
     Path file =
         Files.writeString(
             getDirectory().resolve(name + ".yaml"),
@@ -105,6 +130,10 @@ final class LogFixture implements AutoCloseable {
     admin.submitJob(new JobFileParser(ConnectorRegistry.load()).parseJobFile(file));
     waitForJob(name, job -> job.getSinks(0).getState().equals("running"));
     return name;
+  }
+
+  String getNextJobName() {
+    return "job-" + (jobCount + 1);
   }
 
   void dropJob(String name) {

@@ -91,7 +91,6 @@ class StagingGateTest {
             new StagedCut(StagedCutMessage.getDefaultInstance()),
             1,
             new byte[0],
-            new byte[0],
             CompletableFuture.failedFuture(new IOException("injected fault"))),
         checkpointId,
         0);
