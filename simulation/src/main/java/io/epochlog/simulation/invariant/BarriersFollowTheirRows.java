@@ -51,7 +51,7 @@ public final class BarriersFollowTheirRows extends Invariant {
       checkStoredEpochs(sink, claim.vnodes());
     }
     if (!sink.combinesRows()) {
-      checkCommit(sink, claim.vnodes(), rows, barrier);
+      checkCommit(sink, claim, claim.vnodes(), rows, barrier);
       return;
     }
     // Each vnode of such a transaction has a barrier of its own.
@@ -59,7 +59,11 @@ public final class BarriersFollowTheirRows extends Invariant {
         .forEach(
             (vnode, vnodeRows) ->
                 checkCommit(
-                    sink, new VnodeRange(vnode, vnode + 1), vnodeRows, sink.getStoredEpoch(vnode)));
+                    sink,
+                    claim,
+                    new VnodeRange(vnode, vnode + 1),
+                    vnodeRows,
+                    sink.getStoredEpoch(vnode)));
   }
 
   private void checkStoredEpochs(SimulatedSink sink, VnodeRange vnodes) {
@@ -75,7 +79,7 @@ public final class BarriersFollowTheirRows extends Invariant {
   }
 
   private void checkCommit(
-      SimulatedSink sink, VnodeRange vnodes, List<SourceRow> rows, Epoch barrier) {
+      SimulatedSink sink, SinkClaim claim, VnodeRange vnodes, List<SourceRow> rows, Epoch barrier) {
     long lastEpoch = 0;
     for (SourceRow row : rows) {
       long epoch = sink.getJob().getSavedRows().getPosition(row).epoch();
@@ -100,12 +104,22 @@ public final class BarriersFollowTheirRows extends Invariant {
       require(
           updatedVnodes.contains(vnode)
               ? output.hasCommitted(sink, vnode, barrierEpoch)
-              : output.hasCommittedSinceRewind(
-                  sink, vnode, barrierEpoch - (vnode > lastVnode ? 1 : 0)),
+              : mayAssumeCommitted(sink, claim, vnode, barrierEpoch - (vnode > lastVnode ? 1 : 0)),
           "%s committed epoch %d without all its rows of vnode %d",
           sink.getName(),
           barrierEpoch,
           vnode);
     }
+  }
+
+  /**
+   * A restore also restores the stored generation, so a sink task can commit after a later
+   * generation has rewound {@code vnode}. It cannot know of that rewind, so its lost commits count.
+   */
+  private boolean mayAssumeCommitted(SimulatedSink sink, SinkClaim claim, int vnode, long epoch) {
+    return output.hasCommittedSinceRewind(sink, vnode, epoch)
+        || (claim.generation().value() < sink.getRewindGeneration(vnode)
+            && sink.getHighestRowEnd(vnode)
+                >= sink.getJob().getSavedRows().countRowsThrough(vnode, epoch));
   }
 }

@@ -47,7 +47,8 @@ public final class RowsCommitOnceInOrder extends Invariant {
         world
             .getJob(claim.getLogId())
             .getSink(claim.getSinkId())
-            .recordRewind(vnode, Math.max(sequences.get(vnode), claimedSequence));
+            .recordRewind(
+                vnode, Math.max(sequences.get(vnode), claimedSequence), claim.getGeneration());
       }
     }
     if (command.hasSubmitJob() || command.hasAddSink()) {

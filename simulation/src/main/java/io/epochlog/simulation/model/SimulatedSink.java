@@ -61,6 +61,7 @@ public final class SimulatedSink {
 
   private final Map<Integer, Long> highestRowEndsByVnode = new HashMap<>();
   private final Map<Integer, Long> highestRowEndsSinceRewindByVnode = new HashMap<>();
+  private final Map<Integer, Long> rewindGenerationsByVnode = new HashMap<>();
   private final List<Transaction> commitsInFlight = new ArrayList<>();
 
   /**
@@ -187,8 +188,14 @@ public final class SimulatedSink {
     return highestRowEndsSinceRewindByVnode.getOrDefault(vnode, 0L);
   }
 
-  /** Records that the log has rewound {@code vnode} for a store that held {@code sequence} rows. */
-  public void recordRewind(int vnode, long sequence) {
+  /** Returns the generation of the claim that last rewound {@code vnode}, or 0. */
+  public long getRewindGeneration(int vnode) {
+    return rewindGenerationsByVnode.getOrDefault(vnode, 0L);
+  }
+
+  /** Records that a claim of {@code generation} has rewound {@code vnode} to {@code sequence}. */
+  public void recordRewind(int vnode, long sequence, long generation) {
+    rewindGenerationsByVnode.put(vnode, generation);
     highestRowEndsSinceRewindByVnode.put(
         vnode, Math.max(Math.min(sequence, getHighestRowEnd(vnode)), getRowEnd(vnode)));
   }
