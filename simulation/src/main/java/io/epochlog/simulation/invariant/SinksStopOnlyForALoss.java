@@ -26,6 +26,7 @@ public final class SinksStopOnlyForALoss extends Invariant {
   private record SufficientRewind(int lossCount, long lastEarlierGeneration) {}
 
   private final Map<String, SufficientRewind> rewindsBySinkId = new HashMap<>();
+  private final Map<String, Long> rewindNumbersBySinkId = new HashMap<>();
 
   /** Creates the invariant. */
   public SinksStopOnlyForALoss(World world) {
@@ -68,6 +69,11 @@ public final class SinksStopOnlyForALoss extends Invariant {
 
   private void recordRewind(LogState log, SinkState state, RewindSinkRequest rewind) {
     String sinkId = state.getId().toString();
+    if (rewind.getRewindNumber() <= rewindNumbersBySinkId.getOrDefault(sinkId, 0L)) {
+      // The request may precede a restore that its sender has not seen, so it must have no effect.
+      return;
+    }
+    rewindNumbersBySinkId.put(sinkId, rewind.getRewindNumber());
     SimulatedSink sink = world.getJob(log.getId().toString()).getSink(sinkId);
     StoreReplicas replicas = sink.getReplicas();
     // The leader withholds the flags from shards whose state the operator cannot have seen.
