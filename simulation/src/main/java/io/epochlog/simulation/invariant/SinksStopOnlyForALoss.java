@@ -1,9 +1,12 @@
 package io.epochlog.simulation.invariant;
 
 import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.RecordClaim;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.sink.SinkState;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.fake.FakeNode;
+import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
@@ -15,6 +18,7 @@ import io.epochlog.simulation.model.StoreReplicas;
 import io.epochlog.simulation.model.World;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * A sink is stopped for a {@code sink rewind} only while its store contradicts the log, and not
@@ -27,6 +31,7 @@ public final class SinksStopOnlyForALoss extends Invariant {
 
   private final Map<String, SufficientRewind> rewindsBySinkId = new HashMap<>();
   private final Map<String, Long> rewindNumbersBySinkId = new HashMap<>();
+  private boolean failoverNeedsRewind;
 
   /** Creates the invariant. */
   public SinksStopOnlyForALoss(World world) {
@@ -34,7 +39,15 @@ public final class SinksStopOnlyForALoss extends Invariant {
   }
 
   @Override
+  public void observeBeforeCommand(Command command) {
+    failoverNeedsRewind = revealsUncoveredStandby(command.getRecordClaim());
+  }
+
+  @Override
   public void observeAppliedCommand(Command command) {
+    if (failoverNeedsRewind) {
+      rewindsBySinkId.remove(command.getRecordClaim().getSinkId());
+    }
     if (!command.hasRewindSink()) {
       return;
     }
@@ -65,6 +78,30 @@ public final class SinksStopOnlyForALoss extends Invariant {
         }
       }
     }
+  }
+
+  /** Returns whether {@code claim} is the first on a standby that the last rewind cannot cover. */
+  private boolean revealsUncoveredStandby(RecordClaim claim) {
+    SinkState state = world.findSink(claim.getLogId(), claim.getSinkId());
+    if (state == null) {
+      return false;
+    }
+    SimulatedSink sink = world.getJob(claim.getLogId()).getSink(claim.getSinkId());
+    long recordedTimeline =
+        state.getClaims().getStore(VnodeRanges.fromMessage(claim.getVnodes())).getTimeline();
+    return recordedTimeline > 0
+        && claim.getClaim().getStore().getTimeline() > recordedTimeline
+        && IntStream.range(0, sink.getJob().getVnodeCount())
+            .anyMatch(vnode -> hasUnacceptedGap(sink, state, vnode));
+  }
+
+  /** A claim on the former primary has used up --accept-gap, and the standby has a gap too. */
+  private static boolean hasUnacceptedGap(SimulatedSink sink, SinkState state, int vnode) {
+    VnodeRange range = new VnodeRange(vnode, vnode + 1);
+    return sink.getReplicas().mayHaveGap()
+        && state.getClaims().isVerified(range)
+        && sink.findNextSequence(vnode).orElse(0)
+            < state.getReleasedPoints(range).getNextSequences(0);
   }
 
   private void recordRewind(LogState log, SinkState state, RewindSinkRequest rewind) {
