@@ -92,7 +92,19 @@ public final class SinksStopOnlyForALoss extends Invariant {
     return recordedTimeline > 0
         && claim.getClaim().getStore().getTimeline() > recordedTimeline
         && IntStream.range(0, sink.getJob().getVnodeCount())
-            .anyMatch(vnode -> hasUnacceptedGap(sink, state, vnode));
+            .anyMatch(
+                vnode ->
+                    hasUnacceptedGap(sink, state, vnode)
+                        || lacksProgressAfterContradiction(sink, state, vnode));
+  }
+
+  /** A restore may have dropped the progress and left the rows, so only --trust-target is safe. */
+  private static boolean lacksProgressAfterContradiction(
+      SimulatedSink sink, SinkState state, int vnode) {
+    VnodeRange range = new VnodeRange(vnode, vnode + 1);
+    return sink.findNextSequence(vnode).isEmpty()
+        && state.getClaims().hasContradiction(range)
+        && !state.getClaims().encodeClaimedVnodes(range).isEmpty();
   }
 
   /** A claim on the former primary has used up --accept-gap, and the standby has a gap too. */
