@@ -158,6 +158,7 @@ final class FakeEndpoint implements Endpoint {
         sendResponse(server, Response.getDefaultInstance(), NO_BYTES);
         return;
       }
+      long arrivalNanos = server.loop.getNanoTime();
       CompletableFuture<Reply> reply;
       try {
         reply =
@@ -174,7 +175,7 @@ final class FakeEndpoint implements Endpoint {
                     : Response.newBuilder()
                         .setError(RpcException.convertFailure(failure).getError())
                         .build();
-            network.notifyObserver(server.node, request, response, failure);
+            network.notifyObserver(server.node, request, arrivalNanos, response, failure);
             sendResponse(server, response, failure == null ? takeBytes(value.payload()) : NO_BYTES);
           });
     }

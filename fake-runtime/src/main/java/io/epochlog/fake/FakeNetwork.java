@@ -64,7 +64,11 @@ public final class FakeNetwork {
   public interface Observer {
     /** {@code failure} is the handler's exception behind an error response. */
     void observeResponse(
-        FakeNode server, Request request, Response response, @Nullable Throwable failure);
+        FakeNode server,
+        Request request,
+        long arrivalNanos,
+        Response response,
+        @Nullable Throwable failure);
   }
 
   private final FakeCluster cluster;
@@ -76,7 +80,7 @@ public final class FakeNetwork {
   private final Map<String, Link> inboundLinks = new HashMap<>();
   private Faults faults = Faults.NONE;
   private Interceptor interceptor = message -> Duration.ZERO;
-  private Observer observer = (server, request, response, failure) -> {};
+  private Observer observer = (server, request, arrivalNanos, response, failure) -> {};
 
   FakeNetwork(FakeCluster cluster, RandomGenerator random) {
     this.cluster = cluster;
@@ -140,8 +144,13 @@ public final class FakeNetwork {
 
   /** Deferred to a task of its own, because a future would swallow the observer's exception. */
   void notifyObserver(
-      FakeNode server, Request request, Response response, @Nullable Throwable failure) {
-    cluster.scheduleAt(0, null, () -> observer.observeResponse(server, request, response, failure));
+      FakeNode server,
+      Request request,
+      long arrivalNanos,
+      Response response,
+      @Nullable Throwable failure) {
+    cluster.scheduleAt(
+        0, null, () -> observer.observeResponse(server, request, arrivalNanos, response, failure));
   }
 
   private boolean drawFault(double probability) {

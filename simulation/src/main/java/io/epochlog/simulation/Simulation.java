@@ -315,7 +315,11 @@ final class Simulation {
   }
 
   private void observeResponse(
-      FakeNode server, Request request, Response response, @Nullable Throwable failure) {
+      FakeNode server,
+      Request request,
+      long arrivalNanos,
+      Response response,
+      @Nullable Throwable failure) {
     if (LOG.isDebugEnabled()) {
       TextFormat.Printer printer = TextFormat.printer().emittingSingleLine(true);
       LOG.debug(
@@ -327,6 +331,7 @@ final class Simulation {
     if (response.hasError() && response.getError().getCode() == ErrorCode.INTERNAL) {
       LOG.info("{} failed a request", server.getName(), failure);
     }
-    world.notifyObservers(observer -> observer.observeResponse(server, request, response));
+    world.notifyObservers(
+        observer -> observer.observeCall(server, request, arrivalNanos, response));
   }
 }

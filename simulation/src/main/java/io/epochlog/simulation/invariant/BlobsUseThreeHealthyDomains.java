@@ -28,8 +28,9 @@ public final class BlobsUseThreeHealthyDomains extends Invariant {
   /** Below the leader's timeout of a blob node. */
   private static final long MAX_HEARTBEAT_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** Covers the commit between the choice of the replicas and the response. */
-  private static final long LOOKBACK_NANOS = Duration.ofSeconds(2).toNanos();
+  /** Covers a period's first healthy heartbeat, and the leader's tick that applies it. */
+  private static final long DETECTION_NANOS =
+      MAX_HEARTBEAT_GAP_NANOS + Duration.ofMillis(200).toNanos();
 
   /** Lets the leader store an exclusion that it has already applied. */
   private static final Duration VERDICT_DELAY = Duration.ofSeconds(1);
@@ -56,7 +57,7 @@ public final class BlobsUseThreeHealthyDomains extends Invariant {
   }
 
   @Override
-  public void observeResponse(FakeNode server, Request request, Response response) {
+  public void observeCall(FakeNode server, Request request, long arrivalNanos, Response response) {
     if (response.hasBlobHeartbeat()) {
       recordHeartbeat(server.getName(), request.getBlobHeartbeat());
     }
@@ -69,7 +70,9 @@ public final class BlobsUseThreeHealthyDomains extends Invariant {
             .getCluster()
             .schedule(
                 VERDICT_DELAY,
-                () -> checkPlacement(server.getName(), blob, constraints, responseNanos));
+                () ->
+                    checkPlacement(
+                        server.getName(), blob, constraints, arrivalNanos, responseNanos));
       }
     }
   }
@@ -97,14 +100,18 @@ public final class BlobsUseThreeHealthyDomains extends Invariant {
   }
 
   private void checkPlacement(
-      String server, BlobPlacement blob, List<BlobConstraint> constraints, long responseNanos) {
+      String server,
+      BlobPlacement blob,
+      List<BlobConstraint> constraints,
+      long arrivalNanos,
+      long responseNanos) {
     Map<String, Boolean> healthByDomain = new HashMap<>();
     for (BlobNodeRecord node : world.getMetadata().getBlobNodes().values()) {
       String nodeId = node.getNode().getNodeId();
       HealthyPeriod period = periodsByServerAndNode.get(server, nodeId);
       boolean healthy =
           period != null
-              && period.startNanos() < responseNanos - LOOKBACK_NANOS
+              && period.startNanos() < arrivalNanos - DETECTION_NANOS
               && period.endNanos() > responseNanos
               && !isWithdrawn(nodeId)
               && constraints.stream()

@@ -25,6 +25,11 @@ public interface Observer {
   /** A server has answered a request. */
   default void observeResponse(FakeNode server, Request request, Response response) {}
 
+  /** Like {@link #observeResponse}, with the time at which the server received the request. */
+  default void observeCall(FakeNode server, Request request, long arrivalNanos, Response response) {
+    observeResponse(server, request, response);
+  }
+
   /** A reader passes rows to an open transaction. */
   default void observeSinkWrite(SimulatedSink sink, RowBatch rows) {}
 
