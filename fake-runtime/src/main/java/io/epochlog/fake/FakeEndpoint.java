@@ -158,7 +158,7 @@ final class FakeEndpoint implements Endpoint {
         sendResponse(server, Response.getDefaultInstance(), NO_BYTES);
         return;
       }
-      long arrivalNanos = server.loop.getNanoTime();
+      long arrivalNanos = network.getNanoTime();
       CompletableFuture<Reply> reply;
       try {
         reply =

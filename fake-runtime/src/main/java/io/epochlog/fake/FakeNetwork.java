@@ -134,6 +134,11 @@ public final class FakeNetwork {
         : 0;
   }
 
+  /** Returns the cluster's time, without the origin of any node's clock. */
+  long getNanoTime() {
+    return cluster.getNanoTime();
+  }
+
   void bindAddress(String address, FakeEndpoint endpoint) {
     listenersByAddress.put(address, endpoint);
   }
