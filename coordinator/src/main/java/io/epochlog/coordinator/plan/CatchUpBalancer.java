@@ -11,6 +11,7 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
@@ -18,8 +19,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
-import java.util.function.DoublePredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,7 +33,8 @@ import java.util.stream.Stream;
  * <p>A sink task needs its remaining rows divided by its speed. A worker needs the sum of that over
  * its sink tasks, divided by its processors. A step splits or moves the last sink task, and merges
  * two adjacent sink tasks if the shard has no spare connection. It is taken only if it gains
- * clearly more than the restarts cost.
+ * clearly more than the restarts cost. Before those steps, a hot vnode that delays the other vnodes
+ * of its sink task gets a sink task of its own.
  */
 public final class CatchUpBalancer {
   /** The time that a new sink task needs to connect and to fetch its first blocks. */
@@ -53,6 +56,9 @@ public final class CatchUpBalancer {
    */
   private static final double MIN_ISOLATION_SECONDS = 4;
 
+  /** An isolation that would discard more work than this waits for the next commit. */
+  private static final double MAX_DISCARDED_SECONDS = 1.5;
+
   /**
    * For this many rounds after a worker's sink tasks change, their rates still reflect the former
    * ones.
@@ -69,9 +75,14 @@ public final class CatchUpBalancer {
    *
    * @param remainingRows 0 if it has caught up. Unlike the backlog, it leaves out uncommitted work.
    * @param rowsPerSecond 0 if that is not known
+   * @param uncommittedSeconds the work that a restart would discard
    */
   public record MeasuredSinkTask(
-      PlannedSinkTask sinkTask, double remainingRows, double rowsPerSecond, boolean movable) {
+      PlannedSinkTask sinkTask,
+      double remainingRows,
+      double rowsPerSecond,
+      double uncommittedSeconds,
+      boolean movable) {
     /** Returns a copy that also counts the work for other vnodes in the sink task's blocks. */
     private MeasuredSinkTask addSharedRows(VnodeLoads loads) {
       double factor = loads.getSinkTaskLoad(sinkTask.vnodes()) / loads.getLoad(sinkTask.vnodes());
@@ -79,6 +90,7 @@ public final class CatchUpBalancer {
           sinkTask,
           factor * remainingRows,
           (remainingRows > 0 ? factor : 1) * rowsPerSecond,
+          uncommittedSeconds,
           movable);
     }
   }
@@ -89,6 +101,17 @@ public final class CatchUpBalancer {
 
   /** The sink tasks after a step, and when the last of those that it affects will finish. */
   private record Step(List<Task> tasks, double finishSeconds) {}
+
+  /** The replacement of two tasks of {@code before}, from {@code index} on, by {@code merged}. */
+  private record Merge(List<Task> before, int index, Task merged, double finishSeconds) {
+    List<Task> getPair() {
+      return before.subList(index, index + 2);
+    }
+
+    List<Task> listTasks() {
+      return replaceTasks(before, index, 2, List.of(merged));
+    }
+  }
 
   /**
    * The last measured speed of a sink task on each worker, which outlasts that worker's backlog.
@@ -120,6 +143,11 @@ public final class CatchUpBalancer {
     Model model = new Model(workers, backlogRows, maxSinkTasksByShard, maxSinkTasksPerWorker);
     model.measureSinkTasks(
         sinkTasks.stream().map(sinkTask -> sinkTask.addSharedRows(backlogRows)).toList());
+    for (MeasuredSinkTask measured : sinkTasks) {
+      if (measured.remainingRows() > 0 && measured.uncommittedSeconds() <= MAX_DISCARDED_SECONDS) {
+        model.isolateHotVnode(measured.sinkTask());
+      }
+    }
     double minSeconds =
         Math.max(
             hasMovedSinkTasks ? MIN_GAIN_SECONDS + RESTART_SECONDS : MIN_CATCH_UP_SECONDS,
@@ -357,23 +385,88 @@ public final class CatchUpBalancer {
                 ? new Step(List.of(lower, upper), finishSeconds)
                 : best;
       }
-      boolean isolates = isolatesHotVnode(last, best.tasks().get(givesStart ? 0 : 1), seconds);
-      DoublePredicate pays =
-          finishSeconds ->
-              isWorthwhile(seconds, finishSeconds)
-                  || (isolates && finishSeconds < seconds + MIN_ISOLATION_SECONDS);
-      return pays.test(best.finishSeconds())
-          ? fitConnectionLimit(last, best).filter(step -> pays.test(step.finishSeconds()))
+      return isWorthwhile(seconds, best.finishSeconds())
+          ? fitConnectionLimit(last, best)
+              .filter(step -> isWorthwhile(seconds, step.finishSeconds()))
           : Optional.empty();
     }
 
-    private boolean isolatesHotVnode(Task last, Task given, double seconds) {
-      VnodeRange givenVnodes = given.sinkTask().vnodes();
-      return backlogRows.findHotVnode(last.sinkTask().vnodes()).stream()
-              .anyMatch(hot -> hot == givenVnodes.end() || hot + 1 == givenVnodes.start())
-          && backlogRows.getLoad(givenVnodes) >= 1
-          && 2 * getFinishSeconds(given.workerIndex(), given.seconds(), 0) + MIN_ISOLATION_SECONDS
-              < seconds;
+    /**
+     * Splits a late sink task on both sides of its hot vnode, or on one side if the connections
+     * allow no more. The boundaries follow from the backlog alone, because they must not depend on
+     * which worker seems faster. The present and the new sink tasks are all timed from the last
+     * commit.
+     */
+    void isolateHotVnode(PlannedSinkTask sinkTask) {
+      VnodeRange vnodes = sinkTask.vnodes();
+      OptionalInt hotVnode = backlogRows.findHotVnode(vnodes);
+      if (hotVnode.isEmpty()) {
+        return;
+      }
+      int hot = hotVnode.getAsInt();
+      List<VnodeRange> hotRanges =
+          List.of(
+              new VnodeRange(hot, hot + 1),
+              new VnodeRange(hot, vnodes.end()),
+              new VnodeRange(vnodes.start(), hot + 1));
+      tasks.stream()
+          .filter(task -> task.sinkTask().equals(sinkTask) && task.movable())
+          .flatMap(task -> hotRanges.stream().flatMap(range -> splitAround(task, range).stream()))
+          .findFirst()
+          .ifPresent(this::setTasks);
+    }
+
+    /** Returns the tasks with {@code hotRange} as one of them, if the other vnodes gain clearly. */
+    private Optional<List<Task>> splitAround(Task late, VnodeRange hotRange) {
+      VnodeRange vnodes = late.sinkTask().vnodes();
+      double seconds = backlogRows.getSinkTaskLoad(vnodes) / late.speed();
+      List<Integer> recipients = listIdlestRecipients();
+      if (seconds < MIN_LATENESS * getMeanFinishSeconds()
+          || backlogRows.getLoad(vnodes) - backlogRows.getLoad(hotRange) < 1
+          || recipients.isEmpty()) {
+        return Optional.empty();
+      }
+      Task hot = createTask(late, hotRange, late.workerIndex());
+      List<Task> parts =
+          dropEmptyTasks(
+              List.of(
+                  createTask(
+                      late,
+                      new VnodeRange(vnodes.start(), hotRange.start()),
+                      recipients.getFirst()),
+                  hot,
+                  createTask(
+                      late, new VnodeRange(hotRange.end(), vnodes.end()), recipients.getLast())));
+      if (parts.size() - 1 > recipients.size()) {
+        return Optional.empty();
+      }
+      int shard = late.sinkTask().shardIndex();
+      List<Task> next = replaceTasks(tasks, tasks.indexOf(late), 1, parts);
+      while (exceedsConnectionLimit(next, shard)) {
+        Optional<Merge> merge = findCheapestMerge(next, shard, pair -> !pair.contains(hot));
+        if (merge.isEmpty()) {
+          return Optional.empty();
+        }
+        next = merge.get().listTasks();
+      }
+      List<Task> others =
+          next.stream().filter(task -> !task.equals(hot) && !tasks.contains(task)).toList();
+      return 2 * computeFinishSeconds(List.of(), others) + MIN_ISOLATION_SECONDS < seconds
+          ? Optional.of(next)
+          : Optional.empty();
+    }
+
+    /** Returns the workers for up to two further sink tasks. Both may be the same. */
+    private List<Integer> listIdlestRecipients() {
+      return streamRecipients()
+          .sorted(Comparator.comparingDouble(index -> getFinishSeconds(index, 0, 0)))
+          .flatMap(
+              index ->
+                  Collections.nCopies(
+                      Math.min(2, maxSinkTasksPerWorker - sinkTaskCounts[index]), index)
+                      .stream())
+          .limit(2)
+          .toList();
     }
 
     /**
@@ -382,19 +475,35 @@ public final class CatchUpBalancer {
      */
     private Optional<Step> fitConnectionLimit(Task last, Step split) {
       int shard = last.sinkTask().shardIndex();
-      List<Task> parts =
-          split.tasks().stream().filter(part -> !part.sinkTask().vnodes().isEmpty()).toList();
+      List<Task> parts = dropEmptyTasks(split.tasks());
       List<Task> next = replaceTasks(tasks, tasks.indexOf(last), 1, parts);
-      if (next.stream().filter(task -> task.sinkTask().shardIndex() == shard).count()
-              <= maxSinkTasksByShard[shard]
-          || parts.size() == 1) {
+      if (!exceedsConnectionLimit(next, shard) || parts.size() == 1) {
         return Optional.of(new Step(next, split.finishSeconds()));
       }
-      Optional<Step> best = Optional.empty();
-      double bestSeconds = getFinishSeconds(last) - MIN_GAIN_SECONDS;
+      return findCheapestMerge(next, shard, pair -> !pair.equals(parts))
+          .filter(merge -> merge.finishSeconds() < getFinishSeconds(last) - MIN_GAIN_SECONDS)
+          .map(
+              merge ->
+                  new Step(
+                      merge.listTasks(),
+                      computeFinishSeconds(
+                          List.of(last, merge.getPair().getFirst(), merge.getPair().getLast()),
+                          List.of(
+                              split.tasks().getFirst(), split.tasks().getLast(), merge.merged()))));
+    }
+
+    private boolean exceedsConnectionLimit(List<Task> next, int shard) {
+      return next.stream().filter(task -> task.sinkTask().shardIndex() == shard).count()
+          > maxSinkTasksByShard[shard];
+    }
+
+    /** Returns the merge of two adjacent tasks of {@code shard} that finishes first. */
+    private Optional<Merge> findCheapestMerge(
+        List<Task> next, int shard, Predicate<List<Task>> allowsPair) {
+      List<Merge> merges = new ArrayList<>();
       for (int index = 0; index + 1 < next.size(); index++) {
         List<Task> pair = next.subList(index, index + 2);
-        if (pair.equals(parts)
+        if (!allowsPair.test(pair)
             || !pair.stream()
                 .allMatch(task -> task.movable() && task.sinkTask().shardIndex() == shard)) {
           continue;
@@ -405,19 +514,13 @@ public final class CatchUpBalancer {
                 pair.getLast().sinkTask().vnodes().end());
         for (Task host : pair) {
           Task merged = mergeTasks(pair, union, host.workerIndex());
-          double mergeSeconds = computeFinishSeconds(pair, List.of(merged));
-          if (mergeSeconds < bestSeconds && !joinsHotVnode(merged)) {
-            bestSeconds = mergeSeconds;
-            double finishSeconds =
-                computeFinishSeconds(
-                    List.of(last, pair.getFirst(), pair.getLast()),
-                    List.of(split.tasks().getFirst(), split.tasks().getLast(), merged));
-            best =
-                Optional.of(new Step(replaceTasks(next, index, 2, List.of(merged)), finishSeconds));
-          }
+          merges.add(new Merge(next, index, merged, computeFinishSeconds(pair, List.of(merged))));
         }
       }
-      return best;
+      return merges.stream()
+          .sorted(Comparator.comparingDouble(Merge::finishSeconds))
+          .filter(merge -> !joinsHotVnode(merge.merged()))
+          .findFirst();
     }
 
     private boolean joinsHotVnode(Task merged) {
@@ -486,6 +589,10 @@ public final class CatchUpBalancer {
       return Math.clamp(
           workers.get(workerIndex).processorCount(), 1, SinkTaskPlanner.MAX_SINK_TASKS_PER_WORKER);
     }
+  }
+
+  private static List<Task> dropEmptyTasks(List<Task> tasks) {
+    return tasks.stream().filter(task -> !task.sinkTask().vnodes().isEmpty()).toList();
   }
 
   private static double sumSeconds(List<Task> tasks, int workerIndex) {

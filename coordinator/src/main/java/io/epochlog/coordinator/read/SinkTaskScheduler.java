@@ -266,6 +266,7 @@ final class SinkTaskScheduler {
             ? 0
             : (double) Math.max(1, savedRows - session.getProgress().getPassedRows()),
         isRunning ? session.getProgress().getRowsPerSecond() : 0,
+        session.getProgress().getUncommittedMs() / 1000.0,
         session.hasCaughtUp()
             || (isRunning
                 && session.isOlderThan(

@@ -2,8 +2,14 @@ package io.epochlog.coordinator.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.coordinator.plan.CatchUpBalancer.MeasuredSinkTask;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.WorkerIdentity;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -66,6 +72,58 @@ class CatchUpBalancerTest {
 
     assertThat(model.runCatchUp(true)).isLessThan(70);
     assertThat(Arrays.stream(model.getFinishSeconds()).filter(seconds -> seconds > 40)).hasSize(1);
+  }
+
+  /** The sink has buffered a transaction of 4 s, which {@code remainingRows} leaves out. */
+  @ParameterizedTest
+  @CsvSource({
+    "5, 459, 0",
+    "5, 486, 0",
+    "5, 430, 1800",
+    "5, 486, 1800",
+    "4, 486, 1800",
+    "7, 486, 1800"
+  })
+  void isolatesAHotVnodeInOneStepAtAnySpeedOfTheRecipient(
+      int hotVnode, double recipientSpeed, double bufferedRows) {
+    assertThat(balanceHotVnode(hotVnode, recipientSpeed, bufferedRows, 0.2))
+        .contains(new VnodeRange(hotVnode, hotVnode + 1))
+        .hasSizeLessThanOrEqualTo(4);
+  }
+
+  @Test
+  void waitsForTheCommitOfALongTransactionBeforeAnIsolation() {
+    assertThat(balanceHotVnode(5, 459, 1800, 3.5)).contains(new VnodeRange(4, 8));
+  }
+
+  /** Balances four sink tasks on two workers, of which only that of vnodes 4 to 7 has a backlog. */
+  private static List<VnodeRange> balanceHotVnode(
+      int hotVnode, double recipientSpeed, double bufferedRows, double uncommittedSeconds) {
+    List<AvailableWorker> workers =
+        IntStream.range(0, 2)
+            .mapToObj(
+                index ->
+                    new AvailableWorker(
+                        WorkerIdentity.newBuilder().setIncarnation(index).build(), 32, 0))
+            .toList();
+    VnodeLoads backlogRows =
+        new VnodeLoads(16, vnode -> vnode == hotVnode ? 5000 : vnode / 4 == 1 ? 150 : 1);
+    List<MeasuredSinkTask> sinkTasks = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      VnodeRange vnodes = new VnodeRange(4 * index, 4 * index + 4);
+      PlannedSinkTask sinkTask =
+          new PlannedSinkTask(vnodes, 0, workers.get(index == 1 ? 0 : 1).identity(), 1);
+      double rowCount = backlogRows.getLoad(vnodes);
+      sinkTasks.add(
+          index == 1
+              ? new MeasuredSinkTask(
+                  sinkTask, rowCount - bufferedRows, 459, uncommittedSeconds, true)
+              : new MeasuredSinkTask(sinkTask, rowCount, recipientSpeed, 0, true));
+    }
+    return new CatchUpBalancer()
+        .balanceSinkTasks(sinkTasks, workers, backlogRows, new int[] {4}, 16).stream()
+            .map(PlannedSinkTask::vnodes)
+            .toList();
   }
 
   /** Zipf 0.8 over 10 million cards. Those after the first 10,000 are spread evenly. */

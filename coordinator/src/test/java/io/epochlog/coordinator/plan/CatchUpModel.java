@@ -102,12 +102,10 @@ final class CatchUpModel {
           sinkTask,
           getRemainingRows(),
           count < MIN_MEASURED_TICKS ? 0 : rowsPerTick / TICK_SECONDS,
+          (count % TICKS_PER_SECOND) * TICK_SECONDS,
           getRemainingRows() == 0
               || tick - startTick
-                  >= MIN_MEASURED_TICKS
-                      * Math.pow(
-                          Double.parseDouble(System.getProperty("g", "2")),
-                          moveCounts[sinkTask.vnodes().start()]));
+                  >= MIN_MEASURED_TICKS * Math.pow(2, moveCounts[sinkTask.vnodes().start()]));
     }
   }
 

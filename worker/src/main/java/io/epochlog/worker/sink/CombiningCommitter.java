@@ -96,7 +96,7 @@ final class CombiningCommitter implements Committer {
         new CombiningPolicy(sinkTask.getOptions(), rateLimiter, commitInterval, loop.getNanoTime());
     gapCommitter =
         new TransactionalCommitter(sinkTask, Duration.ZERO, rateLimiter, new GapListener());
-    meter = new ProgressMeter(loop);
+    meter = new ProgressMeter(loop::getNanoTime);
     publishedPoints = sinkTask.assignment().getTruncation();
   }
 
@@ -109,7 +109,7 @@ final class CombiningCommitter implements Committer {
     claim.checkHeldRows();
     publishedPoints = truncation;
     startCombiner().setConnected(true);
-    meter = new ProgressMeter(loop);
+    meter = new ProgressMeter(loop::getNanoTime);
     state = new Idle(sink, claim, false);
   }
 
@@ -193,7 +193,7 @@ final class CombiningCommitter implements Committer {
     Duration tableAge = combiner.getTableAge();
     boolean isReading = state instanceof Active && combiner.isCatchingUp();
     boolean isCurrent = tableAge.compareTo(MAX_CURRENT_TABLE_AGE.plus(commitInterval)) < 0;
-    SinkTaskProgress.Builder progress = meter.measureProgress();
+    SinkTaskProgress.Builder progress = meter.measureProgress(0);
     return (isReading ? progress : progress.clearRowsPerSecond())
         .setCaughtUp(
             state instanceof Active

@@ -1,6 +1,5 @@
 package io.epochlog.worker.sink;
 
-import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.rpc.proto.SinkTaskProgress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,7 +19,7 @@ final class ProgressMeter {
 
   private record Sample(long timeNanos, long rowCount, long sinkNanos) {}
 
-  private final EventLoop loop;
+  private final LongSupplier clock;
   private final LongSupplier sinkNanos;
   private final List<Sample> samples = new ArrayList<>();
   private long rowCount;
@@ -28,15 +27,15 @@ final class ProgressMeter {
   private long headLeftNanos;
 
   /** Creates the meter of rows that do not go to the sink one by one. */
-  ProgressMeter(EventLoop loop) {
-    this(loop, () -> 0);
+  ProgressMeter(LongSupplier clock) {
+    this(clock, () -> 0);
   }
 
   /** {@code sinkNanos} returns the total time of the calls to the sink. */
-  ProgressMeter(EventLoop loop, LongSupplier sinkNanos) {
+  ProgressMeter(LongSupplier clock, LongSupplier sinkNanos) {
     this.sinkNanos = sinkNanos;
-    this.loop = loop;
-    headLeftNanos = loop.getNanoTime() - MAX_LAG_NANOS;
+    this.clock = clock;
+    headLeftNanos = clock.getAsLong() - MAX_LAG_NANOS;
   }
 
   /**
@@ -45,19 +44,23 @@ final class ProgressMeter {
    */
   void recordRows(long count) {
     rowCount += count;
-    samples.add(new Sample(loop.getNanoTime(), rowCount, sinkNanos.getAsLong()));
+    samples.add(new Sample(clock.getAsLong(), rowCount, sinkNanos.getAsLong()));
     dropOldSamples();
   }
 
   /** Sets whether the sink task has no rows that are due. */
   void setAtHead(boolean isAtHead) {
-    headLeftNanos = atHead ? loop.getNanoTime() : headLeftNanos;
+    headLeftNanos = atHead ? clock.getAsLong() : headLeftNanos;
     atHead = isAtHead;
   }
 
-  /** Returns the rate and whether the sink task has caught up. */
-  SinkTaskProgress.Builder measureProgress() {
-    long nowNanos = loop.getNanoTime();
+  /**
+   * Returns the rate and whether the sink task has caught up.
+   *
+   * @param openRowCount the rows of the open transaction
+   */
+  SinkTaskProgress.Builder measureProgress(long openRowCount) {
+    long nowNanos = clock.getAsLong();
     SinkTaskProgress.Builder progress =
         SinkTaskProgress.newBuilder()
             .setCaughtUp(atHead || nowNanos - headLeftNanos < MAX_LAG_NANOS);
@@ -68,12 +71,17 @@ final class ProgressMeter {
     Sample first = samples.getFirst();
     Sample last = samples.getLast();
     long windowNanos = last.timeNanos() - first.timeNanos();
-    // A wait for the next call counts once it is longer than twice the usual one.
-    windowNanos +=
-        Math.max(0, nowNanos - last.timeNanos() - 2 * windowNanos / (samples.size() - 1));
+    long windowRowCount = last.rowCount() - first.rowCount();
+    // A wait for the next call counts once it is twice as long as expected. The first transactions
+    // grow quickly, so the usual duration alone would make a new sink task seem slow.
+    long expectedNanos =
+        Math.max(
+            windowNanos / (samples.size() - 1),
+            (long) ((double) windowNanos * openRowCount / Math.max(1, windowRowCount)));
+    windowNanos += Math.max(0, nowNanos - last.timeNanos() - 2 * expectedNanos);
     if (windowNanos >= MIN_WINDOW_NANOS) {
       progress
-          .setRowsPerSecond((last.rowCount() - first.rowCount()) * 1e9 / windowNanos)
+          .setRowsPerSecond(windowRowCount * 1e9 / windowNanos)
           .setSinkTimeShare(
               Math.min(1, (double) (last.sinkNanos() - first.sinkNanos()) / windowNanos));
     }
@@ -81,7 +89,7 @@ final class ProgressMeter {
   }
 
   private void dropOldSamples() {
-    while (samples.size() > 2 && loop.getNanoTime() - samples.get(1).timeNanos() >= WINDOW_NANOS) {
+    while (samples.size() > 2 && clock.getAsLong() - samples.get(1).timeNanos() >= WINDOW_NANOS) {
       samples.removeFirst();
     }
   }

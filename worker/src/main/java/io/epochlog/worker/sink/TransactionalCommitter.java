@@ -105,7 +105,8 @@ final class TransactionalCommitter implements Committer {
     long[] sequences = range.held().stream().mapToLong(VnodeProgress::nextSequence).toArray();
     state =
         new Idle(
-            new Session(sink, stream, sequences, new ProgressMeter(loop, sink::getSinkNanos)),
+            new Session(
+                sink, stream, sequences, new ProgressMeter(loop::getNanoTime, sink::getSinkNanos)),
             false);
   }
 
@@ -183,7 +184,7 @@ final class TransactionalCommitter implements Committer {
   private SinkTaskProgress describeProgress(Session session, @Nullable Transaction open) {
     return session
         .meter()
-        .measureProgress()
+        .measureProgress(open == null ? 0 : open.writtenRowCount)
         .setPassedRows(
             Arrays.stream(session.sequences()).sum() + (open == null ? 0 : open.writtenRowCount))
         .setUncommittedMs(open == null ? 0 : Duration.ofNanos(getAgeNanos(open)).toMillis())
