@@ -1,6 +1,7 @@
 package io.epochlog.coordinator.read;
 
 import io.epochlog.coordinator.term.Term;
+import io.epochlog.core.runtime.TokenBucket;
 import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
 import java.time.Duration;
 import java.util.Comparator;
@@ -22,7 +23,7 @@ final class ReadBudgetPool {
 
   private final Term term;
   private final LongSupplier bytesPerSecond;
-  private final TokenBucket bucket;
+  private final TokenBucket bucket = new TokenBucket();
   private final Map<String, SinkBudgetQueue> queuesBySinkId = new LinkedHashMap<>();
   private long lastServedBytes;
   private long lastFullActiveNanos;
@@ -31,7 +32,6 @@ final class ReadBudgetPool {
   ReadBudgetPool(Term term, LongSupplier bytesPerSecond) {
     this.term = term;
     this.bytesPerSecond = bytesPerSecond;
-    bucket = new TokenBucket(term.getLoop().getNanoTime(), BURST_DURATION);
   }
 
   /** Returns whether the rate has recently kept a sink task waiting. */
@@ -77,19 +77,21 @@ final class ReadBudgetPool {
   }
 
   private void grantWaiters() {
-    bucket.refillTokens(term.getLoop().getNanoTime(), (double) bytesPerSecond.getAsLong());
+    double rate = (double) bytesPerSecond.getAsLong();
+    bucket.setRate(
+        rate, rate * (double) BURST_DURATION.toNanos() / 1e9, term.getLoop().getNanoTime());
     if (bucket.isFull()) {
       lastFullActiveNanos = term.getActiveNanos();
     }
     for (SinkBudgetQueue queue = findNextQueue(); queue != null; queue = findNextQueue()) {
-      if (!bucket.hasBudget()) {
+      if (bucket.getBalance() <= 0) {
         if (term.hasElapsed(lastFullActiveNanos, MIN_CEILING_DURATION)) {
           lastWaitActiveNanos = term.getActiveNanos();
         }
         return;
       }
       lastServedBytes = queue.getServedBytes();
-      bucket.takeBytes(queue.grantNext());
+      bucket.takeTokens((double) queue.grantNext());
     }
   }
 

@@ -1,6 +1,7 @@
 package io.epochlog.worker.sink;
 
 import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.core.runtime.TokenBucket;
 import java.time.Duration;
 
 /**
@@ -12,25 +13,26 @@ final class RowRateLimiter {
   private static final Duration BURST_DURATION = Duration.ofMillis(100);
 
   private final EventLoop loop;
-  private double rowsPerSecond;
-  private double deficitRows;
-  private long updatedNanos;
+  private final TokenBucket bucket = new TokenBucket();
 
   RowRateLimiter(EventLoop loop) {
     this.loop = loop;
   }
 
   /** Sets the limit; 0 removes it. */
-  void setRowsPerSecond(double newRowsPerSecond) {
-    updateDeficit();
-    rowsPerSecond = newRowsPerSecond;
+  void setRowsPerSecond(double rowsPerSecond) {
+    if (rowsPerSecond > 0) {
+      bucket.setRate(
+          rowsPerSecond, (double) countRows(rowsPerSecond, BURST_DURATION), loop.getNanoTime());
+    } else {
+      bucket.setRate(0, 0, loop.getNanoTime());
+      bucket.takeTokens(bucket.getBalance());
+    }
   }
 
   /** Returns the rows that the limit allows in {@code duration}, and at least one. */
   long countAllowedRows(Duration duration) {
-    return rowsPerSecond > 0
-        ? (long) Math.ceil(rowsPerSecond * duration.toNanos() / NANOS_PER_SECOND)
-        : Long.MAX_VALUE;
+    return isLimited() ? countRows(bucket.getTokensPerSecond(), duration) : Long.MAX_VALUE;
   }
 
   /** Returns the rows that may be written without a wait between them. */
@@ -39,20 +41,19 @@ final class RowRateLimiter {
   }
 
   void chargeRows(long rowCount) {
-    deficitRows += (double) rowCount;
+    bucket.takeTokens(isLimited() ? (double) rowCount : 0);
   }
 
   /** Returns the time until the next write is allowed. */
   long computeDelayNanos() {
-    updateDeficit();
-    return deficitRows > 0 ? (long) Math.ceil(deficitRows / rowsPerSecond * NANOS_PER_SECOND) : 0;
+    return bucket.computeDelayNanos(0, loop.getNanoTime());
   }
 
-  private void updateDeficit() {
-    long nowNanos = loop.getNanoTime();
-    double refilledRows = rowsPerSecond * (double) (nowNanos - updatedNanos) / NANOS_PER_SECOND;
-    deficitRows =
-        rowsPerSecond > 0 ? Math.max(deficitRows - refilledRows, (double) -getBurstRowCount()) : 0;
-    updatedNanos = nowNanos;
+  private boolean isLimited() {
+    return bucket.getTokensPerSecond() > 0;
+  }
+
+  private static long countRows(double rowsPerSecond, Duration duration) {
+    return (long) Math.ceil(rowsPerSecond * duration.toNanos() / NANOS_PER_SECOND);
   }
 }
