@@ -1,23 +1,17 @@
 package io.epochlog.coordinator.plan;
 
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
-import com.google.common.math.Quantiles;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.DoubleSummaryStatistics;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -58,12 +52,6 @@ public final class CatchUpBalancer {
 
   /** An isolation that would discard more work than this waits for the next commit. */
   private static final double MAX_DISCARDED_SECONDS = 1.5;
-
-  /**
-   * For this many rounds after a worker's sink tasks change, their rates still reflect the former
-   * ones.
-   */
-  private static final int SETTLING_ROUND_COUNT = 6;
 
   /** A shorter catch-up, as after a fault of the writers, is left alone. */
   private static final double MIN_CATCH_UP_SECONDS = 5;
@@ -113,18 +101,12 @@ public final class CatchUpBalancer {
     }
   }
 
-  /**
-   * The last measured speed of a sink task on each worker, which outlasts that worker's backlog.
-   */
-  private final Map<WorkerIdentity, Double> speedsByWorker = new HashMap<>();
-
-  private final Multiset<WorkerIdentity> settlingRounds = HashMultiset.create();
+  private final WorkerSpeeds workerSpeeds = new WorkerSpeeds();
   private boolean hasMovedSinkTasks;
 
   /** Forgets the speeds of a catch-up that has ended. */
   public void clearSpeeds() {
-    speedsByWorker.clear();
-    settlingRounds.clear();
+    workerSpeeds.clearSpeeds();
     hasMovedSinkTasks = false;
   }
 
@@ -168,11 +150,11 @@ public final class CatchUpBalancer {
       }
     }
     List<PlannedSinkTask> next = model.tasks.stream().map(Task::sinkTask).toList();
-    workers.forEach(worker -> settlingRounds.remove(worker.identity()));
+    workers.forEach(worker -> workerSpeeds.finishRound(worker.identity()));
     for (PlannedSinkTask changed :
         Sets.symmetricDifference(
             Set.copyOf(next), Set.copyOf(Lists.transform(sinkTasks, MeasuredSinkTask::sinkTask)))) {
-      settlingRounds.setCount(changed.worker(), SETTLING_ROUND_COUNT);
+      workerSpeeds.recordChange(changed.worker());
       hasMovedSinkTasks = true;
     }
     return next;
@@ -214,10 +196,10 @@ public final class CatchUpBalancer {
           Multimaps.index(sinkTasks, sinkTask -> sinkTask.sinkTask().worker());
       List<Task> measured = new ArrayList<>();
       for (int index = 0; index < speeds.length; index++) {
-        measureWorker(index, sinkTasksByWorker.get(workers.get(index).identity()));
+        WorkerIdentity worker = workers.get(index).identity();
+        workerSpeeds.measureWorker(worker, countProcessors(index), sinkTasksByWorker.get(worker));
       }
-      double medianSpeed =
-          speedsByWorker.isEmpty() ? 0 : Quantiles.median().compute(speedsByWorker.values());
+      double medianSpeed = workerSpeeds.computeMedianSpeed();
       for (int index = 0; index < speeds.length; index++) {
         AvailableWorker worker = workers.get(index);
         List<MeasuredSinkTask> own = sinkTasksByWorker.get(worker.identity());
@@ -228,7 +210,7 @@ public final class CatchUpBalancer {
         boolean sharesProcessors = own.size() >= countProcessors(index);
         speeds[index] =
             isMeasured
-                ? speedsByWorker.getOrDefault(worker.identity(), medianSpeed * worker.weight())
+                ? workerSpeeds.getSpeed(worker.identity(), medianSpeed * worker.weight())
                 : 0;
         for (MeasuredSinkTask sinkTask : own) {
           double speed =
@@ -246,34 +228,6 @@ public final class CatchUpBalancer {
       }
       measured.sort(Comparator.comparingInt(task -> task.sinkTask().vnodes().start()));
       setTasks(measured);
-    }
-
-    /**
-     * A sink task with a processor to itself may be slow because of its rows, so there the fastest
-     * counts.
-     */
-    private void measureWorker(int index, List<MeasuredSinkTask> own) {
-      DoubleSummaryStatistics lagging =
-          own.stream()
-              .filter(sinkTask -> sinkTask.remainingRows() > 0)
-              .mapToDouble(MeasuredSinkTask::rowsPerSecond)
-              .summaryStatistics();
-      if (lagging.getCount() == 0 || lagging.getMin() == 0) {
-        return;
-      }
-      WorkerIdentity worker = workers.get(index).identity();
-      double speed =
-          own.size() > countProcessors(index)
-              ? own.stream().mapToDouble(MeasuredSinkTask::rowsPerSecond).sum()
-                  / Math.min(lagging.getCount(), countProcessors(index))
-              : lagging.getMax();
-      if (settlingRounds.contains(worker)) {
-        speedsByWorker.putIfAbsent(worker, speed);
-      } else if (lagging.getCount() >= Math.min(own.size(), countProcessors(index))) {
-        speedsByWorker.put(worker, speed);
-      } else {
-        speedsByWorker.merge(worker, speed, Math::max);
-      }
     }
 
     double getMeanFinishSeconds() {

@@ -89,7 +89,9 @@ final class ProgressMeter {
   }
 
   private void dropOldSamples() {
-    while (samples.size() > 2 && clock.getAsLong() - samples.get(1).timeNanos() >= WINDOW_NANOS) {
+    while (samples.size() > 2
+        && clock.getAsLong() - samples.get(1).timeNanos() >= WINDOW_NANOS
+        && samples.getLast().timeNanos() - samples.get(1).timeNanos() >= MIN_WINDOW_NANOS) {
       samples.removeFirst();
     }
   }
