@@ -15,3 +15,11 @@
 **Cost.** One more property to remove for a user who wants all files of such a table kept.
 
 **Tests.** `MetadataCleanerTest.appliesTheRetentionThatAUserSetsDuringTheTakeoverInARestCatalog`, and the expected failure `keepsAllFilesIfAUserDisablesTheDeletionDuringTheTakeover`.
+
+## The takeover is removed
+
+The race was not fixable only because the takeover was taken as given. Without it, a table with `write.metadata.delete-after-commit.enabled = true` keeps Iceberg's own bound of 100 files, so metadata stays bounded. Its cost is that a catalog backup older than 100 commits refers to a deleted file, until the user changes the two properties. That is a stop with a remedy, not a wrong result. Tables that release 0.3.0 has marked go on as before. `keepsAllFilesIfAUserDisablesTheDeletionDuringACommit` failed with the takeover.
+
+## A registered copy stays undetectable
+
+Registering a copy writes one row in another catalog, and no file; `keepsTheFileOfARegisteredCopyForTheDeclaredRetention` asserts the latter. A paused sink of another cluster writes nothing either. So the sink observes the same with and without them, and could protect them only by deleting nothing, which brings back the quadratic growth. Listing the tables of its own catalog would cover one case of several, and race with the registration. This is now an assumption in the guarantees.

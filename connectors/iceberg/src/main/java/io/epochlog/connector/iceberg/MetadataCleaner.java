@@ -37,14 +37,13 @@ import org.jspecify.annotations.Nullable;
  * age the monotonic time for which their connection has known it, so no wall clock takes part.
  */
 final class MetadataCleaner {
-  /** The user's least retention. Without it and {@link #TAKEOVER_KEY}, all metadata files stay. */
+  /** The user's least retention. Without it and {@link #DELETION_KEY}, all metadata files stay. */
   static final String RETENTION_KEY = "epochlog.metadata-retention-ms";
 
   /**
-   * Marks a table in which the sink has replaced Iceberg's own deletion. A late request to a REST
-   * catalog that set {@link #RETENTION_KEY} instead could overwrite the user's value.
+   * Release 0.3.0 set it in older tables. With it, a missing {@link #RETENTION_KEY} counts as 0.
    */
-  static final String TAKEOVER_KEY = "epochlog.metadata-deletion";
+  private static final String DELETION_KEY = "epochlog.metadata-deletion";
 
   static final String BATCH_PREFIX = "epochlog.metadata-batch.";
 
@@ -93,15 +92,6 @@ final class MetadataCleaner {
     this.progressListener = progressListener;
     this.files = files;
     this.keys = keys;
-  }
-
-  /**
-   * Returns whether Iceberg deletes files at its default limit, which covers only minutes. Earlier
-   * releases created tables so. An explicit limit is the user's choice.
-   */
-  static boolean deletesAtDefaultLimit(TableMetadata metadata) {
-    return metadata.propertyAsBoolean(METADATA_DELETE_AFTER_COMMIT_ENABLED, false)
-        && !metadata.properties().containsKey(METADATA_PREVIOUS_VERSIONS_MAX);
   }
 
   /** Returns whether the table lacks a job's retention of at least {@code retention}. */
@@ -223,7 +213,7 @@ final class MetadataCleaner {
 
   private static boolean isEnabled(TableMetadata metadata) {
     return (metadata.properties().containsKey(RETENTION_KEY)
-            || metadata.propertyAsBoolean(TAKEOVER_KEY, false))
+            || metadata.propertyAsBoolean(DELETION_KEY, false))
         && !metadata.properties().containsKey(METADATA_DELETE_AFTER_COMMIT_ENABLED)
         && metadata.propertyAsBoolean(TableProperties.GC_ENABLED, true)
         && metadata.metadataFileLocation() != null;

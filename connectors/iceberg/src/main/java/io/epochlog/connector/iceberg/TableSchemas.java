@@ -113,11 +113,6 @@ final class TableSchemas {
                 fieldIds.putAll(addColumns(transaction, missing));
               }
               UpdateProperties properties = transaction.updateProperties();
-              if (MetadataCleaner.deletesAtDefaultLimit(base)) {
-                properties
-                    .remove(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED)
-                    .set(MetadataCleaner.TAKEOVER_KEY, "true");
-              }
               FieldIds.storeMapping(properties, base, keys, fieldIds);
               properties.commit();
             });
@@ -150,7 +145,6 @@ final class TableSchemas {
   private static boolean isPrepared(
       TableMetadata base, Schema schema, PropertyKeys keys, Map<String, Integer> fieldIds) {
     return schema.columns().stream().map(Column::name).allMatch(fieldIds::containsKey)
-        && !MetadataCleaner.deletesAtDefaultLimit(base)
         && fieldIds.equals(FieldIds.readStored(base, keys));
   }
 

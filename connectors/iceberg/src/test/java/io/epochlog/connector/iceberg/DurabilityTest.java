@@ -246,6 +246,14 @@ class DurabilityTest {
           .loadTable()
           .updateProperties()
           .set(METADATA_DELETE_AFTER_COMMIT_ENABLED, "true")
+          .remove(MetadataCleaner.RETENTION_KEY)
+          .commit();
+      // The step of docs/upgrading.md.
+      fixture
+          .loadTable()
+          .updateProperties()
+          .remove(METADATA_DELETE_AFTER_COMMIT_ENABLED)
+          .set(MetadataCleaner.RETENTION_KEY, "0")
           .commit();
     }
     driver.addRow(0, 1, "a").commitRows();

@@ -13,7 +13,6 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
-import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.SinkDriver;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -186,36 +185,53 @@ class MetadataCleanerTest {
   }
 
   @Test
-  void takesOverTheDeletionInATableOfAnEarlierRelease() throws Exception {
+  void leavesTheDeletionToIcebergInATableOfAnEarlierRelease() throws Exception {
     setPropertiesOfAnEarlierRelease();
 
-    commitRows(driver, Duration.ofMinutes(1), 1);
+    commitRows(driver, Duration.ZERO, TableProperties.METADATA_PREVIOUS_VERSIONS_MAX_DEFAULT + 2);
 
     assertThat(fixture.loadTable().properties())
-        .containsEntry(MetadataCleaner.TAKEOVER_KEY, "true")
-        .containsKey(SINK_RETENTION_PREFIX + "60000")
-        .doesNotContainKey(METADATA_DELETE_AFTER_COMMIT_ENABLED);
+        .containsEntry(METADATA_DELETE_AFTER_COMMIT_ENABLED, "true");
+    assertThat(listMetadataFiles())
+        .hasSize(TableProperties.METADATA_PREVIOUS_VERSIONS_MAX_DEFAULT + 1);
   }
 
   @ParameterizedTest
-  @CsvSource({"3600000, true", "0, false"})
-  void appliesTheRetentionThatAUserSetsDuringTheTakeoverInARestCatalog(
+  @CsvSource({"3600000, true", ", false"})
+  void appliesTheRetentionInATableThatAnEarlierReleaseMarkedForDeletion(
       String retentionMillis, boolean isFileKept) throws Exception {
-    Path backupFile =
-        commitAfterAChangeDuringTheTakeover(MetadataCleaner.RETENTION_KEY, retentionMillis);
+    fixture
+        .loadTable()
+        .updateProperties()
+        .remove(MetadataCleaner.RETENTION_KEY)
+        .set("epochlog.metadata-deletion", "true")
+        .commit();
+    if (retentionMillis != null) {
+      setProperty(MetadataCleaner.RETENTION_KEY, retentionMillis);
+    }
+    Path backupFile = Path.of(loadMetadata().metadataFileLocation());
+
+    commitRows(driver, Duration.ZERO, COMMIT_COUNT);
 
     assertThat(Files.exists(backupFile)).isEqualTo(isFileKept);
   }
 
-  /**
-   * No REST request can depend on a property; see journal/bugs/iceberg/iceberg-takeover-race.md.
-   */
   @Test
-  void keepsAllFilesIfAUserDisablesTheDeletionDuringTheTakeover() throws Exception {
-    Path backupFile =
-        commitAfterAChangeDuringTheTakeover(METADATA_DELETE_AFTER_COMMIT_ENABLED, "false");
+  void keepsAllFilesIfAUserDisablesTheDeletionDuringACommit() throws Exception {
+    try (RestCatalogServer server = openRestCatalog()) {
+      setPropertiesOfAnEarlierRelease();
+      server.interceptNextCommit(
+          commit -> {
+            setProperty(METADATA_DELETE_AFTER_COMMIT_ENABLED, "false");
+            setProperty(METADATA_PREVIOUS_VERSIONS_MAX, Integer.toString(LOG_SIZE));
+            return commit.get();
+          });
+      Path backupFile = Path.of(loadMetadata().metadataFileLocation());
 
-    ExpectedFailure.assertFailsWith("to exist", () -> assertThat(backupFile).exists());
+      commitRows(driver, Duration.ZERO, COMMIT_COUNT);
+
+      assertThat(backupFile).exists();
+    }
   }
 
   @Test
@@ -342,7 +358,8 @@ class MetadataCleanerTest {
    * Registering writes only the other catalog; see journal/bugs/iceberg/iceberg-metadata-growth.md.
    */
   @Test
-  void keepsTheFileOfARegisteredCopyWithoutACommit() throws Exception {
+  void keepsTheFileOfARegisteredCopyForTheDeclaredRetention() throws Exception {
+    setProperty(MetadataCleaner.RETENTION_KEY, "3600000");
     Path registeredFile = Path.of(loadMetadata().metadataFileLocation());
     List<String> earlierFiles = listMetadataFiles();
     registerCopyInAnotherCatalog().close();
@@ -350,7 +367,7 @@ class MetadataCleanerTest {
 
     commitRows(driver, Duration.ZERO, COMMIT_COUNT);
 
-    ExpectedFailure.assertFailsWith("to exist", () -> assertThat(registeredFile).exists());
+    assertThat(registeredFile).exists();
   }
 
   @Test
@@ -437,22 +454,6 @@ class MetadataCleanerTest {
         .remove(METADATA_PREVIOUS_VERSIONS_MAX)
         .set(METADATA_DELETE_AFTER_COMMIT_ENABLED, "true")
         .commit();
-  }
-
-  /** Returns the metadata file from before the takeover. */
-  private Path commitAfterAChangeDuringTheTakeover(String key, String value) throws Exception {
-    try (RestCatalogServer server = openRestCatalog()) {
-      setPropertiesOfAnEarlierRelease();
-      server.interceptNextCommit(
-          commit -> {
-            setProperty(key, value);
-            setProperty(METADATA_PREVIOUS_VERSIONS_MAX, Integer.toString(LOG_SIZE));
-            return commit.get();
-          });
-      Path backupFile = Path.of(loadMetadata().metadataFileLocation());
-      commitRows(driver, Duration.ZERO, COMMIT_COUNT);
-      return backupFile;
-    }
   }
 
   private TableFixture registerCopyInAnotherCatalog() throws IOException {
