@@ -15,7 +15,9 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -35,6 +37,7 @@ public final class PostgresServer implements AutoCloseable {
   private final Path directory;
   private final Path dataDirectory;
   private final int port;
+  private final Map<String, String> environment = new HashMap<>();
   private final Thread shutdownHook = new Thread(this::deleteServer);
 
   private PostgresServer(int port) throws IOException {
@@ -53,6 +56,25 @@ public final class PostgresServer implements AutoCloseable {
     PostgresServer server = new PostgresServer(LocalPorts.findFreeRange(1));
     Runtime.getRuntime().addShutdownHook(server.shutdownHook);
     server.initializeData(settings);
+    server.start();
+    return server;
+  }
+
+  /**
+   * Creates and starts a server whose messages are in the language of {@code locale}, such as
+   * de_DE.
+   */
+  public static PostgresServer startTranslated(String locale) throws IOException, SQLException {
+    PostgresServer server = startNew("fsync = off");
+    server.executeSql(
+        "COPY (SELECT WHERE false) TO PROGRAM 'localedef -i %1$s -f UTF-8 ../%1$s.UTF-8'"
+            .formatted(locale));
+    server.stop();
+    server.environment.put("LOCPATH", server.directory.toString());
+    Files.write(
+        server.dataDirectory.resolve("postgresql.conf"),
+        List.of("lc_messages = '" + locale + ".UTF-8'"),
+        StandardOpenOption.APPEND);
     server.start();
     return server;
   }
@@ -231,8 +253,10 @@ public final class PostgresServer implements AutoCloseable {
     command.add(binaryDirectory.resolve(program).toString());
     command.addAll(arguments);
     Path output = directory.resolve("command.log");
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().putAll(environment);
     Process process =
-        new ProcessBuilder(command)
+        builder
             .directory(directory.toFile())
             .redirectErrorStream(true)
             .redirectOutput(output.toFile())

@@ -11,6 +11,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import org.postgresql.copy.CopyIn;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 
 /** Appends rows with binary COPY. The server ingests one message while the next is encoded. */
 final class CopyWriter {
@@ -23,6 +25,8 @@ final class CopyWriter {
   private static final int CONTROL_FIELD_BYTES = 3 * Integer.BYTES + Byte.BYTES;
 
   private final CopyChannel channel;
+  private final TableName table;
+  private final List<String> columnNames;
   private final String copySql;
 
   private final ColumnEncoder[] encoders;
@@ -39,6 +43,8 @@ final class CopyWriter {
       boolean hasControlColumns)
       throws SinkException {
     this.channel = channel;
+    this.table = table;
+    columnNames = ColumnMapping.listTargetNames(columns);
     this.buffer = channel.getBuffer();
     this.chunk = channel.getChunk();
     this.hasControlColumns = hasControlColumns;
@@ -62,6 +68,9 @@ final class CopyWriter {
       for (int index = 0; index < rowIndexes.length; ) {
         index = executeCopy(rows, rowIndexes, index);
       }
+    } catch (PSQLException failure) {
+      ServerErrorMessage message = failure.getServerErrorMessage();
+      throw message == null ? failure : new ErrorContext.CopyException(message, table, columnNames);
     } finally {
       buffer.shrinkCapacity();
       chunk.convertedFields.shrinkCapacity();

@@ -46,6 +46,7 @@ final class IncrementWriter implements RowWriter {
   private final List<ColumnMapping> keyColumns;
   private final List<ColumnMapping> sumColumns;
   private final StagingTable staging;
+  private final PartitionPruner pruner;
   private final TableGuard guard;
   private final TransactionPrologue prologue;
   private final Merge generalMerge;
@@ -92,8 +93,8 @@ final class IncrementWriter implements RowWriter {
       directMerge = null;
       unreducedMerge = null;
     }
-    // On the empty staging table, this fails the claim if a privilege is missing.
-    Statements.executeSql(connection, generalMerge.changesSql());
+    pruner = new PartitionPruner(target, guard, staging);
+    pruner.verifyPrivileges(generalMerge.changesSql());
   }
 
   static void verifySumType(ColumnMapping column, PostgresType type) throws SinkException {
@@ -146,6 +147,10 @@ final class IncrementWriter implements RowWriter {
     staging.stageRows(rows, rowIndexes);
     boolean hasRetractions = Arrays.stream(rowIndexes).anyMatch(rows::isRetraction);
     String sql = hasRetractions ? merge.changesSql() : merge.insertionsSql();
+    return pruner.executeJoin(sql, PartitionPruner.WRITE_LOCK, this::executeMerge);
+  }
+
+  private boolean executeMerge(String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       return !statement.execute(sql + ";" + staging.takeClearSql())

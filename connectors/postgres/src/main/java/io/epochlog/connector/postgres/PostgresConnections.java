@@ -82,8 +82,16 @@ public final class PostgresConnections {
     return PrimaryServer.connectToHost(hostUrl, properties).connection();
   }
 
-  /** Connects with {@link TlsDefault}. */
+  /**
+   * Connects with {@link TlsDefault} and without the JVM's time zone, and waits for a server
+   * session.
+   */
   public static Connection openConnection(String url, Properties properties) throws SQLException {
+    return PoolerQueue.openSession(url, properties);
+  }
+
+  /** Logs in without running a statement, which a pooler accepts even if it has no free session. */
+  static Connection authenticateUser(String url, Properties properties) throws SQLException {
     if (Driver.parseURL(url, null) == null) {
       throw new SQLException("expected a URL of the form jdbc:postgresql://HOST:PORT/DATABASE");
     }
@@ -91,8 +99,11 @@ public final class PostgresConnections {
     Properties effective = new Properties();
     effective.putAll(properties);
     effective.putAll(tls.getProperties());
+    // The driver otherwise sets application_name with a statement.
+    PGProperty.ASSUME_MIN_SERVER_VERSION.set(effective, "9.0");
+    String effectiveUrl = SessionDefaults.installStartupFilter(url, effective);
     try {
-      return requireNonNull(new Driver().connect(url, effective));
+      return requireNonNull(new Driver().connect(effectiveUrl, effective));
     } catch (SQLException failure) {
       throw tls.explainFailure(failure);
     }

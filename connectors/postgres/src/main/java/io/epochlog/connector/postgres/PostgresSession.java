@@ -141,6 +141,7 @@ final class PostgresSession implements SqlSession {
       PoolerCheck.Backend backend = PoolerCheck.verifySession(connected, credentials);
       backendPid = backend.pid();
       isPooled = backend.isPooled();
+      SessionDefaults.restoreSettings(opened, hostUrl);
       configureSession(opened);
     } catch (SQLException e) {
       opened.close();
@@ -332,6 +333,11 @@ final class PostgresSession implements SqlSession {
   }
 
   @Override
+  public void recordDeadLetter() {
+    requireNonNull(guard).recordDeadLetter();
+  }
+
+  @Override
   public void prepareCommit() throws SQLException {
     requireNonNull(guard).verifyBeforeCommit();
   }
@@ -452,7 +458,7 @@ final class PostgresSession implements SqlSession {
       }
       if (cause instanceof PSQLException failure && failure.getServerErrorMessage() != null) {
         return mayQuoteRows
-            ? ServerErrors.describeWithoutValues(failure.getServerErrorMessage())
+            ? ServerErrors.describeWithoutValues(failure)
             : String.valueOf(failure.getServerErrorMessage().getMessage());
       }
     }

@@ -247,7 +247,8 @@ final class RowErrors {
   }
 
   private static boolean isFromStatement(SQLException error) {
-    return findMessage(error).filter(ServerErrors::isFromStatement).isPresent();
+    return findMessage(error).isPresent()
+        && ErrorContext.getContext((PSQLException) error).isFromStatement();
   }
 
   private static boolean hasRoutine(SQLException error, String routine) {

@@ -1,13 +1,13 @@
 package io.epochlog.connector.postgres;
 
 import static java.util.Map.entry;
-import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNull;
 
 import java.util.Map;
 import java.util.StringJoiner;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
 /**
@@ -15,13 +15,6 @@ import org.postgresql.util.ServerErrorMessage;
  * all quote them, so only the SQLSTATE and the names of catalog objects are used.
  */
 final class ServerErrors {
-  /** The outermost context is the last line. In binary format it holds no value. */
-  private static final Pattern COPY_CONTEXT_PATTERN =
-      Pattern.compile("(?:^|\\n)COPY [^\\n]*, line \\d+(?:, column ([^\\n]*))?\\z");
-
-  private static final Pattern FUNCTION_CONTEXT_PATTERN =
-      Pattern.compile("(?:^|\\n)PL/pgSQL (function [^\\n]*? line \\d+) [^\\n]*\\z");
-
   /** Faults of the connection, the transaction, privileges, resources or the server. */
   private static final Pattern OPERATIONAL_STATES = Pattern.compile("(08|25|53|57|58)...|42501");
 
@@ -61,35 +54,23 @@ final class ServerErrors {
 
   private ServerErrors() {}
 
-  /** Returns whether no function or trigger has raised {@code error}. */
-  static boolean isFromStatement(ServerErrorMessage error) {
-    return COPY_CONTEXT_PATTERN
-        .matcher(requireNonNullElse(error.getWhere(), ""))
-        .replaceFirst("")
-        .isEmpty();
-  }
-
-  static String describeWithoutValues(ServerErrorMessage error) {
+  static String describeWithoutValues(PSQLException failure) {
+    ServerErrorMessage error = requireNonNull(failure.getServerErrorMessage());
     String state = String.valueOf(error.getSQLState());
-    Matcher copyContext = COPY_CONTEXT_PATTERN.matcher(requireNonNullElse(error.getWhere(), ""));
-    String copyColumn = copyContext.find() ? copyContext.group(1) : null;
-    String innerContext = copyContext.replaceFirst("");
+    ErrorContext context = ErrorContext.getContext(failure);
     // RAISE chooses its own state and fields, and dynamic SQL can name objects after values.
-    boolean isFromStatement = isFromStatement(error);
+    boolean isFromStatement = context.isFromStatement();
     if (isFromStatement && OPERATIONAL_STATES.matcher(state).matches()) {
       return String.valueOf(error.getMessage());
     }
     StringJoiner details = new StringJoiner(", ", " (", ")");
-    addName(details, "column", copyColumn);
+    addName(details, "column", context.copyColumn());
     if (isFromStatement) {
       addName(details, "column", error.getColumn());
       addName(details, "constraint", error.getConstraint());
       addName(details, "domain", error.getDatatype());
     }
-    Matcher function = FUNCTION_CONTEXT_PATTERN.matcher(innerContext);
-    if (function.find()) {
-      details.add(function.group(1));
-    }
+    context.describeFunction().ifPresent(details::add);
     details.add("SQLSTATE " + state + "; the server's log has the message");
     return CONDITIONS.getOrDefault(
             state, CONDITIONS.getOrDefault(state.substring(0, 2), "server error"))

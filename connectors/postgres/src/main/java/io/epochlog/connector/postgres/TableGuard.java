@@ -38,19 +38,38 @@ final class TableGuard {
   /** Empty while no table has a property that matters. */
   private List<Relation> relations = List.of();
 
+  private boolean hasWrittenDeadLetter;
+
   TableGuard(Connection connection, SinkTables tables, WriteMode mode) {
     this.connection = connection;
     this.tables = tables;
     this.mode = mode;
     writtenTables.addAll(List.of(tables.target(), tables.progress()));
-    if (tables.deadLetters() != null) {
-      writtenTables.add(tables.deadLetters());
-    }
   }
 
-  /** Returns the tables that a transaction locks, so that their definitions do not change. */
-  List<TableName> getWrittenTables() {
-    return writtenTables;
+  /**
+   * Returns two statements that keep the tables' definitions from changing. They lock no partition,
+   * child table or base table of a view, so that maintenance of one that gets no rows does not
+   * block the sink.
+   */
+  String buildLockSql() {
+    // LOCK TABLE ONLY would still lock a view's base tables.
+    String targetSql =
+        hasTargetKind(Relation.VIEW)
+            ? "EXPLAIN INSERT INTO %s DEFAULT VALUES"
+            : "LOCK TABLE ONLY %s IN ROW EXCLUSIVE MODE";
+    return targetSql.formatted(tables.target())
+        + writtenTables.stream()
+            .skip(1)
+            .map(table -> "ONLY " + table)
+            .collect(joining(", ", "; LOCK TABLE ", " IN ROW EXCLUSIVE MODE"));
+  }
+
+  /**
+   * Includes the dead-letter table, which only its insert locks, in {@link #verifyBeforeCommit}.
+   */
+  void recordDeadLetter() {
+    hasWrittenDeadLetter = true;
   }
 
   void addKeyTable() {
@@ -72,7 +91,7 @@ final class TableGuard {
 
   /** Throws {@code REJECTED} if a table is unsuitable, or may have lost committed rows. */
   void verifyClaim() throws SQLException, SinkException {
-    List<TableName> names = new ArrayList<>(writtenTables);
+    List<TableName> names = listTables();
     names.add(tables.getKeyTable());
     relations = Relation.readRelations(connection, names);
     Optional<String> problem =
@@ -88,19 +107,33 @@ final class TableGuard {
    * @param areTablesPlain the result of {@link #buildPlainTablesQuery}
    */
   void verifyTransaction(boolean areTablesPlain) throws SQLException {
-    relations = areTablesPlain ? List.of() : Relation.readRelations(connection, writtenTables);
+    relations = areTablesPlain ? List.of() : Relation.readRelations(connection, listTables());
     Optional<String> problem = findProblem();
     if (problem.isPresent()) {
       throw new SQLTransientException(problem.get());
     }
   }
 
-  /** The transaction's locks do not prevent ATTACH PARTITION or a new child table. */
+  /**
+   * Checks the tables that only the transaction's writes have locked, and that may have changed
+   * before.
+   */
   void verifyBeforeCommit() throws SQLException {
-    if (matchesTarget(
-        relation -> relation.kind() == Relation.PARTITIONED_TABLE || !relation.isRoot())) {
+    if (hasWrittenDeadLetter
+        || matchesTarget(
+            relation -> relation.kind() == Relation.PARTITIONED_TABLE || !relation.isRoot())) {
+      hasWrittenDeadLetter = false;
+      boolean hasVerifiedWrites = maySkipRows();
       verifyTransaction(/* areTablesPlain= */ false);
+      if (maySkipRows() && !hasVerifiedWrites) {
+        throw new SQLTransientException(
+            "a partition of table " + tables.target() + " has gained a trigger, rule or policy");
+      }
     }
+  }
+
+  boolean hasTargetKind(char kind) {
+    return matchesTarget(relation -> relation.isRoot() && relation.kind() == kind);
   }
 
   /** Returns whether a statement may succeed without applying all of its rows. */
@@ -121,15 +154,21 @@ final class TableGuard {
 
   /** Returns whether tables inherit from the target without being its partitions. */
   boolean hasChildTables() {
-    return matchesTarget(
-            relation -> relation.isRoot() && relation.kind() == Relation.ORDINARY_TABLE)
-        && matchesTarget(relation -> !relation.isRoot());
+    return hasTargetKind(Relation.ORDINARY_TABLE) && matchesTarget(relation -> !relation.isRoot());
   }
 
   /** Returns whether the target is one table, whose writes no trigger, rule or policy sees. */
   boolean isPlainTable() {
     return !maySkipRows()
         && !matchesTarget(relation -> relation.hasTriggers() || !relation.isRoot());
+  }
+
+  private List<TableName> listTables() {
+    List<TableName> names = new ArrayList<>(writtenTables);
+    if (tables.deadLetters() != null) {
+      names.add(tables.deadLetters());
+    }
+    return names;
   }
 
   private boolean matchesTarget(Predicate<Relation> condition) {

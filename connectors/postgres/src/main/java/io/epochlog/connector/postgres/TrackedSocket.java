@@ -53,7 +53,7 @@ final class TrackedSocket extends Socket {
 
   @Override
   public OutputStream getOutputStream() throws IOException {
-    return new FilterOutputStream(super.getOutputStream()) {
+    return new FilterOutputStream(new StartupFilter(super.getOutputStream())) {
       @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {
         writing = true;

@@ -134,7 +134,8 @@ final class TransactionPrologue {
     }
     statement.getMoreResults();
     int progressRowCount = statement.getUpdateCount();
-    // Skips the result of LOCK TABLE.
+    // Skips the results of the two locking statements.
+    statement.getMoreResults();
     statement.getMoreResults();
     statement.getMoreResults();
     List<TableColumn> columns =
@@ -181,13 +182,11 @@ final class TransactionPrologue {
       // The locks fix what the queries return. Binary COPY does not check the column types.
       statement =
           connection.prepareStatement(
-              "BEGIN; %s; %s; LOCK TABLE %s IN ROW EXCLUSIVE MODE; %s; %s%s%s"
+              "BEGIN; %s; %s; %s; %s; %s%s%s"
                   .formatted(
                       SESSION_SQL,
                       progressSql,
-                      guard.getWrittenTables().stream()
-                          .map(TableName::toString)
-                          .collect(joining(", ")),
+                      guard.buildLockSql(),
                       buildDescribeSql(table),
                       guard.buildPlainTablesQuery(),
                       "; " + (isKeyed ? keyedTableSql + ", " : "SELECT ") + lockCall,
@@ -198,7 +197,7 @@ final class TransactionPrologue {
   }
 
   /** This form has the same value with any setting of standard_conforming_strings. */
-  private static String quoteLiteral(String text) {
+  static String quoteLiteral(String text) {
     return "E'" + text.replace("\\", "\\\\").replace("'", "''") + "'";
   }
 }

@@ -41,6 +41,7 @@ final class UpsertWriter implements RowWriter {
   private final SqlSinkOptions options;
   private final TableGuard guard;
   private final StagingTable staging;
+  private final PartitionPruner pruner;
   private final String deleteSql;
   private final String insertSql;
   private final String updateFirstSql;
@@ -58,8 +59,9 @@ final class UpsertWriter implements RowWriter {
             .formatted(target.name(), staging.getName(), buildDeleteCondition());
     insertSql = buildInsertSql(buildLastRowsQuery());
     updateFirstSql = buildUpdateFirstSql();
-    // On the empty staging table, this fails the claim if a privilege is missing.
-    Statements.executeSql(connection, deleteSql + ";" + insertSql);
+    pruner = new PartitionPruner(target, guard, staging);
+    pruner.verifyPrivileges(deleteSql);
+    pruner.verifyPrivileges(insertSql);
   }
 
   @Override
@@ -110,8 +112,7 @@ final class UpsertWriter implements RowWriter {
       insertAndVerify(upsertSql);
       Statements.executeSql(connection, staging.takeClearSql());
     } else {
-      Statements.executeSql(
-          connection, (deletes ? deleteSql + ";" : "") + upsertSql + ";" + staging.takeClearSql());
+      executeWrite((deletes ? deleteSql + ";" : "") + upsertSql + ";" + staging.takeClearSql());
     }
   }
 
@@ -124,7 +125,7 @@ final class UpsertWriter implements RowWriter {
           "it deletes a key that the role does not see, which row security may be hiding; give the"
               + " role a policy USING (true), or BYPASSRLS");
     }
-    Statements.executeSql(connection, deleteSql);
+    executeWrite(deleteSql);
     if (hasRows(
         "SELECT FROM %s target, %s epochlog_change WHERE %s"
             .formatted(target.name(), staging.getName(), buildDeleteCondition()))) {
@@ -135,14 +136,7 @@ final class UpsertWriter implements RowWriter {
 
   /** A trigger may change the values of a row, and may skip an update that changes nothing. */
   private void insertAndVerify(String upsertSql) throws SQLException {
-    int writtenCount;
-    try (Statement statement = connection.createStatement()) {
-      statement.setEscapeProcessing(false);
-      writtenCount =
-          statement.execute(upsertSql)
-              ? Statements.mapRows(statement.getResultSet(), row -> row.getInt(1)).getFirst()
-              : statement.getUpdateCount();
-    }
+    int writtenCount = executeWrite(upsertSql);
     List<ColumnMapping> logValues =
         target.listValueColumns().stream()
             .filter(column -> column.bufferIndex() < options.schema().getColumnCount())
@@ -162,7 +156,7 @@ final class UpsertWriter implements RowWriter {
                 target.name(),
                 target.key().buildMatch(),
                 writtenCount);
-    List<Boolean> repeatsKey = Statements.queryRows(connection, sql, row -> row.getBoolean(1));
+    List<Boolean> repeatsKey = queryBooleans(sql);
     if (!repeatsKey.isEmpty()) {
       throw repeatsKey.getFirst()
           ? KeyedTarget.createRepeatedKeyError()
@@ -172,7 +166,29 @@ final class UpsertWriter implements RowWriter {
 
   private boolean hasRows(String query) throws SQLException {
     String sql = "SELECT count(*) > 0 FROM (" + query + ") found";
-    return Statements.queryRows(connection, sql, row -> row.getBoolean(1)).getFirst();
+    return queryBooleans(sql).getFirst();
+  }
+
+  private List<Boolean> queryBooleans(String query) throws SQLException {
+    return pruner.executeJoin(
+        query,
+        PartitionPruner.READ_LOCK,
+        sql -> Statements.queryRows(connection, sql, row -> row.getBoolean(1)));
+  }
+
+  /** Returns the row count that the first of {@code statements} reports or selects. */
+  private int executeWrite(String statements) throws SQLException {
+    return pruner.executeJoin(
+        statements,
+        PartitionPruner.WRITE_LOCK,
+        sql -> {
+          try (Statement statement = connection.createStatement()) {
+            statement.setEscapeProcessing(false);
+            return statement.execute(sql)
+                ? Statements.mapRows(statement.getResultSet(), row -> row.getInt(1)).getFirst()
+                : statement.getUpdateCount();
+          }
+        });
   }
 
   private String buildDeleteCondition() {

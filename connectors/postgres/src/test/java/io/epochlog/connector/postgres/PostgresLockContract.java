@@ -7,6 +7,7 @@ import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.SinkDriver;
 import java.sql.Connection;
@@ -21,10 +22,19 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Adds the tests of how a sink's sessions affect each other and the database's other users. */
 abstract class PostgresLockContract extends PostgresTableContract {
+  private static final Schema HITS_SCHEMA = createSchema("id int64", "hits int64");
+  private static final String PARTITIONED_TABLE_SQL =
+      """
+      CREATE TABLE events (id bigint PRIMARY KEY, hits bigint) PARTITION BY RANGE (id);
+      CREATE TABLE archived PARTITION OF events FOR VALUES FROM (MINVALUE) TO (0);
+      CREATE TABLE recent PARTITION OF events FOR VALUES FROM (0) TO (MAXVALUE)
+      """;
+
   @Test
   void endsOnlyOlderSessionsOfItsOwnVnodes() throws Exception {
     SinkDriver moved = openSinkTask(createSink(SCHEMA), 1, 0, 2).addRow(1, 1, "a").writeRows();
@@ -116,6 +126,80 @@ abstract class PostgresLockContract extends PostgresTableContract {
 
     openDriver(sink, wider, 2).addRow(0, 2, "b", 5).commitRows();
     assertThat(queryText("SELECT score FROM events WHERE id = 2")).containsExactly("5");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "append,false,1|1 2|1",
+    "upsert,false,1|5",
+    "upsert,true,1|5",
+    "increment,false,1|6 2|0"
+  })
+  void claimsAndWritesWhileAnotherPartitionIsLocked(
+      String mode, boolean hasTrigger, String expectedRows) throws Exception {
+    executeSql(PARTITIONED_TABLE_SQL);
+    if (hasTrigger) {
+      createTrigger("BEFORE INSERT OR UPDATE", "NULL");
+    }
+    Map<String, String> options = Map.of("mode", mode, "lock_timeout", "200ms");
+    openDriver(HITS_SCHEMA, options).addRow(0, 1, 1).commitRows();
+    try (Connection maintenance = openConnection()) {
+      Statements.executeSql(maintenance, "BEGIN; LOCK TABLE archived");
+
+      SinkDriver driver = openDriver(HITS_SCHEMA, options);
+      driver.addRow(0, 2, 1).commitRows();
+      if (!mode.equals("append")) {
+        driver.addRow(0, 1, 5).addChange(Operation.DELETE, 0, 2, 1).commitRows();
+      }
+    }
+
+    assertThat(String.join(" ", queryText("SELECT * FROM events ORDER BY id")))
+        .isEqualTo(expectedRows);
+  }
+
+  @Test
+  void repeatsATransactionDuringWhichAPartitionGainedATrigger() throws Exception {
+    executeSql(PARTITIONED_TABLE_SQL);
+    SinkDriver driver =
+        openDriver(HITS_SCHEMA, Map.of("mode", "upsert")).addRow(0, 1, 1).writeRows();
+    executeSql(
+        """
+        SET lock_timeout = '5s';
+        CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RETURN NULL; END$$;
+        CREATE TRIGGER on_insert BEFORE INSERT ON archived FOR EACH ROW EXECUTE FUNCTION skip_row()
+        """);
+
+    assertFailure(RETRYABLE, driver.addRow(0, -1, 1)::commitRows).contains("has gained a trigger");
+    assertThat(readIds()).isEmpty();
+  }
+
+  @Test
+  void writesWhileAnUnwrittenBaseTableAndTheDeadLetterTableAreIndexed() throws Exception {
+    executeSql(
+        """
+        CREATE TABLE stored (id bigint, name text); CREATE TABLE archived (LIKE stored);
+        CREATE VIEW events AS TABLE stored UNION ALL TABLE archived
+        """);
+    createTrigger("INSTEAD OF INSERT", "INSERT INTO stored VALUES (NEW.*)");
+    SinkDriver driver =
+        openDriver(SCHEMA, Map.of("dead_letter_table", "rejects", "lock_timeout", "200ms"));
+    try (Connection maintenance = openConnection()) {
+      Statements.executeSql(
+          maintenance, "BEGIN; CREATE INDEX ON archived (id); CREATE INDEX ON rejects (_seq)");
+
+      driver.addRow(0, 1, "a").commitRows();
+    }
+
+    assertThat(readIds()).containsExactly(1L);
+  }
+
+  @Test
+  void commitsNoDeadLetterToATableThatBecameUnlogged() throws Exception {
+    executeSql("CREATE TABLE events (id bigint CHECK (id > 0), name text)");
+    SinkDriver driver = openDriver(SCHEMA, createDeadLetterOptions("append"));
+    executeSql("ALTER TABLE rejects SET UNLOGGED");
+
+    assertFailure(RETRYABLE, driver.addRow(0, -1, "a")::commitRows).contains("rejects is unlogged");
   }
 
   @Test

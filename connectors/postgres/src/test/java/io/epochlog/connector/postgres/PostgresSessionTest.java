@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.Sink;
+import io.epochlog.client.connector.SinkException;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.PgBouncer;
@@ -142,6 +143,35 @@ final class PostgresSessionTest extends PostgresFixture {
         .hasMessageContainingAll("transaction pooling", "pool_mode = session");
 
     assertThat(readPooledSession(pooler)).isEqualTo("0 0");
+  }
+
+  @Test
+  void stopsLoggingInWhileTheSessionPoolIsFull(@TempDir Path directory) throws Exception {
+    PgBouncer pooler =
+        closeAfterTest(
+            new PgBouncer(
+                directory,
+                server,
+                "pool_mode = session",
+                "default_pool_size = 1",
+                "max_client_conn = 8"));
+    ConnectorOptions options = createOptions(pooler.getPort());
+    try (Connection other = pooler.openConnection()) {
+      Statements.executeSql(other, "SELECT 1");
+      for (int attempt = 0; attempt < 12; attempt++) {
+        assertThatThrownBy(() -> openDriver(options.withOption("timeout", "1s"), 1))
+            .hasMessageNotContaining("max_client_conn");
+      }
+      assertThatThrownBy(() -> openDriver(options, 1))
+          .hasMessageContainingAll("no free server session", "max_connections");
+    }
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptionsInstanceOf(SinkException.class)
+        .untilAsserted(() -> openDriver(options, 1).addRow(0, 1).commitRows());
+
+    assertThat(queryColumn(server, "SELECT id FROM events")).containsExactly("1");
   }
 
   private static String readPooledSession(PgBouncer pooler) throws SQLException {

@@ -123,6 +123,7 @@ final class DeadLetterTable {
             null);
       }
     }
+    session.recordDeadLetter();
   }
 
   /** A character that the database's encoding lacks may be why the row was rejected. */

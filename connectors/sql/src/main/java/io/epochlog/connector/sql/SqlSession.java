@@ -117,6 +117,9 @@ public interface SqlSession {
   TransactionStart prepareTransaction(TableName table, BoundStatement progressUpdate)
       throws SQLException;
 
+  /** Runs after each insert into the dead-letter table. */
+  default void recordDeadLetter() {}
+
   /** Runs before each commit of rows, and throws if their tables have become unsuitable. */
   default void prepareCommit() throws SQLException {}
 
