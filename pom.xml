@@ -46,6 +46,10 @@
 
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- bin/run-tests lints in a directory of its own while the tests run. -->
+    <build.directory.name>target</build.directory.name>
+    <!-- Suites of one module that run side by side must not share this file. -->
+    <failsafe.summary.name>failsafe</failsafe.summary.name>
     <maven.compiler.release>25</maven.compiler.release>
     <protobuf.version>4.36.2</protobuf.version>
     <iceberg.version>1.12.0</iceberg.version>
@@ -58,7 +62,7 @@
       records carry byte arrays that are never compared; tables are indexed by enum ordinal;
       addresses are resolved with the platform's preference.
     -->
-    <error-prone.options>-XepExcludedPaths:.*/target/generated-.* -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:AddressSelection:OFF</error-prone.options>
+    <error-prone.options>-XepExcludedPaths:.*/target/(lint/)?generated-.* -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:AddressSelection:OFF</error-prone.options>
   </properties>
 
   <dependencyManagement>
@@ -347,6 +351,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${build.directory.name}</directory>
     <pluginManagement>
       <plugins>
         <plugin>
@@ -409,6 +414,7 @@
           <artifactId>maven-failsafe-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
+            <summaryFile>${project.build.directory}/failsafe-reports/${failsafe.summary.name}-summary.xml</summaryFile>
             <argLine>${test.jvm.options}</argLine>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>

@@ -13,6 +13,11 @@
   <artifactId>epochlog-system-tests</artifactId>
   <description>Tests that run real node processes, and the architecture rules.</description>
 
+  <properties>
+    <!-- One test cluster for every 5 cores, and at least one. -->
+    <forkCount>0.2C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.epochlog</groupId>
@@ -76,8 +81,6 @@
           <environmentVariables>
             <EPOCHLOG_TEST_SECRET>hunter2-secret</EPOCHLOG_TEST_SECRET>
           </environmentVariables>
-          <!-- One test cluster for every 8 cores, and at least one. -->
-          <forkCount>0.125C</forkCount>
         </configuration>
         <executions>
           <execution>

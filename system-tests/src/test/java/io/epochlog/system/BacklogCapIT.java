@@ -6,9 +6,11 @@ import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.testing.PostgresServer;
 import java.io.IOException;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
+@Tag("wall-clock")
 class BacklogCapIT {
   private static final long CAP_BYTES = CardEventJob.ROWS_PER_SECOND * 75 * 5;
 

@@ -22,7 +22,11 @@ public final class CardEventJob {
   public static final long ROWS_PER_SECOND =
       Long.getLong(
           "epochlog.rowsPerSecond",
-          Math.min(500_000, 15_000L * Runtime.getRuntime().availableProcessors()));
+          Math.min(
+              500_000,
+              15_000L
+                  * Integer.getInteger(
+                      "machine.core.count", Runtime.getRuntime().availableProcessors())));
 
   /** The table of every sink. */
   public static final String TABLE = "events";

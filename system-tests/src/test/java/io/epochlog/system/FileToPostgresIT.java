@@ -21,10 +21,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** The main job as a user runs it: JSON Lines files into PostgreSQL, through the command line. */
+@Tag("wall-clock")
 class FileToPostgresIT {
   private static final int FILE_COUNT = 8;
   private static final int ROWS_PER_FILE = 640_000;

@@ -26,6 +26,7 @@ import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.DataWriter;
 import org.apache.iceberg.parquet.Parquet;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  * Iceberg's Parquet writer and commit for the same number of rows that are already in memory.
  */
 @EnabledIfSystemProperty(named = "epochlog.timing", matches = "true")
+@Tag("wall-clock")
 class IcebergTimingIT {
   private static final int REPEAT_COUNT = 3;
 

@@ -13,10 +13,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** One sink is down for long and another is healthy. A property sets the outage's length. */
+@Tag("wall-clock")
 class LongOutageIT {
   private static final long OUTAGE_MILLIS = 1_000 * Long.getLong("epochlog.outageSeconds", 40);
   private static final long MAX_HEAP_GROWTH_BYTES = 32L << 20;

@@ -17,9 +17,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
+@Tag("wall-clock")
 class RecoveryStormIT {
   private static final int BACKLOG_SECONDS = 40;
   private static final long CEILING_BYTES_PER_SECOND = CardEventJob.ROWS_PER_SECOND * 100;

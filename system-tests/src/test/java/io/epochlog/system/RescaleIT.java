@@ -18,10 +18,12 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Vnodes move between actors and workers while the sink is down or holds a frozen reader. */
+@Tag("wall-clock")
 class RescaleIT {
   private static final long MAX_INGEST_DELAY_MILLIS = 1_000;
 

@@ -28,12 +28,14 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Runs unthrottled jobs on blob nodes that they fill within seconds. */
 @Timeout(600)
+@Tag("wall-clock")
 class SmallDisksIT {
   private static final long NODE_BYTES = 96L << 20;
   private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);

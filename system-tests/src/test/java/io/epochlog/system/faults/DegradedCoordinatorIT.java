@@ -13,11 +13,13 @@ import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 
 /** One cluster goes through the faults in turn, because its start takes longer than any of them. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Tag("wall-clock")
 class DegradedCoordinatorIT {
   @AutoClose private final FaultCluster cluster = new FaultCluster();
   private final JobControl job = cluster.getJob();

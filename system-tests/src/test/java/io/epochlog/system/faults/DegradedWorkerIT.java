@@ -10,9 +10,11 @@ import io.epochlog.system.TestCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Real processes behind the proxy. The command {@code fault-test degraded} also measures them. */
+@Tag("wall-clock")
 class DegradedWorkerIT {
   @Test
   void movesWorkOffAWorkerThatReachesNoBlobNodeAndBackAfterItsRepair() throws Exception {

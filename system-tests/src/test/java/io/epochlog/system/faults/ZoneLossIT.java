@@ -14,11 +14,13 @@ import io.epochlog.rpc.tls.Role;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** Cuts off the leader's zone, of three that are the failure domains, during a sink's outage. */
 @Timeout(600)
+@Tag("wall-clock")
 class ZoneLossIT {
   @Test
   void savesRowsInTwoZonesAndRestoresSpreadAfterwards() throws Exception {

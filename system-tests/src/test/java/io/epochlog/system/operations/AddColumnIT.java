@@ -16,12 +16,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A column is added while both sinks have a backlog, and every node then crashes. */
+@Tag("wall-clock")
 class AddColumnIT {
   private static final int OLD_ROW_COUNT = 20_000;
   private static final int ROW_COUNT = 40_000;

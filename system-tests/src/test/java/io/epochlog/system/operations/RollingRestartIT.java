@@ -7,10 +7,12 @@ import io.epochlog.system.CardEventJob;
 import io.epochlog.system.CardEventJob.TestSink;
 import io.epochlog.system.TestCluster;
 import java.util.Comparator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Every node is stopped with SIGTERM and started again, one at a time, under 400 actors. */
+@Tag("wall-clock")
 class RollingRestartIT {
   @RegisterExtension final TestCluster cluster = new TestCluster();
 

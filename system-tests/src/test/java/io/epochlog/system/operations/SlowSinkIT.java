@@ -12,9 +12,11 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Each job has a backlog that its sink takes slowly. */
+@Tag("wall-clock")
 class SlowSinkIT extends WarehouseFixture {
   private static final String SESSIONS_SQL =
       "SELECT pid FROM pg_stat_activity WHERE application_name LIKE 'epochlog/%' AND datname = current_database()";
