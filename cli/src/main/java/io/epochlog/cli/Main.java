@@ -21,7 +21,9 @@ import io.epochlog.cli.verify.VerifyCommand;
 import io.epochlog.core.text.Quantities;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -44,6 +46,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
     description = "A replicated log between a streaming job and its sinks.",
     versionProvider = Main.class)
 public final class Main implements IVersionProvider {
+  private static final int FILE_TYPE_MASK = 0xF000;
+  private static final int PIPE_FILE_TYPE = 0x1000;
+  private static final int SOCKET_FILE_TYPE = 0xC000;
+
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
           DemoCommand.class,
@@ -91,12 +97,28 @@ public final class Main implements IVersionProvider {
 
   /** Runs any picocli command with this command's value syntax, messages and exit codes. */
   public static void executeAndExit(CommandLine command, String... arguments) {
-    System.exit(
+    int exitCode =
         executeCommand(
             command,
             new PrintWriter(System.out, true, UTF_8),
             new PrintWriter(System.err, true, UTF_8),
-            arguments));
+            arguments);
+    if (exitCode == ExitCode.OK && System.out.checkError() && !isOutputPiped()) {
+      System.err.println(
+          "epochlog: the output is incomplete, because a write to standard output has failed; check the free space of its disk");
+      exitCode = ExitCode.SOFTWARE;
+    }
+    System.exit(exitCode);
+  }
+
+  /** A write to a pipe fails only if its reader, such as {@code head}, needs no more output. */
+  private static boolean isOutputPiped() {
+    try {
+      int fileType = (int) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode") & FILE_TYPE_MASK;
+      return fileType == PIPE_FILE_TYPE || fileType == SOCKET_FILE_TYPE;
+    } catch (IOException | UnsupportedOperationException _) {
+      return false;
+    }
   }
 
   /** Runs a command in this JVM and returns its exit code. */

@@ -15,6 +15,7 @@ import io.epochlog.cli.status.StatusJson;
 import io.epochlog.cli.status.StatusText;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.coordinator.state.CheckpointHistory;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ChangeJobRequest;
@@ -159,6 +160,7 @@ public final class JobCommand extends AdminCommand {
           long afterEpoch) {
     List<CheckpointRecord> checkpoints =
         queryCluster(admin -> admin.getHistory(jobName, afterEpoch));
+    checkHistoryStart(checkpoints, afterEpoch);
     if (json) {
       printText(
           checkpoints.stream()
@@ -369,5 +371,17 @@ public final class JobCommand extends AdminCommand {
 
   private void updateJob(UpdateJobRequest.Builder update, String confirmation) {
     changeCluster(admin -> admin.updateJob(update.build()), confirmation);
+  }
+
+  /** Throws if checkpoints that follow {@code afterEpoch} may have left the history. */
+  static void checkHistoryStart(List<CheckpointRecord> checkpoints, long afterEpoch) {
+    if (afterEpoch > 0
+        && checkpoints.size() >= CheckpointHistory.CAPACITY
+        && checkpoints.getFirst().getEpoch() > afterEpoch + 1) {
+      throw new CommandException(
+          "the history keeps %s checkpoints, and begins at epoch %d; omit --after-epoch to print them"
+              .formatted(
+                  formatCount(CheckpointHistory.CAPACITY), checkpoints.getFirst().getEpoch()));
+    }
   }
 }

@@ -7,6 +7,7 @@ import com.google.common.collect.Range;
 import io.epochlog.cli.common.ClientCommand;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.client.admin.AdminClient;
+import io.epochlog.client.admin.ReclamationCheck;
 import io.epochlog.client.admin.ReplicaChecker;
 import io.epochlog.client.admin.RowInspector;
 import io.epochlog.core.id.VnodeRange;
@@ -15,6 +16,7 @@ import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.JobStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.IntToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,6 +32,10 @@ public final class LogCommand extends ClientCommand {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
 
   private long remainingRowCount;
+
+  /** The epoch in which printing has stopped early. */
+  private long stopEpoch = Long.MAX_VALUE;
+
   private long progressNanos = System.nanoTime();
 
   @Command(
@@ -82,14 +88,15 @@ public final class LogCommand extends ClientCommand {
                     row -> rows.getEpoch().value() < firstEpochs.applyAsLong(rows.getVnode(row)));
                 return printBatch(rows, hasSequences);
               });
-      JobStatus laterJob = admin.getDetailedJobStatus(jobName);
-      if (remainingRowCount > 0
-          && streamVnodes(vnodes)
-              .anyMatch(
-                  vnode -> getDeliveredEpoch(laterJob, vnode) >= firstEpochs.applyAsLong(vnode))) {
-        printNotice(
-            "Every sink has committed some of these rows, so they may have been reclaimed and be missing here.");
-      } else if (remainingRowCount == rowLimit) {
+      OptionalLong incompleteEpoch =
+          new ReclamationCheck(admin, job, vnodes)
+              .findLastIncompleteEpoch(firstEpochs, Math.min(stopEpoch, epochs.upperEndpoint()));
+      if (incompleteEpoch.isPresent()) {
+        throw new CommandException(
+            "the output may lack rows through epoch %d, which are past the job's retention and have been reclaimed in whole or in part; select later epochs with --epoch, or query the sinks"
+                .formatted(incompleteEpoch.getAsLong()));
+      }
+      if (remainingRowCount == rowLimit) {
         printNotice(
             epochText == null
                 ? "The backlog has no such rows."
@@ -154,7 +161,11 @@ public final class LogCommand extends ClientCommand {
     int rowCount = (int) Math.min(rows.getRowCount(), remainingRowCount);
     printText(RowJson.formatRows(rows, rowCount, hasSequences));
     remainingRowCount -= rowCount;
-    return remainingRowCount > 0 && !System.out.checkError();
+    if (remainingRowCount > 0 && !System.out.checkError()) {
+      return true;
+    }
+    stopEpoch = rows.getEpoch().value();
+    return false;
   }
 
   private void printProgress(long checkedReplicaCount, long replicaCount) {

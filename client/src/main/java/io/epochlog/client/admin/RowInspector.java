@@ -13,6 +13,7 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.Schemas;
+import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.BlobLocation;
 import io.epochlog.rpc.proto.IndexLocation;
 import io.epochlog.rpc.proto.JobStatus;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiPredicate;
 
 /**
  * Reads saved rows without a sink, one frame at a time. It needs an inspector's credentials, and
@@ -45,6 +47,11 @@ public final class RowInspector {
      *     checkpoints
      */
     boolean visitRows(RowBatch rows, boolean hasSequences);
+  }
+
+  /** Receives the index of what the writer of {@code writerVnodes} has saved in an epoch. */
+  interface IndexVisitor {
+    void visitIndex(long epoch, VnodeRange writerVnodes, SegmentIndex index);
   }
 
   private record EpochSegment(long epoch, BlobLocation blob, IndexLocation location) {}
@@ -69,8 +76,35 @@ public final class RowInspector {
     this.rows = new RowBatch(Schemas.fromMessage(job.getSpec().getSchema()));
   }
 
-  /** Passes the rows of an inclusive range of epochs, except those that have been reclaimed. */
+  /**
+   * Passes the rows of an inclusive range of epochs, except those that have been reclaimed. A
+   * {@link ReclamationCheck} then tells whether there were any.
+   */
   public void visitRows(long firstEpoch, long lastEpoch, RowVisitor visitor) {
+    visitSegments(
+        firstEpoch, lastEpoch, (segment, blobsById) -> visitSegment(segment, blobsById, visitor));
+  }
+
+  /** Passes the segments of an inclusive range of epochs that still have all their blocks. */
+  void visitIntactSegments(long firstEpoch, long lastEpoch, IndexVisitor visitor) {
+    visitSegments(
+        firstEpoch,
+        lastEpoch,
+        (segment, blobsById) -> {
+          readIndex(segment.blob(), segment.location())
+              .filter(index -> blobsById.keySet().containsAll(index.getBlockBlobIdsList()))
+              .ifPresent(
+                  index ->
+                      visitor.visitIndex(
+                          segment.epoch(),
+                          VnodeRanges.fromMessage(segment.blob().getVnodes()),
+                          index));
+          return true;
+        });
+  }
+
+  private void visitSegments(
+      long firstEpoch, long lastEpoch, BiPredicate<EpochSegment, Map<Long, BlobLocation>> visitor) {
     admin.visitBlobPages(
         job.getName(),
         vnodes,
@@ -80,7 +114,7 @@ public final class RowInspector {
           Map<Long, BlobLocation> blobsById = new HashMap<>();
           blobs.forEach(blob -> blobsById.put(blob.getBlobId(), blob));
           for (EpochSegment segment : listSegments(blobs, afterEpoch, throughEpoch)) {
-            if (!visitSegment(segment, blobsById, visitor)) {
+            if (!visitor.test(segment, blobsById)) {
               return false;
             }
           }

@@ -156,6 +156,7 @@ final class JobStatusReporter {
     }
     if (detailed) {
       status.setTruncation(sink.getTruncationPoints(log.getAllVnodes()));
+      status.setReleased(sink.getReleasedPoints(log.getAllVnodes()));
       status.setConnector(sink.getSpec().getConnector());
     }
     return status.build();
