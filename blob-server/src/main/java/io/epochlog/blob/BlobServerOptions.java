@@ -24,8 +24,8 @@ public record BlobServerOptions(
    * @param threadCount how many blobs can be in a write or fsync at once
    * @param maxPendingBytes payload bytes that may wait for their fsync
    * @param idleTimeout after which an unused file is closed
-   * @param errorDuration how long heartbeats report a repeated write failure; the first is reported
-   *     for a tenth of it
+   * @param errorDuration how long heartbeats report a refused append or a repeated write failure;
+   *     the first failure is reported for a tenth of it
    */
   public record Appends(
       int threadCount, long maxPendingBytes, Duration idleTimeout, Duration errorDuration) {}

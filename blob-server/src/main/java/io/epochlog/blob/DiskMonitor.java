@@ -33,8 +33,10 @@ final class DiskMonitor {
   /** Admitted bytes that the inventory does not count yet. */
   private long reservedBytes;
 
-  /** The size of the refused append while it still would not fit, and otherwise 0. */
+  /** The size of the refused append while it counts for {@link #isFull}, and otherwise 0. */
   private long refusedBytes;
+
+  private long refusedAtNanos;
 
   /** When each running write started, oldest first. */
   private final Queue<Long> writeStartNanos = new ArrayDeque<>();
@@ -107,6 +109,7 @@ final class DiskMonitor {
   /** Records an append that did not fit, and returns the error for its sender. */
   RpcException recordRefusal(BlobId id, long byteCount) {
     refusedBytes = byteCount;
+    refusedAtNanos = context.loop().getNanoTime();
     return new RpcException(
         ErrorCode.DISK_FULL,
         "blob %s: disk full: %d bytes needed, %d free; add capacity or let sinks catch up"
@@ -126,9 +129,15 @@ final class DiskMonitor {
     return new RpcException(ErrorCode.INTERNAL, writeError);
   }
 
-  /** Returns whether the last refused append would still not fit. */
+  /**
+   * Returns whether the last refused append would still not fit. While any space is free, the
+   * refusal expires after {@code errorDuration}, because smaller appends and copies may fit.
+   */
   boolean isFull() {
-    return refusedBytes > getFreeBytes();
+    long freeBytes = getFreeBytes();
+    long ageNanos = context.loop().getNanoTime() - refusedAtNanos;
+    return refusedBytes > freeBytes
+        && (freeBytes == 0 || ageNanos < context.options().appends().errorDuration().toNanos());
   }
 
   /** Returns why the disk should get no new blobs, or an empty string. */

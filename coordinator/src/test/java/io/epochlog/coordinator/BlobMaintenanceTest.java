@@ -49,6 +49,20 @@ class BlobMaintenanceTest {
   }
 
   @Test
+  void reportsThatTheOnlyTargetOfARepairHasRefusedAnAppend() {
+    coordinator.getHeartbeat(spareNodeId).setDiskFull(true).setDiskError("disk full");
+    coordinator.stopNode(holders.getFirst());
+    coordinator.runFor(Duration.ofSeconds(11));
+    assertThat(coordinator.getStatus().getRepairError()).startsWith("disk full");
+
+    coordinator.getHeartbeat(spareNodeId).clearDiskFull().clearDiskError();
+    coordinator.runFor(Duration.ofSeconds(1));
+
+    assertThat(coordinator.getStatus().getRepairError()).isEmpty();
+    assertThat(coordinator.getBlobReply(spareNodeId).getRepairsList()).hasSize(1);
+  }
+
+  @Test
   void abandonsASlowCopyOnlyOnceItStalls() {
     coordinator.stopNode(holders.getFirst());
     for (int chunkCount = 1; chunkCount <= 10; chunkCount++) {

@@ -301,7 +301,12 @@ public final class BlobNodeRegistry {
 
   /** Returns whether a node could take writes if it had space. */
   boolean hasWorkingDisk(StorageNode node) {
-    return getHeartbeat(node).getDiskError().isEmpty() || getHeartbeat(node).getDiskFull();
+    return getHeartbeat(node).getDiskError().isEmpty() || reportsFullDisk(node);
+  }
+
+  /** Returns whether a node has refused an append, and takes no replica whatever its free space. */
+  boolean reportsFullDisk(StorageNode node) {
+    return getHeartbeat(node).getDiskFull();
   }
 
   /** Notes that the committed lengths of these blobs may now exceed the reported ones. */

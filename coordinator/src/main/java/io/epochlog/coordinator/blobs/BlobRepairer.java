@@ -298,7 +298,9 @@ final class BlobRepairer {
   private boolean isBlockedBySpace(BlobRecord blob, String replacedId, int minDomainCount) {
     List<StorageNode> eligible =
         listEligibleNodes(nodes.getUpNodes(), blob, replacedId, minDomainCount);
-    return !eligible.isEmpty() && eligible.stream().noneMatch(node -> mayHaveSpace(node, blob));
+    return !eligible.isEmpty()
+        && eligible.stream()
+            .allMatch(node -> nodes.reportsFullDisk(node) || !mayHaveSpace(node, blob));
   }
 
   private List<StorageNode> listEligibleNodes(
