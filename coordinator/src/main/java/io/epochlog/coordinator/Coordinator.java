@@ -14,6 +14,7 @@ import io.epochlog.rpc.RequestHandler;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.Empty;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.NodeCounts;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.RpcError;
@@ -46,6 +47,7 @@ public final class Coordinator implements ReplicatedStateMachine, RequestHandler
   private final CoordinatorOptions options;
   private final MetadataStateMachine stateMachine = new MetadataStateMachine();
   private final Map<Long, CompletableFuture<Reply>> heldProbes = new LinkedHashMap<>();
+  private volatile NodeCounts registeredNodeCounts = NodeCounts.getDefaultInstance();
   private long lastProbeNumber;
   private @Nullable Leader leader;
   private @Nullable TakeoverGate takeoverGate;
@@ -76,7 +78,22 @@ public final class Coordinator implements ReplicatedStateMachine, RequestHandler
 
   @Override
   public byte[] applyCommand(byte[] command) {
-    return stateMachine.applyBatch(command);
+    byte[] results = stateMachine.applyBatch(command);
+    publishNodeCounts();
+    return results;
+  }
+
+  @Override
+  public NodeCounts getRegisteredNodeCounts() {
+    return registeredNodeCounts;
+  }
+
+  private void publishNodeCounts() {
+    registeredNodeCounts =
+        NodeCounts.newBuilder()
+            .setWorkerCount(getState().getWorkers().size())
+            .setBlobNodeCount(getState().getBlobNodes().size())
+            .build();
   }
 
   @Override
@@ -88,6 +105,7 @@ public final class Coordinator implements ReplicatedStateMachine, RequestHandler
   public void restoreSnapshot(InputStream input) throws IOException {
     stopLeading();
     stateMachine.restoreSnapshot(input);
+    publishNodeCounts();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.consensus;
 
+import io.epochlog.rpc.proto.NodeCounts;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -32,5 +33,10 @@ public interface ReplicatedStateMachine {
   interface Snapshot {
     /** Writes the state to {@code output}, without closing it. */
     void writeTo(OutputStream output) throws IOException;
+  }
+
+  /** Returns the numbers of registered workers and blob nodes. Any thread may call it. */
+  default NodeCounts getRegisteredNodeCounts() {
+    return NodeCounts.getDefaultInstance();
   }
 }

@@ -3,6 +3,7 @@ package io.epochlog.simulation.raft;
 import io.epochlog.fake.FakeCluster;
 import io.epochlog.fake.FakeNetwork;
 import io.epochlog.fake.FakeNode;
+import io.epochlog.rpc.proto.NodeCounts;
 import io.epochlog.simulation.model.Draws;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,6 +60,11 @@ final class DegradedLeadership {
         clients.add(new HeartbeatClient(group, isWorker, number));
       }
     }
+    group.registeredNodeCounts =
+        NodeCounts.newBuilder()
+            .setWorkerCount(listClients(client -> client.isWorker).size())
+            .setBlobNodeCount(listClients(client -> !client.isWorker).size())
+            .build();
   }
 
   void checkOneFault() {

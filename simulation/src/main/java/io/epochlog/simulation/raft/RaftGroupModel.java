@@ -2,6 +2,7 @@ package io.epochlog.simulation.raft;
 
 import com.google.common.collect.ImmutableSortedMap;
 import io.epochlog.core.id.NodeId;
+import io.epochlog.rpc.proto.NodeCounts;
 import io.epochlog.simulation.model.World;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -20,6 +21,8 @@ final class RaftGroupModel {
 
   /** What a member's writes take in addition while it leads, as a heavy load would cause. */
   Duration leaderWriteDelay = Duration.ZERO;
+
+  NodeCounts registeredNodeCounts = NodeCounts.getDefaultInstance();
 
   private final Map<Long, MemberProcess> leadersByTerm = new HashMap<>();
   private final List<RaftDisk.Entry> committedEntries = new ArrayList<>();

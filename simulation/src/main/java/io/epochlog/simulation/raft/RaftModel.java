@@ -9,6 +9,7 @@ import io.epochlog.coordinator.consensus.election.RaftEngine;
 import io.epochlog.coordinator.consensus.election.VoteGuard;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.rpc.proto.NodeCounts;
 import io.epochlog.rpc.proto.RaftRequest;
 import io.epochlog.simulation.model.Coverage;
 import java.time.Duration;
@@ -144,6 +145,11 @@ final class RaftModel implements RaftEngine {
           resetElectionDeadline();
           writeDisk(() -> runInTerm(term + 1, RaftRole.CANDIDATE, () -> requestVotes(false)));
         });
+  }
+
+  @Override
+  public NodeCounts getRegisteredNodeCounts() {
+    return group.registeredNodeCounts;
   }
 
   @Override

@@ -57,7 +57,10 @@ final class LeaderMonitor {
       List<MemberReport> followers = members.subList(1, members.size());
       policy
           .checkDelays(nowNanos, leader, followers)
-          .or(() -> LeadershipPolicy.checkLostRole(leader, followers, survey.getResult()))
+          .or(
+              () ->
+                  LeadershipPolicy.checkLostRole(
+                      leader, followers, survey.getResult(), engine.getRegisteredNodeCounts()))
           .or(
               () ->
                   surveyEnded

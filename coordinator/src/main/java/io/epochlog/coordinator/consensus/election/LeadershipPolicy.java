@@ -203,20 +203,24 @@ final class LeadershipPolicy {
   }
 
   /**
-   * Returns a move without a new survey, if most nodes of a role have no leader and reach a
-   * follower that had all nodes in the last one.
+   * Returns a move without a new survey, if most {@code registeredNodes} of a role have no leader
+   * and reach a follower that had all nodes in the last one.
    */
   static Optional<LeadershipMove> checkLostRole(
-      MemberReport leader, List<MemberReport> followers, List<MemberReport> lastSurvey) {
-    // If nodes were searching then, the highest count is not the role's, and each leader would
-    // move.
+      MemberReport leader,
+      List<MemberReport> followers,
+      List<MemberReport> lastSurvey,
+      NodeCounts registeredNodes) {
+    // A survey that already included searching nodes has decided against a move.
     if (lastSurvey.stream().anyMatch(member -> needsSurvey(member, lastSurvey))) {
       return Optional.empty();
     }
     for (MemberReport follower : listSuccessors(followers).toList()) {
       for (NodeRole role : NodeRole.values()) {
         int searchingCount = countLostNodes(role, leader, follower);
-        if (searchingCount > role.getHighestCount(lastSurvey) * (1 + COVERAGE_MARGIN) / 2
+        // A survey alone understates the role if each member reaches another part of it.
+        int roleCount = Math.max(role.getCount(registeredNodes), role.getHighestCount(lastSurvey));
+        if (searchingCount > roleCount * (1 + COVERAGE_MARGIN) / 2
             && lastSurvey.stream()
                 .anyMatch(
                     member ->

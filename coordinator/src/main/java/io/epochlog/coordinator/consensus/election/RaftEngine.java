@@ -1,6 +1,7 @@
 package io.epochlog.coordinator.consensus.election;
 
 import io.epochlog.coordinator.consensus.ReplicatedStateMachine;
+import io.epochlog.rpc.proto.NodeCounts;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -24,6 +25,9 @@ public interface RaftEngine {
 
   /** See {@link ReplicatedStateMachine#prepareHandover}. The future completes on any thread. */
   CompletableFuture<?> prepareHandover();
+
+  /** See {@link ReplicatedStateMachine#getRegisteredNodeCounts}. */
+  NodeCounts getRegisteredNodeCounts();
 
   /** Makes a leader a follower. */
   void stepDown(long term);

@@ -26,6 +26,7 @@ import io.epochlog.rpc.RequestHandler;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.MemberReport;
+import io.epochlog.rpc.proto.NodeCounts;
 import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.RaftRequest;
 import io.epochlog.rpc.proto.RaftResponse;
@@ -456,6 +457,11 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
     @Override
     public void startElection(long term) {
       member.startElection(term);
+    }
+
+    @Override
+    public NodeCounts getRegisteredNodeCounts() {
+      return getStateMachine().getRegisteredNodeCounts();
     }
 
     @Override

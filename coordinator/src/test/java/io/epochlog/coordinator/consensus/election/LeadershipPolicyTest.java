@@ -84,6 +84,18 @@ class LeadershipPolicyTest {
   }
 
   @Test
+  void keepsLeaderIfAFollowerReachesAnotherEqualPartOfTheRegisteredNodes() {
+    assertThat(checkLostBlobNodes(/* reachedCount= */ 1, /* registeredCount= */ 3)).isEmpty();
+    assertThat(checkLostBlobNodes(/* reachedCount= */ 55, /* registeredCount= */ 110)).isEmpty();
+  }
+
+  @Test
+  void movesWithoutASurveyIfMostRegisteredNodesSearch() {
+    assertThat(checkLostBlobNodes(/* reachedCount= */ 3, /* registeredCount= */ 3)).isPresent();
+    assertThat(checkLostBlobNodes(/* reachedCount= */ 4, /* registeredCount= */ 6)).isPresent();
+  }
+
+  @Test
   void nominatesFlappingMemberOnlyIfNoOtherLogWouldWin() {
     MemberReport.Builder flapping = createMember("c0", 0).setOutageCount(3).setUnstable(true);
     MemberReport stable = createMember("c1", 0).build();
@@ -122,6 +134,19 @@ class LeadershipPolicyTest {
             .build();
     return LeadershipPolicy.checkReach(leader, List.of(leader, follower))
         .map(LeadershipMove::getReason);
+  }
+
+  /** Both members reached {@code reachedCount} nodes, and as many now search at the follower. */
+  private static Optional<LeadershipMove> checkLostBlobNodes(
+      int reachedCount, int registeredCount) {
+    MemberReport leader =
+        createMember("c0", 0).setReachedNodes(createCounts(1, reachedCount)).build();
+    MemberReport follower = leader.toBuilder().setMemberId("c1").build();
+    return LeadershipPolicy.checkLostRole(
+        leader,
+        List.of(follower.toBuilder().setSearchingNodes(createCounts(0, reachedCount)).build()),
+        List.of(leader, follower),
+        createCounts(1, registeredCount));
   }
 
   private static NodeCounts createCounts(int workerCount, int blobNodeCount) {
