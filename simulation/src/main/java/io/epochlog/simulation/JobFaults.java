@@ -20,6 +20,7 @@ import io.epochlog.simulation.model.SimulatedJob;
 import io.epochlog.simulation.model.SimulatedSink;
 import io.epochlog.simulation.model.StoreReplicas;
 import io.epochlog.simulation.model.World;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -188,6 +189,15 @@ final class JobFaults {
       sink.getReplicas().stopFormerPrimary();
       sink.setMode(SimulatedSink.Mode.UP);
     };
+  }
+
+  /** The fault is listed many times, so that most seeds repeat it. */
+  List<Fault> listTemporaryRestores() {
+    return Collections.nCopies(
+        20,
+        new Fault(
+            "restore a backup, and then the later state",
+            () -> drawSink().getReplicas().restoreBackupTemporarily(draws.drawMillis(200, 8000))));
   }
 
   private void restoreSink() {

@@ -18,6 +18,7 @@ enum Scenario {
   SPARSE_JOB(FaultModel.SPARSE_JOB, false),
   STALE_ANSWERS(FaultModel.STALE_ANSWERS, false),
   EXTERNAL_STALE_ANSWERS(FaultModel.STALE_ANSWERS, true),
+  RESTORES(FaultModel.RESTORES, false),
   RAFT(FaultModel.RAFT, false);
 
   /** The cluster and the faults of a scenario. */
@@ -29,7 +30,8 @@ enum Scenario {
     WORKER_SHORTAGE(4_500_000_000L),
     SPARSE_JOB(5_000_000_000L),
     STALE_ANSWERS(6_000_000_000L),
-    RAFT(9_000_000_000L);
+    RAFT(9_000_000_000L),
+    RESTORES(10_000_000_000L);
 
     private final long salt;
 

@@ -66,6 +66,7 @@ final class Simulation {
   private final boolean hasInfrastructureFaults;
   private final boolean hasExternalCheckpoints;
   private final boolean hasStaleAnswers;
+  private final boolean hasTemporaryRestores;
   private final @Nullable DiskPressure diskPressure;
   private final @Nullable BlobNodeFaults blobNodeFaults;
   private final @Nullable WorkerFaults workerFaults;
@@ -75,6 +76,7 @@ final class Simulation {
   private Simulation(World world, Scenario scenario, long seed) {
     FaultModel model = scenario.getFaultModel();
     hasStaleAnswers = model == FaultModel.STALE_ANSWERS;
+    hasTemporaryRestores = model == FaultModel.RESTORES;
     boolean hasSparseJob = model == FaultModel.SPARSE_JOB;
     boolean hasWorkerShortage = model == FaultModel.WORKER_SHORTAGE;
     boolean hasWorkerFaults = model == FaultModel.WORKER_FAULT || hasWorkerShortage;
@@ -291,6 +293,9 @@ final class Simulation {
     }
     if (hasStaleAnswers) {
       faults.addAll(new StaleAnswerFaults(world, cluster).listFaults());
+    }
+    if (hasTemporaryRestores) {
+      faults.addAll(jobFaults.listTemporaryRestores());
     }
     FaultInjector injector = new FaultInjector(world, faults);
     world

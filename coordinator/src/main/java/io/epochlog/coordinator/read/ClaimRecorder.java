@@ -9,6 +9,7 @@ import io.epochlog.coordinator.state.sink.ClaimReview;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
@@ -24,12 +25,19 @@ final class ClaimRecorder {
   private final LogState log;
   private final SinkState sink;
   private final CommandQueue commands;
+  private final RetentionController retention;
 
-  ClaimRecorder(Term term, LogState log, SinkState sink, CommandQueue commands) {
+  ClaimRecorder(
+      Term term,
+      LogState log,
+      SinkState sink,
+      CommandQueue commands,
+      RetentionController retention) {
     this.term = term;
     this.log = log;
     this.sink = sink;
     this.commands = commands;
+    this.retention = retention;
   }
 
   /** Returns the verdict on a claim, and fails if {@code vnodes} get another owner meanwhile. */
@@ -91,6 +99,11 @@ final class ClaimRecorder {
             .setGeneration(generation.value())
             .setVnodes(VnodeRanges.toMessage(vnodes))
             .setClaim(claim);
+    if (term.getState().getFeatureLevel().isAtLeast(FeatureLevel.V0_4)) {
+      command.setRetentionTimeMs(retention.measureTimeMillis());
+    } else if (review.restartsRetention()) {
+      retention.suspendConfirmations();
+    }
     return commands
         .submitCommand(Command.newBuilder().setRecordClaim(command))
         .thenApply(

@@ -109,8 +109,8 @@ public final class ReaderController {
     this.sink = sink;
     this.workers = workers;
     this.backgroundCommands = backgroundCommands;
-    claims = new ClaimRecorder(term, log, sink, new CommandQueue(term));
     retention = new RetentionController(term, log, sink, backgroundCommands);
+    claims = new ClaimRecorder(term, log, sink, new CommandQueue(term), retention);
     this.readBudget = readBudget;
     scheduler =
         new SinkTaskScheduler(term, log, sink, workers.getSinkTaskMemoryShares(), readBudget);

@@ -32,6 +32,11 @@ final class RetentionController {
   private long lastStepActiveNanos;
   private boolean commandInFlight;
 
+  /** The time of the clock once the last submitted step is applied. */
+  private long submittedTimeMillis;
+
+  private long suspensionEndMillis;
+
   /**
    * Creates a controller.
    *
@@ -59,6 +64,21 @@ final class RetentionController {
   /** Forgets the confirmations of a generation that has ended. */
   void clearConfirmations() {
     confirmedTimesMillis.clear();
+  }
+
+  /** Returns the time that the clock would show after a step at this moment. */
+  long measureTimeMillis() {
+    return Math.max(submittedTimeMillis, sink.getRetention().getTimeMillis())
+        + measureElapsedMillis();
+  }
+
+  /**
+   * Replicates no confirmation for the guaranteed retention. This replaces the restart of the
+   * retention below feature level 0.4, which cannot replicate it, and ends with the leader's term.
+   */
+  void suspendConfirmations() {
+    suspensionEndMillis =
+        measureTimeMillis() + Retention.getGuaranteedDuration(log.getSpec()).toMillis();
   }
 
   /** Takes a step if one is due. Called on each tick. */
@@ -91,6 +111,10 @@ final class RetentionController {
     }
   }
 
+  private long measureElapsedMillis() {
+    return Duration.ofNanos(term.getActiveNanos() - lastStepActiveNanos).toMillis();
+  }
+
   private CompletableFuture<?> submitStep(AdvanceRetention.Builder step) {
     if (commandInFlight || !term.hasElapsed(lastStepActiveNanos, MIN_STEP)) {
       return completedFuture(null);
@@ -99,12 +123,16 @@ final class RetentionController {
         .setSinkId(sink.getId().toString())
         .setReleaseEmptyEpochs(true)
         .setGeneration(sink.getReaders().getGeneration().value())
-        .setElapsedMs(Duration.ofNanos(term.getActiveNanos() - lastStepActiveNanos).toMillis());
+        .setElapsedMs(measureElapsedMillis());
     confirmedTimesMillis.forEach(
-        (vnodes, timeMillis) ->
+        (vnodes, timeMillis) -> {
+          if (timeMillis >= suspensionEndMillis) {
             step.addConfirmationsBuilder()
                 .setVnodes(VnodeRanges.toMessage(vnodes))
-                .setTimeMs(timeMillis));
+                .setTimeMs(timeMillis);
+          }
+        });
+    submittedTimeMillis = sink.getRetention().getTimeMillis() + step.getElapsedMs();
     lastStepActiveNanos = term.getActiveNanos();
     commandInFlight = true;
     return commands

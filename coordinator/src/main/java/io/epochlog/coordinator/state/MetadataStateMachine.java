@@ -222,7 +222,7 @@ public final class MetadataStateMachine {
 
   private void recordClaim(RecordClaim command) {
     LogState log = getLog(command.getLogId());
-    getSink(log, command.getSinkId()).recordClaim(command, log);
+    getSink(log, command.getSinkId()).recordClaim(command, log, state.getFeatureLevel());
   }
 
   private void advanceRetention(AdvanceRetention command) {

@@ -5,6 +5,7 @@ import io.epochlog.coordinator.state.sink.Retention;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.StoreIdentityMessage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -121,13 +122,68 @@ public final class StoreReplicas {
   /** Restores rows and progress in the running primary, whose connections stay open. */
   public void restoreBackup(boolean withinRetention) {
     drawBackup(backup -> hasAllProgress(backup) && isWithinRetention(backup) == withinRetention)
-        .ifPresent(
-            backup -> {
-              wasRestored = true;
-              recordLoss();
-              mayHaveGap |= !withinRetention;
-              restoreData(backup);
-              formerPrimary = null;
+        .ifPresent(this::restoreBackup);
+  }
+
+  private void restoreBackup(Backup backup) {
+    wasRestored = true;
+    recordLoss();
+    mayHaveGap |= !isWithinRetention(backup);
+    restoreData(backup);
+    formerPrimary = null;
+  }
+
+  /**
+   * Restores a backup within the retention, and returns an action that restores the later state
+   * again. The action does nothing unless the coordinator has seen the loss and no row was written
+   * since. After {@code lossDelay}, the rows are lost a second time.
+   */
+  public Runnable restoreBackupTemporarily(Duration lossDelay) {
+    SimulatedStore later = primary.copyStore();
+    Optional<Backup> backup = drawBackup(any -> hasAllProgress(any) && isWithinRetention(any));
+    if (backup.isEmpty()) {
+      return () -> {};
+    }
+    restoreBackup(backup.get());
+    int expectedLossCount = lossCount;
+    return () -> {
+      if (lossCount == expectedLossCount
+          && primary.timeline == later.timeline
+          && primary.rowEndsByVnode.equals(backup.get().store.rowEndsByVnode)
+          && isLossRecorded(later)) {
+        restoreLaterState(later, lossDelay);
+      }
+    };
+  }
+
+  private boolean isLossRecorded(SimulatedStore later) {
+    SinkState state = findState();
+    return state != null
+        && later.rowEndsByVnode.entrySet().stream()
+            .allMatch(
+                rowEnd ->
+                    rowEnd.getValue() == sink.getRowEnd(rowEnd.getKey())
+                        || state
+                            .getClaims()
+                            .hasContradiction(
+                                new VnodeRange(rowEnd.getKey(), rowEnd.getKey() + 1)));
+  }
+
+  private void restoreLaterState(SimulatedStore later, Duration lossDelay) {
+    Backup earlier = new Backup(primary.copyStore(), world.getCluster().getNanoTime());
+    SinkState state = findState();
+    contradictedGeneration = state == null ? 0 : state.getReaders().getGeneration().value();
+    backups.add(earlier);
+    primary.replaceRows(later);
+    primary.replaceProgress(later);
+    world
+        .getCluster()
+        .schedule(
+            lossDelay,
+            () -> {
+              if (isConsistent() && backups.contains(earlier) && isWithinRetention(earlier)) {
+                restoreBackup(earlier);
+              }
             });
   }
 

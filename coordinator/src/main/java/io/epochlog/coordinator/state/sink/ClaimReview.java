@@ -63,6 +63,17 @@ public final class ClaimReview {
     return isSameSystem() && found.getTimeline() > recorded.getTimeline();
   }
 
+  /**
+   * Returns whether the claim is accepted after a contradiction or a requested rewind. The store
+   * may have got any of its rows just before.
+   */
+  public boolean restartsRetention() {
+    return verdict.hasAccepted()
+        && hasProgress()
+        && (claims.hasContradiction(vnodes)
+            || IntStream.range(vnodes.start(), vnodes.end()).anyMatch(claims::isRewindRequested));
+  }
+
   /** Returns whether the claim must be replicated before the sink task gets a verdict. */
   public boolean changesState() {
     if (verdict.hasAccepted() && !hasProgress()) {

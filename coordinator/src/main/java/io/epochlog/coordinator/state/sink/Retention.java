@@ -30,6 +30,9 @@ import java.util.stream.IntStream;
  * once the sink was seen to hold its rows a full retention after that time, so an outage releases
  * nothing. Times are those of a replicated clock that leaders advance by their monotonic time: a
  * jump of a wall clock has no effect, and a change of leader only lengthens the retention.
+ *
+ * <p>A restore can remove rows, and a late commit or another restore can put them back. After a
+ * restore, the retention of all retained rows therefore starts again.
  */
 public final class Retention {
   /** The retention of a job that sets none. */
@@ -43,6 +46,7 @@ public final class Retention {
   private final List<RetentionSnapshot> snapshots;
   private final long[] confirmedTimesMillis;
   private long timeMillis;
+  private long restartTimeMillis;
 
   /** Derived from the snapshots when the leader asks for it. */
   private OptionalLong releasableEndBytes = OptionalLong.empty();
@@ -58,6 +62,7 @@ public final class Retention {
     confirmedTimesMillis =
         Arrays.copyOf(Longs.toArray(stored.getConfirmedTimesMsList()), vnodes.getSize());
     timeMillis = stored.getTimeMs();
+    restartTimeMillis = stored.getRestartTimeMs();
   }
 
   /** Returns the retention of {@code job}. */
@@ -78,6 +83,7 @@ public final class Retention {
   RetentionRecord toRecord() {
     return RetentionRecord.newBuilder()
         .setTimeMs(timeMillis)
+        .setRestartTimeMs(restartTimeMillis)
         .setReleased(released.copyPoints(released.getAllVnodes()))
         .addAllSnapshots(snapshots)
         .addAllConfirmedTimesMs(Longs.asList(confirmedTimesMillis))
@@ -101,7 +107,8 @@ public final class Retention {
 
   /**
    * Returns the stored bytes from the start of the log to the newest snapshot that every vnode has
-   * held for the default retention.
+   * held for the default retention. A restart delays their release by at most that duration, and is
+   * ignored so that it does not change the shares of the disks.
    */
   @StateMachineOnly
   public long getReleasableEndBytes() {
@@ -130,7 +137,7 @@ public final class Retention {
     int[] pending = streamVnodes().filter(vnode -> !covers.isHeld(released, vnode)).toArray();
     for (RetentionSnapshot snapshot : snapshots) {
       VnodePositions marked = decodeSnapshot(snapshot);
-      long dueMillis = snapshot.getTimeMs() + duration.toMillis();
+      long dueMillis = getStartTimeMillis(snapshot) + duration.toMillis();
       pending =
           Arrays.stream(pending)
               .filter(
@@ -182,7 +189,8 @@ public final class Retention {
     command.getHealthyVnodesList().forEach(range -> healthy.set(range.getStart(), range.getEnd()));
     for (RetentionSnapshot snapshot : snapshots) {
       boolean needsSpace = getReleasedBytes() < command.getTargetReleasedBytes();
-      long dueMillis = snapshot.getTimeMs() + (needsSpace ? guaranteedMillis : retentionMillis);
+      long dueMillis =
+          getStartTimeMillis(snapshot) + (needsSpace ? guaranteedMillis : retentionMillis);
       releaseSnapshot(
           snapshot,
           command,
@@ -225,6 +233,15 @@ public final class Retention {
       }
       snapshots.set(index, encodeSnapshot(snapshots.get(index).getTimeMs(), marked));
     }
+  }
+
+  /** Counts the retention of every retained row from {@code startTimeMillis} at the earliest. */
+  void restartRetention(long startTimeMillis) {
+    restartTimeMillis = Math.max(restartTimeMillis, startTimeMillis);
+  }
+
+  private long getStartTimeMillis(RetentionSnapshot snapshot) {
+    return Math.max(snapshot.getTimeMs(), restartTimeMillis);
   }
 
   private void releaseSnapshot(

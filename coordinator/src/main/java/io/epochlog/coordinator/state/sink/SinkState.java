@@ -11,6 +11,7 @@ import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.PlanState;
 import io.epochlog.coordinator.state.StateMachineOnly;
 import io.epochlog.coordinator.state.VnodeCounters;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
@@ -233,10 +234,14 @@ public final class SinkState {
 
   /** A claim of an ended generation may have gone to a target that the sink no longer names. */
   @StateMachineOnly
-  public void recordClaim(RecordClaim command, LogState log) {
+  public void recordClaim(RecordClaim command, LogState log, FeatureLevel level) {
     VnodeRange vnodes = VnodeRanges.fromMessage(command.getVnodes());
     readers.requireOwner(command.getGeneration(), vnodes);
-    new ClaimReview(log, this, vnodes, command.getClaim()).applyClaim();
+    ClaimReview review = new ClaimReview(log, this, vnodes, command.getClaim());
+    if (level.isAtLeast(FeatureLevel.V0_4) && review.restartsRetention()) {
+      retention.restartRetention(command.getRetentionTimeMs());
+    }
+    review.applyClaim();
   }
 
   /**
