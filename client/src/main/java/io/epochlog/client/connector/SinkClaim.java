@@ -1,10 +1,13 @@
 package io.epochlog.client.connector;
 
+import io.epochlog.client.ownership.OwnershipContext;
 import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.KeyVersions;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The vnodes of one shard that a reader of {@code generation} owns.
@@ -14,15 +17,18 @@ import java.util.List;
  *     running job
  * @param wasRewound whether an administrator has rewound the sink, so that a restore may have left
  *     out some of its tables
+ * @param ownershipContext absent while the feature level does not let a target record its writers
  */
 public record SinkClaim(
+    LogId logId,
     SinkId sinkId,
     Generation generation,
     int shardIndex,
     VnodeRange vnodes,
     List<FormerSink> formerSinks,
     int addedColumnCount,
-    boolean wasRewound) {
+    boolean wasRewound,
+    Optional<OwnershipContext> ownershipContext) {
   /** Returns whether {@link #formerSinks} is so long that earlier ones may have been left out. */
   public boolean mayOmitFormerSinks() {
     return formerSinks.size() >= KeyVersions.MAX_FORMER_SINK_COUNT;
@@ -41,5 +47,26 @@ public record SinkClaim(
       VnodeRange vnodes,
       List<FormerSink> formerSinks) {
     this(sinkId, generation, shardIndex, vnodes, formerSinks, 0, false);
+  }
+
+  /** Creates a claim without an {@link OwnershipContext}, in a log that has the id of its sink. */
+  public SinkClaim(
+      SinkId sinkId,
+      Generation generation,
+      int shardIndex,
+      VnodeRange vnodes,
+      List<FormerSink> formerSinks,
+      int addedColumnCount,
+      boolean wasRewound) {
+    this(
+        new LogId(sinkId.value()),
+        sinkId,
+        generation,
+        shardIndex,
+        vnodes,
+        formerSinks,
+        addedColumnCount,
+        wasRewound,
+        Optional.empty());
   }
 }

@@ -189,8 +189,7 @@ public final class ReaderController {
         ? sinkTasksByWorker.get(worker).stream()
             .map(
                 sinkTask ->
-                    sinkTask.describeReader(
-                        log.getSpec(), formerSinks, term.getState().getFeatureLevel()))
+                    sinkTask.describeReader(log, formerSinks, term.getState().getFeatureLevel()))
             .toList()
         : List.of();
   }

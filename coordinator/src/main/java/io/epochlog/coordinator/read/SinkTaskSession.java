@@ -11,6 +11,7 @@ import io.epochlog.coordinator.plan.PlannedSinkTask;
 import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.Truncate;
+import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
@@ -24,7 +25,6 @@ import io.epochlog.rpc.proto.Actor;
 import io.epochlog.rpc.proto.ClaimReport;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.FormerSinkMessage;
-import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
@@ -70,6 +70,7 @@ final class SinkTaskSession {
   private boolean connectionFailed;
   private boolean pauseConfirmed;
   private boolean isFailoverSuspected;
+  private boolean areCommitsSettled;
   private int stalePollCount;
   private OptionalLong lastSentAtNanos = OptionalLong.empty();
 
@@ -108,16 +109,18 @@ final class SinkTaskSession {
 
   /** Returns the sink task's assignment, from the current truncation points. */
   AssignmentPager.Reader describeReader(
-      JobSpec job, List<FormerSinkMessage> formerSinks, FeatureLevel featureLevel) {
+      LogState log, List<FormerSinkMessage> formerSinks, FeatureLevel featureLevel) {
     return new AssignmentPager.Reader(
-        startPhase, actors, () -> createAssignment(job, formerSinks, featureLevel));
+        startPhase, actors, () -> createAssignment(log, formerSinks, featureLevel));
   }
 
   private ReaderAssignment createAssignment(
-      JobSpec job, List<FormerSinkMessage> formerSinks, FeatureLevel featureLevel) {
+      LogState log, List<FormerSinkMessage> formerSinks, FeatureLevel featureLevel) {
     return ReaderAssignment.newBuilder()
         .setStartPhase(startPhase)
-        .setJob(job)
+        .setJob(log.getSpec())
+        .setSplitCount(log.getSplits().getSplitCount())
+        .setAdoption(sink.getAdoption())
         .setSink(sink.getSpec())
         .setShardIndex(sinkTask.shardIndex())
         .addAllActors(actors)
@@ -157,6 +160,15 @@ final class SinkTaskSession {
 
   boolean isFailoverSuspected() {
     return isFailoverSuspected;
+  }
+
+  /** Returns whether the sink task is paused, and no commit of its vnodes is in flight. */
+  boolean areCommitsSettled() {
+    return pauseConfirmed && areCommitsSettled;
+  }
+
+  boolean isDisconnected() {
+    return pauseConfirmed || connectionFailed;
   }
 
   boolean hasConnectionFailed() {
@@ -235,6 +247,7 @@ final class SinkTaskSession {
     state = report.getState();
     connectionFailed = report.getConnectionFailed();
     isFailoverSuspected = report.getFailoverSuspected();
+    areCommitsSettled = report.getCommitsSettled();
     error =
         report.getError().isEmpty() ? "" : sinkTask.worker().getNodeId() + ": " + report.getError();
     if (state == SinkTaskState.SINK_TASK_RUNNING || report.getConnectionFailed()) {

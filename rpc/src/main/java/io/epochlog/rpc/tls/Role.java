@@ -54,8 +54,8 @@ public enum Role {
           this == WORKER;
       case SUBMIT_JOB, UPDATE_JOB, UPDATE_SINK, ADD_SINK, REWIND_SINK, REMOVE_SINK, DROP_JOB ->
           this == ADMINISTRATOR;
-      case DRAIN_NODE, REMOVE_NODE, GET_JOB_CATALOG, CHANGE_JOB, RAISE_FEATURE_LEVEL ->
-          this == ADMINISTRATOR;
+      case DRAIN_NODE, REMOVE_NODE, CHANGE_JOB, RAISE_FEATURE_LEVEL -> this == ADMINISTRATOR;
+      case GET_JOB_CATALOG -> this == ADMINISTRATOR || this == WORKER;
       case GET_HISTORY -> this == ADMINISTRATOR || this == INSPECTOR;
       case GET_STATUS -> this == ADMINISTRATOR || this == INSPECTOR || this == COORDINATOR;
       case BODY_NOT_SET -> false;

@@ -122,7 +122,7 @@ public final class ReaderHost {
     SinkTaskController controller =
         new SinkTaskController(
             sinkTask,
-            new TaskSink(sinkTask, () -> sinkCreator.apply(sinkTask), runtime, threads),
+            new TaskSink(sinkTask, () -> sinkCreator.apply(sinkTask), connectors, runtime, threads),
             clients.reporter(),
             combiners);
     controller.startSinkTask();

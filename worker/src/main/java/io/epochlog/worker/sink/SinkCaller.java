@@ -201,7 +201,7 @@ final class SinkCaller {
                 throw new SinkException(
                     SinkException.Kind.FENCED, "the sink has lost commits of other vnodes", null);
               }
-              opened.commitRows(updates);
+              sink.commitRows(opened, updates);
               return true;
             })
         .thenRun(this::recordCommit);

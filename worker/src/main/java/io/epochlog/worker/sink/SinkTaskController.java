@@ -189,6 +189,7 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
             .setConfirmedTimeMs(confirmedTimeMillis)
             .setFailoverSuspected(checkedTimeMillis > confirmedTimeMillis)
             .setMinMemoryBytes(sink.getMinLeaseBytes())
+            .setCommitsSettled(sink.areCommitsSettled())
             .setProgress(committer.measureProgress());
     if (state instanceof AwaitingVerdict awaiting) {
       report.setClaim(awaiting.claim());

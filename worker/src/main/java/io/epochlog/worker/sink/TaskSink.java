@@ -3,10 +3,13 @@ package io.epochlog.worker.sink;
 import com.google.common.collect.Lists;
 import io.epochlog.client.connector.CombiningRule;
 import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.connector.CoordinatedConnection;
 import io.epochlog.client.connector.FormerSink;
 import io.epochlog.client.connector.FormerSink.Succession;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.MemoryDemand;
+import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
@@ -15,13 +18,18 @@ import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.client.isolation.ConnectorThreads;
 import io.epochlog.client.memory.ConnectionMemory;
+import io.epochlog.client.ownership.OwnershipContext;
+import io.epochlog.client.ownership.SharingRules;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.proto.ClaimVerdict;
 import io.epochlog.rpc.proto.FormerSinkMessage;
 import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.StoreIdentityMessage;
 import io.epochlog.worker.sink.stream.SinkTaskFailure;
 import java.util.BitSet;
@@ -39,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 final class TaskSink {
   private final SinkTask sinkTask;
   private final Supplier<Sink> sinkCreator;
+  private final ConnectorRegistry connectors;
   private final NodeRuntime runtime;
   private final ConnectorThreads threads;
   private final SinkTimeouts timeouts;
@@ -46,6 +55,7 @@ final class TaskSink {
   private volatile Optional<CombiningRule> combiningRule = Optional.empty();
   private volatile boolean requiresKeyOrder;
   private volatile boolean claimRecorded;
+  private volatile boolean areCommitsSettled;
   private volatile StoreIdentityMessage recordedStore;
   private long minLeaseBytes;
 
@@ -53,10 +63,12 @@ final class TaskSink {
   TaskSink(
       SinkTask sinkTask,
       Supplier<Sink> sinkCreator,
+      ConnectorRegistry connectors,
       NodeRuntime runtime,
       ConnectorThreads threads) {
     this.sinkTask = sinkTask;
     this.sinkCreator = sinkCreator;
+    this.connectors = connectors;
     this.runtime = runtime;
     this.threads = threads;
     timeouts = new SinkTimeouts(sinkTask.getOptions());
@@ -133,6 +145,7 @@ final class TaskSink {
     return getSink()
         .createConnection(
             new SinkClaim(
+                LogId.parse(sinkTask.id().getLogId()),
                 SinkId.parse(sinkTask.getSinkId()),
                 generation,
                 sinkTask.assignment().getShardIndex(),
@@ -141,7 +154,36 @@ final class TaskSink {
                 job.getInitialColumnCount() == 0
                     ? 0
                     : job.getSchema().getColumnsCount() - job.getInitialColumnCount(),
-                sinkTask.assignment().getRewound()));
+                sinkTask.assignment().getRewound(),
+                createOwnershipContext()));
+  }
+
+  private Optional<OwnershipContext> createOwnershipContext() {
+    ReaderAssignment assignment = sinkTask.assignment();
+    if (!FeatureLevel.fromNumber(assignment.getFeatureLevel()).isAtLeast(FeatureLevel.V0_4)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new OwnershipContext(
+            assignment.getJob(),
+            assignment.getSink(),
+            assignment.getSplitCount(),
+            assignment.getAdoption(),
+            new SharingRules(connectors),
+            new CatalogClient(sinkTask.context())));
+  }
+
+  /** Called on the executor. */
+  void commitRows(SinkConnection connection, List<ProgressUpdate> updates) throws SinkException {
+    boolean wereSettled = areCommitsSettled;
+    areCommitsSettled = false;
+    connection.commitRows(updates);
+    areCommitsSettled = wereSettled;
+  }
+
+  /** Returns whether a claim has fenced all earlier commits, and each later one was answered. */
+  boolean areCommitsSettled() {
+    return areCommitsSettled;
   }
 
   /** Called on the executor. */
@@ -192,6 +234,9 @@ final class TaskSink {
           "the sink's claim returned %d entries; expected one for each vnode of %s, in order"
               .formatted(progress.size(), sinkTask.vnodes()));
     }
+    areCommitsSettled =
+        !(connection instanceof CoordinatedConnection)
+            && progress.stream().noneMatch(VnodeProgress::isMissing);
     if (connection.requiresEveryRow()) {
       combiningRule = Optional.empty();
     }

@@ -108,10 +108,7 @@ public final class JobCatalog {
   /** Records the options of {@code sink} before they are replaced or the sink is removed. */
   @StateMachineOnly
   public void recordFormerTarget(LogState log, SinkState sink) {
-    // A sink task writes no row before its claim is recorded. Its truncation points may lag its
-    // commits.
-    if (sink.getClaims().encodeClaimedVnodes(log.getAllVnodes()).isEmpty()
-        && sink.getCommittedRowCount() == 0) {
+    if (isUnclaimed(log, sink)) {
       return;
     }
     // Even a sink without rows has renamed its predecessor's key table, which the next one needs.
@@ -267,7 +264,8 @@ public final class JobCatalog {
 
   private JobRecord describeJob(LogState log, String detailedLogId) {
     JobRecord.Builder job = createRecord(log);
-    log.getSinks().forEach(sink -> job.addTargets(createTarget(sink)));
+    log.getSinks()
+        .forEach(sink -> job.addTargets(createTarget(sink).setUnclaimed(isUnclaimed(log, sink))));
     if (job.getLogId().equals(detailedLogId)) {
       job.addAllSplits(log.getSplits().getSplits())
           .setOffsetsDigest(log.getSplits().computeOffsetsDigest());
@@ -285,6 +283,12 @@ public final class JobCatalog {
                 && log.getSinks().stream()
                     .allMatch(sink -> sink.getClaims().isVerified(log.getAllVnodes())))
         .addAllTargets(formerTargetsByLogId.getOrDefault(log.getId().toString(), List.of()));
+  }
+
+  /** A sink task writes no row before its claim is recorded. Truncation points may lag commits. */
+  private static boolean isUnclaimed(LogState log, SinkState sink) {
+    return sink.getClaims().encodeClaimedVnodes(log.getAllVnodes()).isEmpty()
+        && sink.getCommittedRowCount() == 0;
   }
 
   private static TargetRecord.Builder createTarget(SinkState sink) {

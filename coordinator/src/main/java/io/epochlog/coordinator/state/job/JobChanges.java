@@ -13,6 +13,7 @@ import io.epochlog.coordinator.state.StateMachineOnly;
 import io.epochlog.coordinator.state.sink.SinkRemoval;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.state.sink.StartingPoints;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.ConnectorOption;
 import io.epochlog.rpc.proto.ConnectorSpec;
@@ -25,6 +26,7 @@ import io.epochlog.rpc.proto.SinkStart;
 import io.epochlog.rpc.proto.SplitState;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -77,7 +79,29 @@ public final class JobChanges {
       case CHANGE_NOT_SET ->
           throw Refusals.createError(ErrorCode.INVALID_ARGUMENT, "the request has no change");
     }
+    if (state.getFeatureLevel().isAtLeast(FeatureLevel.V0_4)
+        && request.getAdoption().getSerializedSize() > 0) {
+      listChangedSinks(request).forEach(sink -> sink.addAdoption(request.getAdoption()));
+    }
     catalog.incrementVersion();
+  }
+
+  private Collection<SinkState> listChangedSinks(ChangeJobRequest request) {
+    return switch (request.getChangeCase()) {
+      case SUBMIT_JOB -> state.getJob(request.getSubmitJob().getJob().getName()).getSinks();
+      case UPDATE_JOB -> state.getJob(request.getUpdateJob().getSettings().getJobName()).getSinks();
+      case ADD_SINK ->
+          List.of(
+              JobCommands.getSink(
+                  state.getJob(request.getAddSink().getJobName()),
+                  request.getAddSink().getSink().getSpec().getName()));
+      case UPDATE_SINK ->
+          List.of(
+              JobCommands.getSink(
+                  state.getJob(request.getUpdateSink().getJobName()),
+                  request.getUpdateSink().getSinkName()));
+      case REMOVE_SINK, CHANGE_NOT_SET -> List.of();
+    };
   }
 
   private boolean isRepeated(ChangeJobRequest request) {
@@ -206,6 +230,12 @@ public final class JobChanges {
     if (changesInput) {
       log.getSplits().addSplits(update.getAddedSplitIdsList());
       reopenInput(log);
+      if (state.getFeatureLevel().isAtLeast(FeatureLevel.V0_4)) {
+        // A target that records its writers must check the new input before it gets rows of it.
+        log.getSinks().stream()
+            .filter(sink -> !sink.getSpec().getCoordinated())
+            .forEach(SinkState::restartReaders);
+      }
     }
     for (SinkSpec sink : update.getSinksList()) {
       jobs.updateSink(

@@ -20,6 +20,7 @@ import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.FormerSinkMessage;
 import io.epochlog.rpc.proto.RewindSinkRequest;
 import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.TableAdoption;
 import io.epochlog.rpc.proto.TableProgressMessage;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
@@ -41,6 +42,7 @@ public final class SinkState {
   private final long[] inheritedSequences;
 
   private SinkSpec spec;
+  private TableAdoption adoption = TableAdoption.getDefaultInstance();
   private int parallelism;
   private boolean paused;
 
@@ -128,6 +130,32 @@ public final class SinkState {
 
   public SinkSpec getSpec() {
     return spec;
+  }
+
+  public TableAdoption getAdoption() {
+    return adoption;
+  }
+
+  /** Adds the statements of {@code added}, which the sink's next claims apply. */
+  @StateMachineOnly
+  public void addAdoption(TableAdoption added) {
+    adoption =
+        TableAdoption.newBuilder()
+            .setReplayPermitCount(adoption.getReplayPermitCount() + added.getReplayPermitCount())
+            .setRowsMoved(adoption.getRowsMoved() || added.getRowsMoved())
+            .setKeyTableChoiceCount(
+                adoption.getKeyTableChoiceCount() + added.getKeyTableChoiceCount())
+            .setKeyTable((added.getKeyTableChoiceCount() > 0 ? added : adoption).getKeyTable())
+            .build();
+    restartReaders();
+  }
+
+  /** Makes every sink task claim its vnodes again before it reads a later epoch. */
+  @StateMachineOnly
+  public void restartReaders() {
+    if (readers.getPlan().getGroupsCount() > 0) {
+      readers.endGeneration();
+    }
   }
 
   public PlanState getReaders() {

@@ -1,0 +1,192 @@
+package io.epochlog.client.ownership;
+
+import io.epochlog.client.assignment.JobSources;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.SourceFactory;
+import io.epochlog.client.connector.SourceState;
+import io.epochlog.rpc.Schemas;
+import io.epochlog.rpc.proto.JobRecord;
+import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.SplitState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+
+/** Decides whether two jobs may write one table. The command line and each claim apply it. */
+public record SharingRules(ConnectorRegistry connectors) {
+  /** The option that lifts every rule. */
+  public static final String REPLAY_OPTION = "--allow-replay";
+
+  /** The option that states that each key is in the shard to which the job sends it. */
+  public static final String ROWS_MOVED_OPTION = "--rows-moved";
+
+  /**
+   * Another job that writes or has written the table.
+   *
+   * @param job its detailed record
+   * @param isWriting whether its sink may still get more input
+   * @param table describes the table in messages
+   */
+  public record OtherWriter(JobRecord job, boolean isWriting, int shardCount, String table) {}
+
+  /** Returns whether each key of {@code sink} must always reach the same shard. */
+  public static boolean needsFixedShards(SinkSpec sink) {
+    return sink.getShardCount() > 1
+        && sink.getInputRequirementsList().contains(InputRequirement.KEY_ORDER.name());
+  }
+
+  /** Returns the number of vnode ranges, which is the split count of the job's submission. */
+  public static long countSplitRanges(JobRecord job) {
+    return job.getSplitsList().stream().map(SplitState::getVnodes).distinct().count();
+  }
+
+  /** Returns the ids of the splits of a detailed record. */
+  public static List<String> listSplitIds(JobRecord job) {
+    return job.getSplitsList().stream().map(SplitState::getSplitId).toList();
+  }
+
+  /** Names input of {@code other} that {@code job} reads again in the splits {@code splitIds}. */
+  public Optional<String> findReplayedInput(OtherWriter other, JobSpec job, List<String> splitIds) {
+    JobRecord otherJob = other.job();
+    if (!job.hasSource()) {
+      // An engine cannot restore its state into a new log, so it starts its input again.
+      return otherJob.getDropped() && !otherJob.getSpec().hasSource()
+          ? Optional.of("whatever input its engine reads again")
+          : Optional.empty();
+    }
+    ConnectorOptions options = getSourceOptions(job);
+    ConnectorOptions otherOptions = getSourceOptions(otherJob.getSpec());
+    if (splitIds.isEmpty() || !otherOptions.getType().equalsIgnoreCase(options.getType())) {
+      return Optional.empty();
+    }
+    SourceState state =
+        new SourceState(
+            otherOptions,
+            otherJob.getSplitsList().stream().map(JobSources::createSplit).toList(),
+            other.isWriting() && !otherJob.getInputEnded(),
+            Schemas.fromMessage(otherJob.getSpec().getSchema()),
+            otherJob.getDrained());
+    try {
+      return getSourceFactory(job).findReplayedInput(state, options, splitIds);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Is {@link #findReplayedInput} for what {@code job} adds to the input of {@code accepted}. */
+  public Optional<String> findAddedReplay(
+      OtherWriter other, JobRecord accepted, JobSpec job, List<String> addedSplitIds) {
+    Optional<String> input =
+        job.hasSource() ? findReplayedInput(other, job, addedSplitIds) : Optional.empty();
+    if (input.isPresent() || job.getSource().equals(accepted.getSpec().getSource())) {
+      return input;
+    }
+    List<String> splitIds = listSplitIds(accepted);
+    return findReplayedInput(other, accepted.getSpec(), splitIds).isPresent()
+        ? Optional.empty()
+        : findReplayedInput(other, job, splitIds);
+  }
+
+  /**
+   * Says why {@code sink} may send a key to another shard than {@code other} did. A key's shard
+   * follows from its split's vnodes, which follow from {@code rangeCount}.
+   */
+  public Optional<String> findShardConflict(
+      OtherWriter other, JobSpec job, long rangeCount, SinkSpec sink, boolean areRowsMoved) {
+    JobSpec otherSpec = other.job().getSpec();
+    long otherRangeCount = countSplitRanges(other.job());
+    Optional<String> conflict =
+        Math.max(rangeCount, otherRangeCount) > 1
+            ? findSplitConflict(other, job)
+            : Optional.empty();
+    if (conflict.isPresent() || !job.hasSource()) {
+      return conflict;
+    }
+    if (otherRangeCount > 0
+        && (otherRangeCount != rangeCount
+            || otherSpec.getVnodeCount() != job.getVnodeCount()
+            || other.shardCount() != sink.getShardCount())) {
+      return Optional.of(
+          ("job %s (%d splits, %d vnodes, %d shards) would send keys to other shards of %s than"
+                  + " job %s (%d splits at its submission, %d vnodes, %d shards), so updates and"
+                  + " deletes would miss their rows. Submit it with those counts and add further"
+                  + " input with job update, or load the input again into new tables. Pass %s only"
+                  + " if the jobs have no key in common")
+              .formatted(
+                  job.getName(),
+                  rangeCount,
+                  job.getVnodeCount(),
+                  sink.getShardCount(),
+                  other.table(),
+                  otherSpec.getName(),
+                  otherRangeCount,
+                  otherSpec.getVnodeCount(),
+                  other.shardCount(),
+                  REPLAY_OPTION));
+    }
+    if (rangeCount > 1 && !areRowsMoved && !hasStableKeyPlacement(job)) {
+      return Optional.of(
+          ("job %s may send keys to other shards of %s than job %s, because a key's shard follows"
+                  + " from the index of its split. Use new tables or a sink of one shard. Pass %s"
+                  + " only if the jobs have no key in common, or each key is in the split of the"
+                  + " same index in both")
+              .formatted(job.getName(), other.table(), otherSpec.getName(), ROWS_MOVED_OPTION));
+    }
+    return Optional.empty();
+  }
+
+  /** Says why equal split counts do not give a key the split of the same index in both jobs. */
+  public Optional<String> findSplitConflict(OtherWriter other, JobSpec job) {
+    JobSpec otherSpec = other.job().getSpec();
+    if (getSourceOptions(job).getType().equalsIgnoreCase(getSourceOptions(otherSpec).getType())) {
+      return findReorderedInput(other, job);
+    }
+    return Optional.of(
+        ("job %s may send keys to other shards of %s than job %s, because a key's shard follows"
+                + " from its split, and their sources have different types. Use new tables or a"
+                + " sink of one shard. Pass %s only if the jobs have no key in common, or each key"
+                + " is in the split of the same index in both")
+            .formatted(job.getName(), other.table(), otherSpec.getName(), REPLAY_OPTION));
+  }
+
+  /** Describes input that two jobs of one source type list at different positions. */
+  public Optional<String> findReorderedInput(OtherWriter other, JobSpec job) {
+    JobSpec otherSpec = other.job().getSpec();
+    ConnectorOptions options = getSourceOptions(job);
+    if (!options.getType().equalsIgnoreCase(getSourceOptions(otherSpec).getType())) {
+      return Optional.empty();
+    }
+    return getSourceFactory(job)
+        .findReorderedInput(getSourceOptions(otherSpec), options)
+        .map(
+            input ->
+                ("job %s would send keys to other shards of %s than job %s, which has another position"
+                        + " for %s. List the input in that order. Pass %s only if the jobs have no key in common")
+                    .formatted(
+                        job.getName(), other.table(), otherSpec.getName(), input, REPLAY_OPTION));
+  }
+
+  /** Describes two jobs that list the same shards in different orders. */
+  public static String describeShardOrderConflict(OtherWriter other, JobSpec job) {
+    return ("job %s would send keys to other shards of %s than job %s. List the shards in that"
+            + " job's order. Pass %s only if the jobs have no key in common")
+        .formatted(job.getName(), other.table(), other.job().getSpec().getName(), REPLAY_OPTION);
+  }
+
+  /** {@code partitioned_by_key} says that a key stays in one file, but not which one that is. */
+  public boolean hasStableKeyPlacement(JobSpec job) {
+    return getSourceFactory(job).hasStableKeyPlacement();
+  }
+
+  private SourceFactory getSourceFactory(JobSpec job) {
+    return connectors.getSourceFactory(job.getSource().getConnector().getType());
+  }
+
+  private static ConnectorOptions getSourceOptions(JobSpec job) {
+    return new ConnectorOptions(job.getSource().getConnector());
+  }
+}

@@ -1,0 +1,55 @@
+package io.epochlog.worker.sink;
+
+import com.google.common.base.Throwables;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.ownership.OwnershipContext;
+import io.epochlog.rpc.proto.GetJobCatalogRequest;
+import io.epochlog.rpc.proto.JobRecord;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.worker.sink.stream.ReaderContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+
+/** Reads the job catalog for a claim. It blocks, so it is called on a connection's executor. */
+record CatalogClient(ReaderContext context) implements OwnershipContext.Catalog {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+
+  @Override
+  public List<JobRecord> listJobs() throws SinkException {
+    return fetchJobs("");
+  }
+
+  @Override
+  public Optional<JobRecord> findJob(String logId) throws SinkException {
+    return fetchJobs(logId).stream().findFirst();
+  }
+
+  private List<JobRecord> fetchJobs(String logId) throws SinkException {
+    Request request =
+        Request.newBuilder()
+            .setGetJobCatalog(GetJobCatalogRequest.newBuilder().setLogId(logId))
+            .build();
+    try {
+      return CompletableFuture.supplyAsync(
+              () -> context.coordinator().call(request, CALL_TIMEOUT), context.loop())
+          .thenCompose(Function.identity())
+          .get(CALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+          .getGetJobCatalog()
+          .getJobsList();
+    } catch (ExecutionException | TimeoutException | InterruptedException e) {
+      if (e instanceof InterruptedException) {
+        Thread.currentThread().interrupt();
+      }
+      throw new SinkException(
+          SinkException.Kind.RETRYABLE,
+          "cannot read the job catalog from the coordinator: " + Throwables.getRootCause(e),
+          e);
+    }
+  }
+}
