@@ -42,7 +42,7 @@ public final class SinkState {
   private final long[] inheritedSequences;
 
   private SinkSpec spec;
-  private TableAdoption adoption = TableAdoption.getDefaultInstance();
+  private TableAdoption adoption;
   private int parallelism;
   private boolean paused;
 
@@ -60,6 +60,7 @@ public final class SinkState {
     inheritedSequences = Longs.toArray(stored.getInheritedSequencesList());
 
     spec = stored.getSpec();
+    adoption = stored.getAdoption();
     parallelism = stored.getParallelism();
     paused = stored.getPaused();
   }
@@ -69,6 +70,9 @@ public final class SinkState {
     VnodeRange allVnodes = committed.getAllVnodes();
     SinkRecord.Builder record = SinkRecord.newBuilder();
     claims.writeTo(record);
+    if (adoption.getSerializedSize() > 0) {
+      record.setAdoption(adoption);
+    }
     return record
         .setSinkId(id.toString())
         .setSpec(spec)
