@@ -7,7 +7,17 @@ tests:
     input_series:
       - series: 'epochlog_job_source_retention_used_ratio{job="epochlog",instance="c0",job_name="events"}'
         values: 0.4x20 0.6x60
+      - series: 'epochlog_job_source_unmeasured_splits{job="epochlog",instance="c0",job_name="events"}'
+        values: 0x20 1x60
     alert_rule_test:
+      - {alertname: EpochlogSourceRetentionUnknown, eval_time: 5m}
+      - alertname: EpochlogSourceRetentionUnknown
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: epochlog, job_name: events, severity: ticket}
+            exp_annotations:
+              summary: Job events cannot measure how much of Kafka's retention it has used.
+              runbook: docs/connectors/kafka.md#lag
       - {alertname: EpochlogSourceRetention, eval_time: 5m}
       - alertname: EpochlogSourceRetention
         eval_time: 19m

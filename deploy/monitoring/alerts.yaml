@@ -103,6 +103,14 @@ groups:
           summary: "Unread records of job {{ $labels.job_name }} have used half of Kafka's retention."
           runbook: docs/connectors/kafka.md#lag
 
+      - alert: EpochlogSourceRetentionUnknown
+        expr: max by (job, job_name) (epochlog_job_source_unmeasured_splits) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Job {{ $labels.job_name }} cannot measure how much of Kafka's retention it has used."
+          runbook: docs/connectors/kafka.md#lag
+
       - alert: EpochlogSinkStopped
         expr: max by (job, job_name, sink) (epochlog_sink_state{state="stopped"}) == 1
         for: 1m

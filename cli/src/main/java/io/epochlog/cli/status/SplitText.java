@@ -12,10 +12,12 @@ final class SplitText {
 
   private SplitText() {}
 
-  /** Adds the splits with the highest lag. */
+  /** Adds the splits with an unknown lag, and then those with the highest. */
   static void addSplits(TextTable facts, List<SplitStatus> splits) {
     splits.stream()
-        .sorted(Comparator.comparingLong(split -> -split.getLag().getRecordCount()))
+        .sorted(
+            Comparator.comparingLong(
+                split -> split.hasLag() ? -split.getLag().getRecordCount() : Long.MIN_VALUE))
         .limit(MAX_SPLIT_COUNT)
         .forEach(split -> facts.addRow("split " + split.getName(), describeSplit(split)));
     if (splits.size() > MAX_SPLIT_COUNT) {
@@ -23,8 +25,10 @@ final class SplitText {
           "all " + splits.size() + " splits",
           "lag %s; --json lists each"
               .formatted(
-                  Formats.formatCount(
-                      splits.stream().mapToLong(split -> split.getLag().getRecordCount()).sum())));
+                  splits.stream().allMatch(SplitStatus::hasLag)
+                      ? Formats.formatCount(
+                          splits.stream().mapToLong(split -> split.getLag().getRecordCount()).sum())
+                      : "unknown"));
     }
   }
 

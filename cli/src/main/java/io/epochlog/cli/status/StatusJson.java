@@ -119,9 +119,12 @@ public final class StatusJson {
     writeOptionalString("worker", split.getWorker());
     json.writeNumberProperty("offset", split.getOffset());
     writeOptionalNumber("lag", split.hasLag(), split.getLag().getRecordCount());
-    writeOptionalNumber("lag_ms", split.hasLag(), split.getLag().getAgeMs());
     writeOptionalNumber(
-        "retention_used_percent", split.hasLag(), (long) (100 * split.getLag().getRetentionUsed()));
+        "lag_ms", split.hasLag() && !split.getLag().getAgeUnknown(), split.getLag().getAgeMs());
+    writeOptionalNumber(
+        "retention_used_percent",
+        split.hasLag() && !split.getLag().getRetentionUnknown(),
+        (long) (100 * split.getLag().getRetentionUsed()));
   }
 
   private void writeSink(SinkStatus sink) {

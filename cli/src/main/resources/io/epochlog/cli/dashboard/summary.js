@@ -47,9 +47,9 @@ export function describeWait(job) {
   const actors = [job, ...job.sinks].flatMap((owner) => owner.waiting_for);
   if (actors.length > 0) {
     const detail = actors.slice(0, MAX_LISTED_ACTORS).join(", ") + (actors.length > MAX_LISTED_ACTORS ? ", …" : "");
-    return { level: "neutral", headline: actors.length === 1 ? "1 actor" : `${actors.length} actors`, detail };
+    return { level: "neutral", headline: actors.length === 1 ? "1 actor" : `${actors.length} actors`, detail: [detail, ...job.warnings].join("\n") };
   }
-  return { level: "ok", headline: "Nothing", detail: [`The job is ${job.state}.`, ...job.warnings].join("\n") };
+  return { level: job.warnings.length > 0 ? "warning" : "ok", headline: "Nothing", detail: [`The job is ${job.state}.`, ...job.warnings].join("\n") };
 }
 
 export function describeCatchUp(job) {

@@ -77,6 +77,25 @@ class StatusFormatTest {
   }
 
   @Test
+  void showsNoZeroForAnUnknownLag() {
+    GetStatusResponse.Builder status = createOutageStatus();
+    JobStatus.Builder job = status.getJobsBuilder(0);
+    for (int partition = 0; partition < 20; partition++) {
+      job.addSplitsBuilder()
+          .getLagBuilder()
+          .setRecordCount(5)
+          .setAgeUnknown(true)
+          .setRetentionUnknown(true);
+    }
+    job.addSplitsBuilder().setName("events:20");
+
+    assertThat(StatusJson.formatStatus(status.build()))
+        .contains("\"lag\":5,\"lag_ms\":null,\"retention_used_percent\":null");
+    assertThat(StatusText.formatStatus(status.build()))
+        .contains("events:20", "lag unknown; --json");
+  }
+
+  @Test
   void writesNullForAnUnrecordedCompletionTime() {
     CheckpointRecord checkpoint =
         CheckpointRecord.newBuilder()

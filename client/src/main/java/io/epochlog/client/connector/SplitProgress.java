@@ -14,8 +14,9 @@ public record SplitProgress(String splitId, String name, long offset, @Nullable 
   /**
    * The unread input.
    *
-   * @param age that of the next record
-   * @param retentionUsed from 0 to 1, at which the outside system may delete the next record
+   * @param age that of the next record, or null if it could not be measured
+   * @param retentionUsed from 0 to 1, at which the outside system may delete the next record, or
+   *     NaN if it could not be measured
    */
-  public record Lag(long recordCount, Duration age, double retentionUsed) {}
+  public record Lag(long recordCount, @Nullable Duration age, double retentionUsed) {}
 }

@@ -69,7 +69,7 @@ final class JobController implements DiskController.Job {
     this.log = log;
     this.workers = workers;
     this.blobs = blobs;
-    splits = new SplitStatusTable(log);
+    splits = new SplitStatusTable(log, term.getLoop());
     this.backgroundCommands = backgroundCommands;
     readBudget = new ReadBudgetScheduler(term, log, defaultReadBudget);
     LogLocator logLocator = new LogLocator(term, log, blobs.getNodes());

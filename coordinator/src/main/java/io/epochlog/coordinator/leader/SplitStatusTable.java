@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.epochlog.coordinator.phase.PhasePlan;
 import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.state.LogState;
+import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.ReportSplitsRequest;
 import io.epochlog.rpc.proto.ReportSplitsResponse;
 import io.epochlog.rpc.proto.SplitMeasurement;
 import io.epochlog.rpc.proto.SplitState;
 import io.epochlog.rpc.proto.SplitStatus;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,10 +24,16 @@ import java.util.TreeMap;
 final class SplitStatusTable {
   private static final double RETENTION_WARNING_FRACTION = 0.5;
 
+  /** The source has had time to grow since an older measurement, which then shows no lag. */
+  private static final Duration MEASUREMENT_LIFETIME = Duration.ofMinutes(2);
+
   private final LogState log;
+  private final EventLoop loop;
+  private long measuredNanos;
   private SplitMeasurement measurement = SplitMeasurement.getDefaultInstance();
 
-  SplitStatusTable(LogState log) {
+  SplitStatusTable(LogState log, EventLoop loop) {
+    this.loop = loop;
     this.log = log;
   }
 
@@ -39,6 +47,7 @@ final class SplitStatusTable {
     }
     if (report.getMeasurement().getEpoch() >= measurement.getEpoch()) {
       measurement = report.getMeasurement();
+      measuredNanos = loop.getNanoTime();
     }
     return ReportSplitsResponse.getDefaultInstance();
   }
@@ -48,9 +57,18 @@ final class SplitStatusTable {
     if (measurement.getSplitsCount() == 0) {
       return;
     }
+    boolean isExpired =
+        !log.hasInputEnded() && loop.getNanoTime() - measuredNanos > MEASUREMENT_LIFETIME.toNanos();
     Map<String, String> workers = indexWorkersBySplit();
     for (SplitStatus split : measurement.getSplitsList()) {
-      status.addSplits(split.toBuilder().setWorker(workers.getOrDefault(split.getSplitId(), "")));
+      SplitStatus.Builder shown =
+          split.toBuilder().setWorker(workers.getOrDefault(split.getSplitId(), ""));
+      status.addSplits(isExpired ? shown.clearLag() : shown);
+    }
+    if (isExpired) {
+      status.addWarnings(
+          "the source's lag is unknown: no worker has measured it for over %d s"
+              .formatted(MEASUREMENT_LIFETIME.toSeconds()));
     }
     SplitStatus nearest =
         Collections.max(

@@ -127,11 +127,15 @@ final class SplitReporter {
               .setOffset(progress.offset());
       SplitProgress.Lag lag = progress.lag();
       if (lag != null) {
+        Duration age = lag.age();
+        boolean isRetentionUnknown = Double.isNaN(lag.retentionUsed());
         split
             .getLagBuilder()
             .setRecordCount(lag.recordCount())
-            .setAgeMs(lag.age().toMillis())
-            .setRetentionUsed(lag.retentionUsed());
+            .setAgeUnknown(age == null)
+            .setAgeMs(age == null ? 0 : age.toMillis())
+            .setRetentionUnknown(isRetentionUnknown)
+            .setRetentionUsed(isRetentionUnknown ? 0 : lag.retentionUsed());
       }
     }
     warnings.forEach(
