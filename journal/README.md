@@ -1,0 +1,382 @@
+# Journal
+
+Each entry records a decision, a measurement or a bug, with what was tried and what failed. Entries keep the names of their time: a *lane* is now a sink task, a *cut* an epoch segment, and a *mark* a retention snapshot. `journal/write-index` writes this page.
+
+## decisions
+
+- [Files with more than one reading](decisions/ambiguous-files.md)
+- [Barrier fan-out at 1,000 workers](decisions/barrier-fan-out.md)
+- [Blob disk path](decisions/blob-disk-path.md)
+- [Block encoding](decisions/block-encoding.md)
+- [Protecting checkpoints during a catch-up](decisions/catch-up-protection.md)
+- [Combining by key](decisions/combining.md)
+- [Start-up time of client commands](decisions/command-start-up.md)
+- [Connector isolation](decisions/connector-isolation.md)
+- [Coordinated commit](decisions/coordinated-commit.md)
+- [Consensus under the coordinator](decisions/coordinator-consensus.md)
+- [Coordinator protocol and metadata](decisions/coordinator-protocol.md)
+- [Encoding `COPY` by column](decisions/copy-encoding.md)
+- [A foreign key makes dead letters only if the user lists it](decisions/declared-foreign-keys.md)
+- [Degraded coordinators](decisions/degraded-coordinators.md)
+- [Disk budget](decisions/disk-budget.md)
+- [External checkpoints and the Flink sink](decisions/external-checkpoints.md)
+- [Fault testing on real processes](decisions/fault-testing.md)
+- [File source](decisions/file-source.md)
+- [Finding and fetching a reader's blocks](decisions/finding-blocks.md)
+- [Changelogs and unsafe jobs in the Flink sink](decisions/flink-changelogs.md)
+- [Iceberg on S3](decisions/iceberg-on-s3.md)
+- [Many active Iceberg partitions](decisions/iceberg-partition-spill.md)
+- [Finding an Iceberg sink's progress after other clients change the table](decisions/iceberg-table-history.md)
+- [One open Parquet file for each lane](decisions/iceberg-writer-memory.md)
+- [Job update and the replay guard](decisions/job-update-and-replay-guard.md)
+- [The JSON parser](decisions/json-parser.md)
+- [JVM options by machine size](decisions/jvm-defaults.md)
+- [Dead letters, lag and several topics](decisions/kafka-dead-letters-and-lag.md)
+- [Fetch requests in place of Kafka's consumer](decisions/kafka-fetch-requests.md)
+- [Key order when a topic gains partitions](decisions/kafka-partition-growth.md)
+- [The Kafka source](decisions/kafka-source.md)
+- [Keys beyond memory](decisions/keys-beyond-memory.md)
+- [Lanes: ownership, boundaries and balancing](decisions/lane-balancing.md)
+- [A late writer: roll back all, or hand over its splits](decisions/late-writer.md)
+- [Assumptions about libraries, and unsafe defaults](decisions/library-assumptions.md)
+- [Finding and stopping the nodes of a local cluster](decisions/local-cluster.md)
+- [Memory budget of a worker](decisions/memory-budget.md)
+- [Missing sink progress](decisions/missing-sink-progress.md)
+- [Names and packages](decisions/names-and-packages.md)
+- [Metrics, the dashboard and inspection](decisions/operations.md)
+- [Read path](decisions/read-path.md)
+- [Reads yield to writes locally](decisions/reads-yield-to-writes.md)
+- [Avro, Protobuf, Debezium and one mapping](decisions/record-formats.md)
+- [Retention and rewind](decisions/retention-and-rewind.md)
+- [Keeping secrets out of job options](decisions/secret-options.md)
+- [Simulator](decisions/simulator.md)
+- [A slow replica](decisions/slow-replica.md)
+- [Contention and timeouts in PostgreSQL](decisions/sql-contention.md)
+- [Key order in the SQL sinks](decisions/sql-key-order.md)
+- [SQL sinks](decisions/sql-sinks.md)
+- [Small commits in the SQL sinks](decisions/sql-small-commits.md)
+- [Tables that lose, skip or quote rows](decisions/sql-table-checks.md)
+- [Progress on every attempt](decisions/transaction-size.md)
+- [Transport](decisions/transport.md)
+- [Unspent read budget](decisions/unspent-read-budget.md)
+- [Tests that were weakened after a failure](decisions/weakened-tests.md)
+- [Judging workers by their work](decisions/worker-health.md)
+- [Warming up a new worker](decisions/worker-warm-up.md)
+- [The write path](decisions/write-path.md)
+- [One control path for internal and external writers](decisions/writer-control-path.md)
+- [Writing without a zone](decisions/zones.md)
+
+## measurements
+
+- [Benchmark method](measurements/benchmark-method.md)
+- [Where a checkpoint's time goes](measurements/checkpoint-latency.md)
+- [The tail of checkpoints on many machines](measurements/checkpoint-tail-at-scale.md)
+- [The load on a one-core leader](measurements/coordinator-load.md)
+- [Cost of the correctness fixes](measurements/cost-of-the-correctness-fixes.md)
+- [Degraded machines at scale](measurements/degraded-machines-at-scale.md)
+- [Two failures of the disk-fault load came from the test machine](measurements/disk-fault-load-failures.md)
+- [The cost of a nearly empty checkpoint](measurements/empty-checkpoint.md)
+- [Failover under load](measurements/failover-under-load.md)
+- [Testing the three failures that appear at scale](measurements/failures-at-scale.md)
+- [The full-scale run](measurements/full-scale-run.md)
+- [Speed of the file source and the SQL sinks](measurements/interface-speed.md)
+- [The Kafka baseline](measurements/kafka-baseline.md)
+- [The Kafka driver starved its own producers](measurements/kafka-driver-starvation.md)
+- [The CPU cost of fetching from Kafka](measurements/kafka-fetch-cost.md)
+- [Comparing the keyed job with a Kafka consumer](measurements/keyed-benchmark.md)
+- [Rows per core-second](measurements/rows-per-core.md)
+
+## bugs/administration
+
+- [A delayed administrative command hit a later object, or undid a later command](bugs/administration/delayed-commands.md)
+- [The PostgreSQL driver printed a refused URL with its password](bugs/administration/driver-logs-url.md)
+- [The replay guard took a table under another spelling for a template's copy](bugs/administration/guard-misses-unmoved-table.md)
+- [Commands succeeded with incomplete output](bugs/administration/incomplete-output-succeeds.md)
+- [Rows were saved after `job pause` and `sink wait`](bugs/administration/job-pause-returns-early.md)
+- [Nodes of two releases formed one cluster](bugs/administration/mixed-releases.md)
+- [Three commands gave a wrong error, or failed too late](bugs/administration/operator-command-errors.md)
+- [`job update` with an outdated file sent a moved shard back](bugs/administration/outdated-job-file-moves-shard.md)
+- [A password with a slash in a URL was stored and shown](bugs/administration/password-with-slash-in-url.md)
+- [`sink pause` returned while the target was open](bugs/administration/pause-returns-early.md)
+- [A refused `job update` had applied its other changes](bugs/administration/refused-update-applies.md)
+- [The replay guard read a standby, missed a progress table, and passed on errors](bugs/administration/replay-guard-blind-spots.md)
+- [Three commands replayed rows into a moved table](bugs/administration/replay-guard-moved-table.md)
+- [The replay guard did not know jobs that were dropped under 0.1.0, renamed tables or other clusters](bugs/administration/replay-guard-unknown-writer.md)
+- [A new sink got epochs that were saved during its check](bugs/administration/sink-add-races-checkpoint.md)
+- [A new leader's status showed unavailable blobs, or hid missing replicas](bugs/administration/status-before-inventories.md)
+- [A submission that overlapped a drop skipped the replay guard](bugs/administration/submit-races-drop.md)
+- [A benchmark run failed its verification, and nobody recorded why](bugs/administration/unexplained-benchmark-failure.md)
+- [A timed-out `job update` took effect after the update that withdrew it](bugs/administration/update-without-changes-fences-nothing.md)
+- [`log verify` reported moved replicas as missing](bugs/administration/verify-fails-during-moves.md)
+- [`log verify` did not check staged rows](bugs/administration/verify-skips-staged-rows.md)
+- [An added versioned sink did not restart the source](bugs/administration/version-column-keeps-writers.md)
+- [After `sink update`, a finished sink counted as complete before it reached its target](bugs/administration/wait-after-sink-update.md)
+
+## bugs/blobs
+
+- [One blob node could acknowledge an append for another](bugs/blobs/append-names-no-node.md)
+- [A blob node stayed excluded once the input had ended](bugs/blobs/blob-node-stays-excluded-without-writers.md)
+- [The blob table had no limit](bugs/blobs/blob-table-without-limit.md)
+- [A checkpoint saved rows whose replicas had been replaced](bugs/blobs/checkpoint-commits-lost-blob.md)
+- [A node deleted a replica that the metadata listed](bugs/blobs/copy-deleted-after-unknown-outcome.md)
+- [A failed Raft fsync, a restart and a reboot lost every later checkpoint](bugs/blobs/failed-fsync-then-reboot.md)
+- [A job stayed throttled behind one full blob node](bugs/blobs/job-stuck-behind-one-full-node.md)
+- [A lossy writer got a healthy blob node excluded](bugs/blobs/lossy-writer-excludes-blob-node.md)
+- [A lost zone on full disks throttles a job inside its share (open)](bugs/blobs/lost-zone-throttles-inside-share.md)
+- [One failed write stopped checkpoints for 10 s](bugs/blobs/one-failed-write-stops-checkpoints.md)
+- [Saved rows stayed on one replica until the next checkpoint](bugs/blobs/open-blobs-wait-for-checkpoint.md)
+- [One blob took half of a node](bugs/blobs/oversized-blob.md)
+- [A worker that could not write passed its probes](bugs/blobs/probe-passes-with-two-blob-nodes.md)
+- [One refused append kept a half-empty node full](bugs/blobs/refused-append-keeps-a-node-full.md)
+- [A blob node that only writers reached counted as complete after a rollback of its disk](bugs/blobs/relayed-node-counts-as-complete.md)
+- [A repair could write into a node's reserve](bugs/blobs/repair-enters-reserve.md)
+- [Repair chose the same failing target for ever](bugs/blobs/repair-retries-failing-target.md)
+- [Resent appends took the space of the minimum limits](bugs/blobs/resent-appends-take-the-reserve.md)
+- [A small loss of disk space in one zone stopped a job for 10 minutes](bugs/blobs/spread-wait-stalls-job.md)
+- [A stopped shard fills a job's disk share (open)](bugs/blobs/stopped-shard-fills-share.md)
+- [An outside writer waits for ever for disk space](bugs/blobs/uncommitted-rows-fill-disks.md)
+- [A healthy worker was excluded when the blob nodes returned](bugs/blobs/worker-blamed-for-blob-outage.md)
+
+## bugs/consensus
+
+- [A change of leader exceeded 3 s at scale](bugs/consensus/change-of-leader-at-scale.md)
+- [Closing the Raft log could deadlock](bugs/consensus/close-of-raft-log-deadlocks.md)
+- [A clean restart beside a member with a hung disk stopped the cluster](bugs/consensus/departure-goes-to-hung-member.md)
+- [A deposed leader logged that checkpoints were lost](bugs/consensus/deposed-leader-logs-a-loss.md)
+- [After `force-join` no job ran, and the error's remedy deleted the backlog](bugs/consensus/force-join-leaves-cluster-stopped.md)
+- [A Raft entry above one packet waits on links that drop large packets (open)](bugs/consensus/large-entry-blocks-raft.md)
+- [A leader with a corrupt segment or a short snapshot kept a follower down](bugs/consensus/leader-with-damaged-files.md)
+- [A lossy leader was replaced late](bugs/consensus/lossy-leader-replaced-late.md)
+- [A new leader gave work to an excluded worker](bugs/consensus/new-leader-uses-excluded-worker.md)
+- [A command above 8 MiB was reported as a change of leader](bugs/consensus/oversized-command-reported-as-leader-change.md)
+- [Partial views moved the leadership back and forth](bugs/consensus/partial-views-move-the-leadership.md)
+- [One survey kept a lossy leader in office](bugs/consensus/survey-keeps-lossy-leader.md)
+- [Two waits that safety requires](bugs/consensus/waits-beside-a-majority.md)
+
+## bugs/file
+
+- [CSV records that fit the columns and are no rows](bugs/file/ambiguous-csv-records.md)
+- [A padded CSV file with a large first record was refused](bugs/file/csv-large-first-record.md)
+- [A CSV record with a surplus empty field was saved with shifted values](bugs/file/csv-surplus-field.md)
+- [A trimmed CSV file lost a carriage return within quotes](bugs/file/csv-trimmed-carriage-return.md)
+- [Changes of a file that kept its size went unnoticed](bugs/file/file-changes-unnoticed.md)
+- [After a change of encoding, a finished file was loaded twice or stopped the job](bugs/file/file-encoding-change.md)
+- [Hexadecimal bytes in a file were decoded as Base64](bugs/file/file-hexadecimal-bytes.md)
+- [`job wait` passed a finished file that was overwritten](bugs/file/file-overwritten-after-end.md)
+- [A recovery started a file's scan again](bugs/file/file-scan-restarts.md)
+- [A scan of a file slept between its steps](bugs/file/file-scan-sleeps.md)
+- [`job update` from another directory skipped new files and loaded foreign ones](bugs/file/file-update-from-moved-job-file.md)
+- [Three regressions of the fixes to the file source](bugs/file/file-update-regressions.md)
+- [A stray quote cut the convention scan short, and 1.500 was saved as 1.50](bugs/file/incomplete-convention-scan.md)
+- [Defaults silently decided ambiguous dates, numbers and nulls](bugs/file/silent-file-defaults.md)
+
+## bugs/flink
+
+- [The cuts of failed attempts fill the backlog cap](bugs/flink/abandoned-cuts-fill-cap.md)
+- [A Flink batch job commits twice after a failover](bugs/flink/batch-failover-commits-twice.md)
+- [An engine's checkpoint that exceeds its disk share stops the job](bugs/flink/checkpoint-exceeds-disk-share.md)
+- [Closed writers keep their direct memory](bugs/flink/closed-writers-keep-memory.md)
+- [A restore within an update committed wrong rows after a field was renamed](bugs/flink/flink-changed-record-class.md)
+- [A job manager failover during `flink stop` doubled every row](bugs/flink/flink-failover-during-stop.md)
+- [A Flink changelog job could not restore with one more column](bugs/flink/flink-held-records-block-restore.md)
+- [Each Flink job leaves its class loader in the task manager](bugs/flink/flink-jobs-keep-class-loaders.md)
+- [A changelog of named `Row`s failed every restore within an update](bugs/flink/flink-named-row-restore.md)
+- [A restore within an update committed wrong rows after a `Row`'s fields were reordered](bugs/flink/flink-reordered-row-fields.md)
+- [A valid Flink restore is refused, and stale attempts keep their rows](bugs/flink/flink-restore-refused.md)
+- [A refused Flink job was told that its state was outdated](bugs/flink/flink-start-races-commit.md)
+- [A key with a London time failed its Flink job when summer time began](bugs/flink/flink-summer-time-key.md)
+- [A restore within an update committed wrong rows after two fields of a `Tuple` were swapped](bugs/flink/flink-swapped-tuple-fields.md)
+- [A Flink job keyed by a window's start failed at 2,097,152 keys](bugs/flink/flink-timestamp-key-limit.md)
+- [The end of a Flink input turns an update into a delete](bugs/flink/input-ends-within-update.md)
+- [A steady flow of key changes fails a Flink job](bugs/flink/key-changes-fail-job.md)
+- [The Flink sink reorders a changelog without a key](bugs/flink/keyless-changelog-reordered.md)
+- [A run without its predecessor's state moves keys without a barrier](bugs/flink/new-run-moves-keys.md)
+- [A refused embedded checkpoint passes at the next attempt](bugs/flink/refused-cut-passes-on-retry.md)
+- [A refused Flink job commits its savepoint first](bugs/flink/refused-job-commits-savepoint.md)
+- [A second application discards a stored checkpoint](bugs/flink/second-job-discards-checkpoint.md)
+- [The keys of a sole embedded writer are not checked](bugs/flink/sole-writer-keys-unchecked.md)
+- [Writers miss an added upsert sink](bugs/flink/writers-miss-added-sink.md)
+
+## bugs/formats
+
+- [Decimals within a `json` column were stored as base64](bugs/formats/connect-nested-decimals.md)
+- [A null value became an insert of nulls](bugs/formats/connect-null-root.md)
+- [`$key` stored Kafka Connect's envelope](bugs/formats/connect-scalar-key.md)
+- [A correction could not set a `$event` column](bugs/formats/correction-event-columns.md)
+- [An outage emptied the sample of a Debezium snapshot's columns](bugs/formats/debezium-incomplete-sample.md)
+- [An infinite timestamp was stored as the year 294247](bugs/formats/debezium-infinite-timestamp.md)
+- [Five kinds of table differ from their Debezium copy](bugs/formats/debezium-misstated-rows.md)
+- [A scalar record key deleted the wrong rows](bugs/formats/debezium-scalar-key.md)
+- [Short hexadecimal bytes were read as base64](bugs/formats/debezium-short-hex-bytes.md)
+- [A column named like the key made each delete invalid](bugs/formats/debezium-similar-column.md)
+- [Debezium's TOAST placeholder overwrote real values](bugs/formats/debezium-toast-placeholder.md)
+- [A JSON key that is data reached the status](bugs/formats/json-key-in-error.md)
+- [Valid Protobuf schemas were rejected or misread](bugs/formats/protobuf-schemas.md)
+- [A schema id was read in the wrong registry context](bugs/formats/registry-context.md)
+
+## bugs/health
+
+- [A dead process's delayed heartbeat displaced its successor at a new leader](bugs/health/dead-process-displaces-worker.md)
+- [A failed baseline probe kept a new worker out](bugs/health/failed-baseline-blocks-new-worker.md)
+- [Three seeds missed the deadline for avoiding a degraded node](bugs/health/rare-late-avoidance.md)
+- [A failing worker cost more than two rollbacks in ten minutes](bugs/health/repeated-rollbacks.md)
+- [A worker with a slow processor was excluded late](bugs/health/slow-processor-excluded-late.md)
+- [Writers and lanes without a peer stayed on workers that were cut from the blob nodes](bugs/health/work-stays-on-half-connected-worker.md)
+
+## bugs/iceberg
+
+- [Each hung call doubled an Iceberg lane's timeout for good](bugs/iceberg/coordinated-timeout-never-decays.md)
+- [A reload made the Iceberg catalog's commits asynchronous](bugs/iceberg/iceberg-asynchronous-commit.md)
+- [An Iceberg catalog stayed on a former primary, or shared its session](bugs/iceberg/iceberg-catalog-former-primary.md)
+- [A restored Iceberg catalog referred to a deleted metadata file](bugs/iceberg/iceberg-catalog-restore.md)
+- [A commit from a clock that was ahead stopped the Iceberg sink](bugs/iceberg/iceberg-clock-ahead.md)
+- [An Iceberg commit arrived after a successful pause](bugs/iceberg/iceberg-commit-after-pause.md)
+- [A replaced Iceberg sink committed again after a rollback](bugs/iceberg/iceberg-duplicate-commit-after-rollback.md)
+- [A late request to a REST catalog detached a renamed column](bugs/iceberg/iceberg-late-field-ids.md)
+- [A table's snapshots exhausted the worker's heap](bugs/iceberg/iceberg-many-snapshots.md)
+- [An Iceberg table's metadata grew with the square of its commits](bugs/iceberg/iceberg-metadata-growth.md)
+- [A table that named Brotli got no rows, and a rejection was never staged again](bugs/iceberg/iceberg-missing-codec.md)
+- [NaN in a partition column stopped the Iceberg sink for good](bugs/iceberg/iceberg-nan-partition.md)
+- ["Cannot determine" on an intact Iceberg table](bugs/iceberg/iceberg-open-limits.md)
+- [An Iceberg commit of many files hung without an error](bugs/iceberg/iceberg-oversized-commit.md)
+- [Staged Iceberg files outlived their partition spec](bugs/iceberg/iceberg-removed-partition-spec.md)
+- [An Iceberg rollback to before a replacement lost the predecessor's rows](bugs/iceberg/iceberg-rollback-across-replace.md)
+- [An Iceberg rollback passed if other writers made up its row count](bugs/iceberg/iceberg-rollback-with-equal-count.md)
+- [One Parquet property failed every large Iceberg range](bugs/iceberg/iceberg-row-group-property.md)
+- [The takeover of Iceberg's metadata deletion overwrote the user's retention](bugs/iceberg/iceberg-takeover-race.md)
+- [Rows on their way to S3 were readable by every local user](bugs/iceberg/iceberg-upload-files-readable.md)
+- [A wide, partitioned Iceberg table could not be written](bugs/iceberg/iceberg-wide-partitioned-table.md)
+- [A long stage timed out although it made progress](bugs/iceberg/stage-timeout-discards-files.md)
+
+## bugs/kafka
+
+- [`accept_loss` moved a pending order barrier](bugs/kafka/accept-loss-moves-barrier.md)
+- [Removing an end added no order barrier](bugs/kafka/end-latest-without-barrier.md)
+- [`job update` set an end that the job had passed](bugs/kafka/end-update-race.md)
+- [A growth misordered tombstones for a sink with `version_column`](bugs/kafka/growth-version-tombstone.md)
+- [`job update` never continued a grown topic beside a busy one](bugs/kafka/growth-with-busy-topic.md)
+- [`accept_loss` ended the watch for moved keys](bugs/kafka/kafka-accepted-loss-ends-watch.md)
+- [A jump of a worker's clock hid expired tombstones, or stalled the source](bugs/kafka/kafka-clock-jump.md)
+- [`upsert` passed compacted records of other keys](bugs/kafka/kafka-coarse-record-key.md)
+- [Two unclean leader elections skipped records](bugs/kafka/kafka-diverged-log.md)
+- [Kafka read `03.04.2026` day first without `date_order`](bugs/kafka/kafka-dotted-date.md)
+- [A Kafka reader goes on while another worker has the reason to stop](bugs/kafka/kafka-evidence-on-another-worker.md)
+- [Old gaps of a topic excused new ones](bugs/kafka/kafka-gap-counts.md)
+- [A backlog of large records saved nothing for minutes](bugs/kafka/kafka-large-records-stall.md)
+- [A producer adopted a new partition count after `job update`](bugs/kafka/kafka-late-producer.md)
+- [Stages released a record after a later one of its key](bugs/kafka/kafka-overtaken-records.md)
+- [A producer moved keys without a growth, or after the watch](bugs/kafka/kafka-partitioner-change.md)
+- [A recreated topic kept the old one's gap counts](bugs/kafka/kafka-recreated-topic-gaps.md)
+- [A deleted topic blocked each update of its job](bugs/kafka/kafka-retired-topic.md)
+- [Producers' timestamps misordered a key that moved between two old partitions](bugs/kafka/kafka-skewed-timestamps.md)
+- [A start offset beyond an open transaction missed a truncation](bugs/kafka/kafka-start-beyond-transaction.md)
+- [State of a lost log outlived `accept_loss`](bugs/kafka/kafka-state-after-accepted-loss.md)
+- [Kafka input whose order or outcome the source cannot know](bugs/kafka/kafka-undetectable-input.md)
+- [`upsert` passed compacted records that it needed](bugs/kafka/kafka-upsert-passes-compaction.md)
+- [A waiting partition stopped healthy ones](bugs/kafka/kafka-waiting-partition-stalls-others.md)
+- [The watch after a partitioner mismatch missed keys that were written early](bugs/kafka/kafka-watch-lookback.md)
+- [The watch after a partitioner mismatch guessed where key order began](bugs/kafka/kafka-watch-start-by-timestamp.md)
+- [Moved rows and second file jobs put keys into two shards](bugs/kafka/key-in-two-shards.md)
+- [An added column bypassed the check for moved keys](bugs/kafka/rejected-records-escape-key-check.md)
+- [A late sink got rows that were not saved under its requirements](bugs/kafka/sink-add-after-growth.md)
+- [`trust_timestamps` misordered keys whose own timestamps were right](bugs/kafka/trust-timestamps-misorders.md)
+- [An update without `partitions` cancelled the staged release](bugs/kafka/update-without-partitions.md)
+
+## bugs/log
+
+- [With many splits, one killed worker stopped all jobs](bugs/log/assignment-storm.md)
+- [`append` sinks ignored a `commit_interval` above 10 s](bugs/log/commit-interval-capped.md)
+- [What a plug-in can still do to its worker](bugs/log/connector-isolation-limits.md)
+- [A source that announced input falsely was polled without limit](bugs/log/false-input-announcements.md)
+- [After a TRUNCATE, a job with fewer vnodes than its predecessor dropped reloaded rows](bugs/log/fewer-vnodes-hides-reloaded-rows.md)
+- [A hot vnode was not always isolated](bugs/log/hot-vnode-not-isolated.md)
+- [A few hung calls kept their sink from connecting again, with a stale error](bugs/log/hung-calls-lock-out-sink.md)
+- [An epoch with over 33 MiB of indexes in one blob could not be read](bugs/log/index-read-exceeds-limit.md)
+- [Jobs exhausted the heap of all coordinators at once](bugs/log/jobs-exhaust-coordinator-heap.md)
+- [A lower `checkpoint_interval` waited for the old one](bugs/log/lower-checkpoint-interval.md)
+- [Uncommitted cuts exhaust the heaps of coordinators and readers](bugs/log/many-cuts-exhaust-heaps.md)
+- [Historical reads had no rate limit by default](bugs/log/no-default-read-limit.md)
+- [Rows with many null strings exhausted the heap](bugs/log/null-strings-exhaust-heap.md)
+- [Open simulator seeds](bugs/log/open-simulator-seeds.md)
+- [A lane that started paused could wait for ever](bugs/log/paused-lane-waits-on-negative-clock.md)
+- [A simulated slow write outlasted the faults](bugs/log/simulated-write-outlasts-faults.md)
+- [A leader's slow clock exempted the backlog from the read limit](bugs/log/slow-clock-bypasses-read-limit.md)
+- [A deposed leader's answer started a writer twice in one generation](bugs/log/writer-starts-twice.md)
+
+## bugs/retention
+
+- [A failed fsync on a blob node released a long retention](bugs/retention/disk-error-releases-retention.md)
+- [A briefly full disk released a long retention](bugs/retention/full-disk-releases-retention.md)
+- [Blob nodes that started late released the retention](bugs/retention/late-blob-nodes-release-retention.md)
+- [A late review of a claim marked a healthy sink as unverified](bugs/retention/late-review-of-a-claim.md)
+- [A new leader released a long retention that its predecessor kept](bugs/retention/new-leader-releases-retention.md)
+- [The first node of a new third zone released a long retention](bugs/retention/new-zone-releases-retention.md)
+- [Quiet vnodes pinned released blobs](bugs/retention/quiet-vnodes-pin-blobs.md)
+- [Raising one job's cap released another job's long retention](bugs/retention/raised-cap-releases-retention.md)
+- [Ending a sink protected only 60 s of a longer retention](bugs/retention/removal-cuts-long-retention.md)
+- [`job drop` and `sink remove` discarded retained rows without a flag](bugs/retention/removal-then-failover.md)
+- [A blob node's restart released a long retention](bugs/retention/restart-releases-retention.md)
+- [After a restore of the coordinator, a sink stayed fenced](bugs/retention/restore-fences-sink.md)
+- [Retention counted from a commit that the store had lost](bugs/retention/retention-counts-from-a-lost-commit.md)
+- [A rewind of a plug-in sink overwrote moved keys](bugs/retention/rewind-across-order-barrier.md)
+- [`--trust-target` and `--accept-gap` stayed armed for a shard that was down](bugs/retention/rewind-flags-cover-other-shard.md)
+- [A second restore of one backup repeated the generations of the first](bugs/retention/second-restore-repeats-generations.md)
+- [Short disks released the default retention](bugs/retention/short-disks-release-default-retention.md)
+- [Draining a live third zone released a long retention](bugs/retention/zone-drain-releases-retention.md)
+- [Removing a lost zone's nodes, or restarting a new zone's first node, released a long retention](bugs/retention/zone-removal-releases-retention.md)
+
+## bugs/sql
+
+- [An abort went to a connection that its task had already replaced](bugs/sql/abort-misses-reopened-connection.md)
+- [An added NOT NULL column made dead letters of the backlog](bugs/sql/added-not-null-column.md)
+- [A reload made the PostgreSQL sink commit asynchronously](bugs/sql/asynchronous-commit-after-reload.md)
+- [A column that was added before the first claim never reached an existing table](bugs/sql/column-added-before-first-claim.md)
+- [Dead letters were stored twice after a restore without their table](bugs/sql/dead-letters-stored-twice.md)
+- [A delete was refused for a value that it never writes](bugs/sql/delete-checks-unwritten-values.md)
+- [Keys returned after a job had deleted every key](bugs/sql/deleted-every-key.md)
+- [`job drop` discarded pending dead letters](bugs/sql/drop-discards-dead-letters.md)
+- [After a TRUNCATE, a shard kept the deletes of an adopted key table](bugs/sql/emptied-shard-keeps-earlier-deletes.md)
+- [An ended sink could still commit](bugs/sql/ended-sink-still-commits.md)
+- [A failover hid a dropped progress table, and a restore doubled dead letters](bugs/sql/failover-hides-dropped-progress.md)
+- [A late parent row made dead letters if its table lacked `_vnode`](bugs/sql/foreign-key-without-positions.md)
+- [`deleted_keys: forget` discarded the job's own deletes after an idle job](bugs/sql/forget-discards-own-deletes.md)
+- [A former primary got the rows of its promoted standby](bugs/sql/former-primary-gets-rows.md)
+- [A frozen worker kept its locks under a default role or a session pooler](bugs/sql/frozen-worker-keeps-locks.md)
+- [A full PgBouncer pool made the sink exclude other clients](bugs/sql/full-session-pool.md)
+- [A paused or finished SQLite sink blocked all writers during a long query](bugs/sql/idle-sqlite-sink-blocks-writers.md)
+- [An increment was added twice if a child table had the key](bugs/sql/increment-child-table.md)
+- [An increment into an inexact key kept an earlier epoch's value](bugs/sql/increment-inexact-key-order.md)
+- [Four ways past the check for a key in two partitions](bugs/sql/key-check-gaps.md)
+- [A sink took the key table of another table of its table's name](bugs/sql/key-table-of-replaced-table.md)
+- [A missing partition or a late parent row made dead letters of valid rows](bugs/sql/late-parent-makes-dead-letters.md)
+- [An index build on an old partition stopped the sink](bugs/sql/locks-of-unwritten-partitions.md)
+- [A new job brought a deleted key back at an older version](bugs/sql/new-job-restores-deleted-key.md)
+- [Open bugs in the SQL sinks' succession](bugs/sql/open-sql-succession-bugs.md)
+- [The connection probe asked a standby](bugs/sql/probe-asks-standby.md)
+- [Several kinds of rejected row were neither named nor dead-lettered](bugs/sql/rejected-row-not-isolated.md)
+- [A removed sink was never fenced in its target](bugs/sql/removed-sink-not-fenced.md)
+- [`sink add --replace` brought deleted keys back, or stored keys twice](bugs/sql/replace-breaks-keyed-table.md)
+- [`sink add --replace` on a running job wrote an epoch twice](bugs/sql/replace-doubles-an-epoch.md)
+- [A failover soon after `sink add --replace` lost rows](bugs/sql/replace-then-failover.md)
+- [A replacement on a copy of its table brought deleted keys back](bugs/sql/replacement-on-copied-table.md)
+- [A dump and restore ended the stop after a data-only restore](bugs/sql/restore-ends-truncation-stop.md)
+- [Rows that are restored without their progress go unnoticed](bugs/sql/rows-restored-without-progress.md)
+- [A second job sent keys to other shards of the same tables](bugs/sql/second-job-moves-shards.md)
+- [Second jobs passed the layout check and stored keys in two shards](bugs/sql/second-job-shard-layout.md)
+- [The runbook's copy of the key table failed at a second change of shards](bugs/sql/second-reshard-key-table.md)
+- [A fault of a sequence made every valid row a dead letter](bugs/sql/sequence-makes-dead-letters.md)
+- [Two gaps in the fixes to the PostgreSQL sink](bugs/sql/sql-fix-gaps.md)
+- [SQLite took an equal float version for an older one](bugs/sql/sqlite-float-versions.md)
+- [A replacement missed its predecessor's progress, or trusted an outdated one](bugs/sql/successor-misreads-progress.md)
+- [Transaction pooling failed obscurely, and leaked settings](bugs/sql/transaction-pooling.md)
+- [Errors named no column or constraint unless the server spoke English](bugs/sql/translated-errors.md)
+- [Two sinks of one job wrote one table through the search path](bugs/sql/two-sinks-share-a-search-path.md)
+- [Two standbys were promoted to one timeline, and the wrong one got the rows](bugs/sql/two-standbys-share-a-timeline.md)
+- [The order of arrival chose which of two valid rows became a dead letter](bugs/sql/unordered-rows-become-dead-letters.md)
+- [Nodes started with keys that no handshake could use](bugs/sql/unusable-key-types.md)
+- [After an upgrade, rows appended to a finished file were never read](bugs/sql/upgrade-skips-appended-rows.md)
+- [The key check read nothing for a job of 0.1.0](bugs/sql/upgrade-skips-key-check.md)
+- [After the upgrade, a large float32 key had two rows](bugs/sql/upgrade-splits-float-keys.md)
+- [An upsert checked constraints against a row that it never stored](bugs/sql/upsert-checks-proposed-row.md)
+- [A violation across keys made a dead letter of a valid row](bugs/sql/violation-across-keys.md)
+- [A worker's time zone changed what triggers and defaults computed](bugs/sql/worker-time-zone.md)
