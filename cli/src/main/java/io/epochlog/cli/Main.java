@@ -27,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -97,6 +98,8 @@ public final class Main implements IVersionProvider {
 
   /** Runs any picocli command with this command's value syntax, messages and exit codes. */
   public static void executeAndExit(CommandLine command, String... arguments) {
+    // SQL text and file names contain formatted numbers, whose digits depend on the locale.
+    Locale.setDefault(Locale.ROOT);
     int exitCode =
         executeCommand(
             command,

@@ -7,13 +7,19 @@ import static org.awaitility.Awaitility.await;
 import io.epochlog.cli.cluster.LocalCluster;
 import io.epochlog.cli.cluster.LocalClusterOptions;
 import io.epochlog.cli.cluster.LocalNode;
+import io.epochlog.connector.sql.Statements;
+import io.epochlog.rpc.config.LocalPorts;
 import io.epochlog.rpc.tls.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +35,7 @@ class CommandLineIT {
   private static final int ROW_COUNT = 20_000;
 
   @TempDir Path directory;
+  private final Map<String, String> environment = new HashMap<>();
 
   private record Result(int exitCode, String output, String errors) {}
 
@@ -79,6 +86,55 @@ class CommandLineIT {
     runSuccessfully("job", "drop", "events");
   }
 
+  /**
+   * The JVM's locale has other digits, and the system's is not installed, so its charset is ASCII.
+   */
+  @Test
+  void deliversTheSameRowsUnderAnyZoneLocaleAndCharset() throws Exception {
+    environment.putAll(
+        Map.of(
+            "TZ",
+            "XXX-11:07",
+            "LC_ALL",
+            "xx_XX.UTF-8",
+            "EPOCHLOG_JAVA_OPTS",
+            "-Duser.language=ar -Duser.country=EG"));
+    Files.writeString(directory.resolve("events.jsonl"), "{\"id\": 7}\n");
+    Path job =
+        Files.writeString(
+            directory.resolve("job.yaml"),
+            """
+            {name: events, parallelism: 1, backlog_cap: 1GiB, source: {type: file, path: events.jsonl},
+             schema: {key: [id], columns: [{name: id, type: int64}]},
+             sinks: [{name: local, type: sqlite, path: données.db, table: events, mode: upsert}]}
+            """);
+    try (Connection connection =
+        DriverManager.getConnection("jdbc:sqlite:file:" + directory + "/donn%C3%A9es.db")) {
+      Statements.executeSql(
+          connection,
+          "CREATE TABLE events (id bigint PRIMARY KEY, midnight DEFAULT (time(0, 'unixepoch', 'localtime')))");
+
+      runSuccessfully(
+          "cluster",
+          "up",
+          "--dir",
+          getClusterDirectory(),
+          "--base-port",
+          LocalPorts.findFreeRange(100),
+          "--coordinators=1",
+          "--blob-nodes=3",
+          "--workers=1");
+      runSuccessfully("job", "submit", job);
+      runSuccessfully("job", "wait", "events", "--timeout", "1m");
+
+      assertThat(
+              Statements.queryRows(
+                  connection, "SELECT midnight FROM events WHERE id = 7", row -> row.getString(1)))
+          .singleElement()
+          .isNotEqualTo("11:07:00");
+    }
+  }
+
   private Path getClusterDirectory() {
     return directory.resolve("cluster");
   }
@@ -118,6 +174,7 @@ class CommandLineIT {
     builder
         .environment()
         .put("EPOCHLOG_CONFIG", getClusterDirectory().resolve("client.yaml").toString());
+    builder.environment().putAll(environment);
     Process process = builder.start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     return new Result(process.waitFor(), output, Files.readString(errorFile));
