@@ -4,12 +4,15 @@ import static io.epochlog.cli.CommandResult.runCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.connector.sql.Statements;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.util.logging.Logger;
 import java.util.logging.SimpleFormatter;
 import java.util.logging.StreamHandler;
@@ -89,5 +92,31 @@ class MainTest {
   @Test
   void printsACompletionScript() {
     assertThat(runCommand("completion").output()).contains("--discard-undelivered", "start-node");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sqlite", "digest"})
+  void checksReachableTablesInADryRun(String sinkType) throws Exception {
+    Path database = directory.resolve("events.db");
+    Path file =
+        Files.writeString(
+            directory.resolve("job.yaml"),
+            """
+            {name: events, parallelism: 1, backlog_cap: 1GiB, source: {type: generator},
+             sinks: [{name: local, type: %s, table: events, path: events.db}]}
+            """
+                .formatted(sinkType));
+    CommandResult unreachable = runCommand("job", "submit", "--dry-run", file);
+    assertThat(unreachable.exitCode()).isZero();
+    assertThat(database).doesNotExist();
+    try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + database)) {
+      Statements.executeSql(connection, "CREATE TABLE events (other text)");
+    }
+
+    CommandResult result = runCommand("job", "submit", "--dry-run", file);
+
+    assertThat(result.exitCode()).isOne();
+    assertThat(result.errors()).contains("sink local would stop", "has no column");
+    assertThat(unreachable.errors()).contains("sink local is not checked");
   }
 }

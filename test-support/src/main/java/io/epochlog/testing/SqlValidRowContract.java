@@ -288,4 +288,37 @@ public abstract class SqlValidRowContract extends SqlSuccessionContract {
           }
         });
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "append|id bigint|has no column",
+        "upsert|id bigint, name text|unique",
+        "append|id bigint, name text, note text NOT NULL|note",
+        "upsert|id bigint PRIMARY KEY, name text, note text NOT NULL|note"
+      })
+  void refusesInADryRunTheTableThatStopsTheSink(String mode, String columns, String expectedCause)
+      throws Exception {
+    executeSql("CREATE TABLE events (" + columns + ")");
+    Map<String, String> options = Map.of("mode", mode);
+
+    assertFailure(REJECTED, () -> createSink(SCHEMA, options).checkTarget(0))
+        .containsIgnoringCase(expectedCause);
+    assertFailure(REJECTED, () -> openDriver(SCHEMA, options).addRow(0, 1, "a").commitRows())
+        .containsIgnoringCase(expectedCause);
+  }
+
+  @Test
+  void createsNoTableInADryRun() throws Exception {
+    executeSql(PARENT_TABLE_SQL);
+
+    createSink(VERSIONED_SCHEMA, VERSIONED).checkTarget(0);
+    createSink(SCHEMA, createDeadLetterOptions("upsert")).checkTarget(0);
+    createSink(SCHEMA, Map.of("table", "parents")).checkTarget(0);
+
+    for (String table : List.of("events", "rejects", "epochlog_progress")) {
+      assertThatThrownBy(() -> queryText("SELECT * FROM " + table)).hasMessageContaining(table);
+    }
+  }
 }

@@ -44,7 +44,10 @@ public final class JobCommand extends AdminCommand {
   @Command(name = "submit", description = "Create a job from a job file.")
   void submitJob(
       @Parameters(paramLabel = "FILE") Path file,
-      @Option(names = "--dry-run", description = "Only validate the file; needs no cluster.")
+      @Option(
+              names = "--dry-run",
+              description =
+                  "Only validate the file and the tables that are reachable; needs no cluster.")
           boolean dryRun,
       @Option(names = ReplayGuard.OPTION, description = ReplayGuard.DESCRIPTION)
           boolean allowsReplay,
@@ -60,6 +63,7 @@ public final class JobCommand extends AdminCommand {
             .formatted(
                 request.getJob().getName(), request.getSplitIdsCount(), request.getSinksCount());
     if (dryRun) {
+      TargetCheck.checkSinks(connectors, request, this::printNotice);
       printLine("Validated " + summary);
       return;
     }

@@ -48,6 +48,15 @@ public interface Sink {
    */
   default void checkAddedColumn() {}
 
+  /**
+   * Runs the checks of a new sink's first claim against a shard, within a few seconds and without
+   * changing anything. The command line calls it for {@code job submit --dry-run}.
+   *
+   * @throws SinkException of kind {@code REJECTED} if the target would stop the sink, and of
+   *     another kind if this process cannot check it
+   */
+  default void checkTarget(int shardIndex) throws SinkException {}
+
   /** Returns the table's name without its location, which a copy of the store preserves. */
   default Optional<String> getTableName() {
     return Optional.empty();

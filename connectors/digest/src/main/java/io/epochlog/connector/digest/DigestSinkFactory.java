@@ -76,6 +76,11 @@ public final class DigestSinkFactory implements SinkFactory {
     }
 
     @Override
+    public void checkTarget(int shardIndex) throws SinkException {
+      store.checkTarget(shardIndex);
+    }
+
+    @Override
     public SinkConnection createConnection(SinkClaim claim) {
       return new DigestConnection(store.createConnection(claim), claim.vnodes());
     }

@@ -42,6 +42,11 @@ public final class IcebergSinkFactory implements SinkFactory {
     }
 
     @Override
+    public void checkTarget(int shardIndex) throws SinkException {
+      new TableInspector(options).checkTable(schema);
+    }
+
+    @Override
     public void checkAddedColumn() {
       new TableInspector(options).checkAddedColumn(schema.columns().getLast());
     }

@@ -1,16 +1,19 @@
 package io.epochlog.connector.iceberg;
 
 import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TargetHistory;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.Schema;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +29,10 @@ import org.apache.iceberg.catalog.Catalog;
 record TableInspector(IcebergOptions options) {
   private static final long TIMEOUT_SECONDS = 10;
 
+  /** Keeps a JDBC catalog from creating or migrating its own tables. */
+  private static final Map<String, String> READ_ONLY_PROPERTIES =
+      Map.of("jdbc.init-catalog-tables", "false", "jdbc.schema-version", "V0");
+
   /** Refuses a new column of the job that the table has with another type. */
   void checkAddedColumn(Column column) {
     Optional<String> conflict =
@@ -36,6 +43,36 @@ record TableInspector(IcebergOptions options) {
             .findFirst();
     if (conflict.isPresent()) {
       throw new InvalidOptionException("table", "table " + options.table() + " " + conflict.get());
+    }
+  }
+
+  /** Implements {@link Sink#checkTarget}. */
+  void checkTable(Schema schema) throws SinkException {
+    Optional<SinkException> rejection;
+    try {
+      rejection =
+          awaitQuery(READ_ONLY_PROPERTIES, catalog -> findRejection(catalog, schema))
+              .orElseThrow(this::createUnreadableError);
+    } catch (ExecutionException | TimeoutException failure) {
+      throw convertFailure(failure);
+    }
+    if (rejection.isPresent()) {
+      throw rejection.get();
+    }
+  }
+
+  private Optional<SinkException> findRejection(Catalog catalog, Schema schema) {
+    try {
+      if (catalog.tableExists(options.table())) {
+        var _ =
+            TableSchemas.findFieldIds(
+                catalog.loadTable(options.table()),
+                schema,
+                new PropertyKeys(new SinkId(UUID.randomUUID())));
+      }
+      return Optional.empty();
+    } catch (SinkException rejection) {
+      return Optional.of(rejection);
     }
   }
 
@@ -75,6 +112,7 @@ record TableInspector(IcebergOptions options) {
     try {
       Optional<Boolean> result =
           awaitQuery(
+              Map.of(),
               catalog -> {
                 if (options.needsUploadDirectory()) {
                   UploadDirectory.INSTANCE.createIfMissing();
@@ -88,15 +126,19 @@ record TableInspector(IcebergOptions options) {
         throw createUnreadableError();
       }
     } catch (ExecutionException | TimeoutException failure) {
-      String reason =
-          failure.getCause() == null
-              ? "no reply within " + TIMEOUT_SECONDS + " s"
-              : failure.getCause().getMessage();
-      throw new SinkException(
-          SinkException.Kind.RETRYABLE,
-          options.redactSecrets("table " + options.table() + ": " + reason),
-          null);
+      throw convertFailure(failure);
     }
+  }
+
+  private SinkException convertFailure(Exception failure) {
+    String reason =
+        failure.getCause() == null
+            ? "no reply within " + TIMEOUT_SECONDS + " s"
+            : failure.getCause().getMessage();
+    return new SinkException(
+        SinkException.Kind.RETRYABLE,
+        options.redactSecrets("table " + options.table() + ": " + reason),
+        null);
   }
 
   private SinkException createUnreadableError() {
@@ -127,15 +169,15 @@ record TableInspector(IcebergOptions options) {
 
   private <T> Optional<T> runQuery(Function<Catalog, T> query) {
     try {
-      return awaitQuery(query);
+      return awaitQuery(Map.of(), query);
     } catch (ExecutionException | TimeoutException _) {
       return Optional.empty();
     }
   }
 
-  private <T> Optional<T> awaitQuery(Function<Catalog, T> query)
+  private <T> Optional<T> awaitQuery(Map<String, String> overrides, Function<Catalog, T> query)
       throws ExecutionException, TimeoutException {
-    FutureTask<Optional<T>> task = new FutureTask<>(() -> queryCatalog(query));
+    FutureTask<Optional<T>> task = new FutureTask<>(() -> queryCatalog(overrides, query));
     // An interrupt closes the socket on which a virtual thread waits.
     Thread thread = Thread.ofVirtual().unstarted(task);
     thread.setContextClassLoader(TableInspector.class.getClassLoader());
@@ -150,9 +192,10 @@ record TableInspector(IcebergOptions options) {
     }
   }
 
-  private <T> Optional<T> queryCatalog(Function<Catalog, T> query)
+  private <T> Optional<T> queryCatalog(Map<String, String> overrides, Function<Catalog, T> query)
       throws SinkException, IOException {
     Map<String, String> properties = options.resolveProperties();
+    properties.putAll(overrides);
     if (isCatalogFileMissing(properties)) {
       return Optional.empty();
     }

@@ -101,9 +101,7 @@ final class TableSchemas {
       if (isPrepared(base, schema, keys, fieldIds)) {
         return fieldIds;
       }
-      List<Column> missing =
-          schema.columns().stream().filter(column -> !fieldIds.containsKey(column.name())).toList();
-      checkNamesAvailable(table, missing, fieldIds);
+      List<Column> missing = listMissingColumns(schema, fieldIds);
       try {
         CommitClock.commitChange(
             operations,
@@ -139,7 +137,14 @@ final class TableSchemas {
         Stream.concat(schema.columns().stream(), METADATA_COLUMNS.stream()).toList();
     Map<String, Integer> fieldIds = FieldIds.matchColumns(base, keys, columns);
     validateTable(table, columns, fieldIds);
+    checkNamesAvailable(table, listMissingColumns(schema, fieldIds), fieldIds);
     return fieldIds;
+  }
+
+  private static List<Column> listMissingColumns(Schema schema, Map<String, Integer> fieldIds) {
+    return schema.columns().stream()
+        .filter(column -> !fieldIds.containsKey(column.name()))
+        .toList();
   }
 
   private static boolean isPrepared(

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.SinkDriver;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types;
@@ -127,6 +128,31 @@ class ColumnBindingTest {
     fixture.setOption("uri", "jdbc:sqlite:unreachable.db");
     fixture.createSink(createSchema("name", "score")).checkAddedColumn();
     assertThat(directory.resolve("unreachable.db")).doesNotExist();
+  }
+
+  @Test
+  void checksTheTableInADryRunWithoutChangingIt() throws Exception {
+    fixture.loadTable().updateSchema().addColumn("score", Types.LongType.get()).commit();
+    byte[] catalogBytes = Files.readAllBytes(directory.resolve("catalog.db"));
+
+    assertThatThrownBy(() -> fixture.createSink(createSchema("score", "name")).checkTarget(0))
+        .hasMessageContaining("score of type long; expected string");
+    fixture.createSink(createSchema("name", "label")).checkTarget(0);
+    fixture.setOption("table", "other.missing");
+    fixture.createSink(createSchema("name")).checkTarget(0);
+
+    assertThat(directory.resolve("catalog.db")).hasBinaryContent(catalogBytes);
+  }
+
+  @Test
+  void createsNoCatalogTablesInADryRun() throws Exception {
+    Path file = Files.createFile(directory.resolve("empty.db"));
+    fixture.setOption("uri", "jdbc:sqlite:" + file);
+
+    assertThatThrownBy(() -> fixture.createSink(createSchema("name")).checkTarget(0))
+        .hasFieldOrPropertyWithValue("kind", SinkException.Kind.RETRYABLE);
+
+    assertThat(file).isEmptyFile();
   }
 
   private void renameColumn(String name, String newName) {

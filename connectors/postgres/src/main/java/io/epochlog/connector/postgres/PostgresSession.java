@@ -38,6 +38,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.PGProperty;
+import org.postgresql.jdbc.AutoSave;
 import org.postgresql.util.PSQLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -152,6 +153,20 @@ final class PostgresSession implements SqlSession {
   }
 
   @Override
+  public Connection openTrialConnection() throws SQLException, SinkException {
+    Connection opened = openConnection();
+    // As in auto-commit mode, a failed statement then does not abort the later ones.
+    opened.unwrap(PGConnection.class).setAutosave(AutoSave.ALWAYS);
+    opened.setAutoCommit(false);
+    return opened;
+  }
+
+  @Override
+  public List<String> listRequiredColumns(TableName table) throws SQLException {
+    return Relation.listRequiredColumns(requireNonNull(connection), table);
+  }
+
+  @Override
   public List<TableColumn> describeTable(TableName table) throws SQLException {
     return TransactionPrologue.describeTable(requireNonNull(connection), table);
   }
@@ -197,6 +212,7 @@ final class PostgresSession implements SqlSession {
     if (sqlOptions.mode() == WriteMode.APPEND) {
       new TruncatedTableCheck(opened, tables).verifyRows(columns, options.timeout());
       Map<ColumnMapping, PostgresType> types = PostgresType.readTargetTypes(opened, table, columns);
+      guard.verifyCopyTarget(columns);
       CopyWriter copy =
           new CopyWriter(channel, table, columns, types, /* hasControlColumns= */ false);
       return sqlOptions.verifiesWrites()

@@ -2,6 +2,7 @@ package io.epochlog.connector.postgres;
 
 import static java.util.stream.Collectors.joining;
 
+import io.epochlog.connector.sql.SqlSession;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableName;
 import java.sql.Connection;
@@ -82,6 +83,19 @@ record Relation(
                             .formatted(
                                 TransactionPrologue.buildRegclass(tables.get(index)), index == 0))
                 .collect(joining(", ")));
+  }
+
+  /** Implements {@link SqlSession#listRequiredColumns}. A domain can supply a default too. */
+  static List<String> listRequiredColumns(Connection connection, TableName table)
+      throws SQLException {
+    String sql =
+        """
+        SELECT attname FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid
+        WHERE attrelid = to_regclass(?) AND attnum > 0 AND attnotnull AND NOT atthasdef AND attidentity = '' AND typdefault IS NULL
+        """;
+    return readRelations(connection, List.of(table)).stream().anyMatch(Relation::hasSkippingTrigger)
+        ? List.of()
+        : Statements.queryRows(connection, sql, row -> row.getString(1), table.toString());
   }
 
   private static Relation readRelation(ResultSet row) throws SQLException {

@@ -3,6 +3,7 @@ package io.epochlog.connector.postgres;
 import static java.util.stream.Collectors.joining;
 
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.connector.sql.ColumnMapping;
 import io.epochlog.connector.sql.SinkTables;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableName;
@@ -99,6 +100,11 @@ final class TableGuard {
     if (problem.isPresent()) {
       throw new SinkException(SinkException.Kind.REJECTED, problem.get(), null);
     }
+    // This checks the role's privileges.
+    Statements.executeSql(
+        connection,
+        "EXPLAIN INSERT INTO %1$s DEFAULT VALUES; EXPLAIN UPDATE %1$s SET generation = 0"
+            .formatted(tables.progress()));
   }
 
   /**
@@ -130,6 +136,33 @@ final class TableGuard {
             "a partition of table " + tables.target() + " has gained a trigger, rule or policy");
       }
     }
+  }
+
+  /** Throws if the server would refuse every COPY of {@code columns}. It fires no trigger. */
+  void verifyCopyTarget(List<ColumnMapping> columns) throws SQLException, SinkException {
+    if (matchesTarget(relation -> relation.isRoot() && relation.hasRowSecurity())) {
+      throw new SinkException(
+          SinkException.Kind.REJECTED,
+          "mode append uses COPY, which table %s refuses under row-level security; give the role BYPASSRLS"
+              .formatted(tables.target()),
+          null);
+    }
+    if (hasTargetKind(Relation.VIEW)
+        && !matchesTarget(relation -> relation.isRoot() && relation.hasSkippingTrigger())) {
+      throw new SinkException(
+          SinkException.Kind.REJECTED,
+          "view %s needs an INSTEAD OF INSERT trigger; create one, or set table to its base table"
+              .formatted(tables.target()),
+          null);
+    }
+    // This checks the role's privileges.
+    Statements.executeSql(
+        connection,
+        "EXPLAIN INSERT INTO %s (%s) VALUES (%s)"
+            .formatted(
+                tables.target(),
+                ColumnMapping.joinNames(columns),
+                ColumnMapping.joinColumns(columns, "DEFAULT", ", ")));
   }
 
   boolean hasTargetKind(char kind) {

@@ -1,6 +1,7 @@
 package io.epochlog.connector.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -172,6 +173,31 @@ final class PostgresSessionTest extends PostgresFixture {
         .untilAsserted(() -> openDriver(options, 1).addRow(0, 1).commitRows());
 
     assertThat(queryColumn(server, "SELECT id FROM events")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "CREATE TABLE events (id date); GRANT ALL ON events TO loader|cannot hold the schema's type",
+        "CREATE TABLE events (id bigint)|permission denied for table events",
+        "REVOKE CREATE ON SCHEMA public FROM PUBLIC|permission denied for schema public",
+        "CREATE UNLOGGED TABLE events (id bigint)|is unlogged",
+        "CREATE TABLE events (id bigint); ALTER TABLE events ENABLE ROW LEVEL SECURITY|BYPASSRLS",
+        "CREATE VIEW events AS SELECT 1::bigint AS id|INSTEAD OF INSERT"
+      })
+  void refusesInADryRunWhatTheClaimRefuses(String setupSql, String expectedCause) throws Exception {
+    ConnectorOptions options = createLoader(server, server.getPort());
+    server.executeSql(setupSql);
+
+    SinkException refusal =
+        assertThatExceptionOfType(SinkException.class)
+            .isThrownBy(() -> createSink(options).checkTarget(0))
+            .withMessageContaining(expectedCause)
+            .actual();
+
+    assertThat(refusal.getKind()).isEqualTo(SinkException.Kind.REJECTED);
+    assertThatThrownBy(() -> openDriver(options, 1)).hasMessage(refusal.getMessage());
   }
 
   private static String readPooledSession(PgBouncer pooler) throws SQLException {

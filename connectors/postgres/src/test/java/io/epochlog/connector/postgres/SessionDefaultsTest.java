@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.TimeZone;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Tests that a session has the settings of its server, database and role, whatever the JVM's are.
  */
+@Tag("server")
 final class SessionDefaultsTest extends PostgresFixture {
   private final TimeZone originalZone = TimeZone.getDefault();
   private PostgresServer server;

@@ -7,11 +7,13 @@ import io.epochlog.testing.PostgresServer;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests the errors of a server whose messages are not English. */
+@Tag("server")
 final class TranslatedErrorsTest extends PostgresFixture {
   private static PostgresServer server;
 

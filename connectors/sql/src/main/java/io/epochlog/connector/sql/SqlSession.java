@@ -47,6 +47,12 @@ public interface SqlSession {
   /** Opens the connection in auto-commit mode, and evicts the claim's predecessors if possible. */
   Connection openConnection() throws SQLException, SinkException;
 
+  /** Opens the connection in a transaction, and changes nothing that its rollback would leave. */
+  Connection openTrialConnection() throws SQLException, SinkException;
+
+  /** Returns the NOT NULL columns of {@code table} that no default or trigger can fill. */
+  List<String> listRequiredColumns(TableName table) throws SQLException;
+
   /** Returns the columns of {@code table} in order, or nothing if the table does not exist. */
   List<TableColumn> describeTable(TableName table) throws SQLException;
 

@@ -89,6 +89,24 @@ public interface SqlSink extends Sink {
   SqlSinkConnection createConnection(SinkClaim claim);
 
   @Override
+  default void checkTarget(int shardIndex) throws SinkException {
+    try {
+      // It has short timeouts, and creates no missing database file.
+      checkAccess(shardIndex);
+    } catch (SinkException failure) {
+      // The workers may have a password that this process lacks.
+      throw new SinkException(
+          SinkException.Kind.RETRYABLE, String.valueOf(failure.getMessage()), failure);
+    }
+    SinkClaim claim =
+        new SinkClaim(
+            new SinkId(UUID.randomUUID()), new Generation(1), shardIndex, new VnodeRange(0, 1));
+    try (SqlSinkConnection connection = createConnection(claim)) {
+      connection.checkTables();
+    }
+  }
+
+  @Override
   default void fenceReaders(FormerSink ended, int shardIndex) throws SinkException {
     // It has short timeouts, and creates no missing database file.
     checkAccess(shardIndex);

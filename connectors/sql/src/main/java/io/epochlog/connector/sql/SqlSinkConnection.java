@@ -108,6 +108,19 @@ public final class SqlSinkConnection implements SinkConnection {
     }
   }
 
+  /** Prepares the tables as a first claim does, in a transaction that {@link #close} rolls back. */
+  void checkTables() throws SinkException {
+    try {
+      connection = session.openTrialConnection();
+      TableCatalog catalog = new TableCatalog(session, connection, options);
+      names = resolveNames(catalog);
+      prepareTables(connection, catalog, names.target(), names.progress());
+      catalog.verifyRequiredColumns(names.target());
+    } catch (SQLException | SinkException e) {
+      throw closeAfterError(e);
+    }
+  }
+
   @Override
   public void setRecordedStore(StoreIdentity store) {
     session.setRecordedStore(store);

@@ -88,6 +88,23 @@ public final class TableCatalog {
     return mappings;
   }
 
+  /**
+   * Throws if the table would reject every row, because it requires a column that the log lacks.
+   */
+  void verifyRequiredColumns(TableName table) throws SQLException, SinkException {
+    List<String> writtenNames =
+        ColumnMapping.listTargetNames(matchColumns(table, session.describeTable(table)));
+    for (String name : session.listRequiredColumns(table)) {
+      // A keyed mode can still update the existing rows.
+      if (!writtenNames.contains(name)
+          && (options.mode() == WriteMode.APPEND || !session.mayHaveRows(table))) {
+        throw createRejection(
+            "table %s has the NOT NULL column \"%s\", which the schema lacks; give it a default, or remove NOT NULL"
+                .formatted(table, name));
+      }
+    }
+  }
+
   boolean hasTable(TableName table) throws SQLException {
     return !session.describeTable(table).isEmpty();
   }

@@ -41,6 +41,7 @@ import org.sqlite.BusyHandler;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
+import org.sqlite.SQLiteOpenMode;
 
 /** A connection to one SQLite file, in write-ahead mode with a sync on every commit. */
 final class SqliteSession implements SqlSession {
@@ -113,6 +114,34 @@ final class SqliteSession implements SqlSession {
     statements = new StatementCache(opened);
     connection = opened;
     return opened;
+  }
+
+  /** Leaves the journal mode, whose change no rollback undoes. */
+  @Override
+  public Connection openTrialConnection() throws SQLException {
+    SQLiteConfig config = new SQLiteConfig();
+    config.resetOpenMode(SQLiteOpenMode.CREATE);
+    config.enforceForeignKeys(true);
+    config.setTransactionMode(SQLiteConfig.TransactionMode.IMMEDIATE);
+    Connection opened = config.createConnection("jdbc:sqlite:" + file);
+    try {
+      opened.setAutoCommit(false);
+    } catch (SQLException e) {
+      opened.close();
+      throw e;
+    }
+    connection = opened;
+    return opened;
+  }
+
+  @Override
+  public List<String> listRequiredColumns(TableName table) throws SQLException {
+    SqliteTable definition = SqliteTable.readTable(requireNonNull(connection), table);
+    String sql = "SELECT name FROM pragma_table_info(?) WHERE \"notnull\" AND dflt_value IS NULL";
+    return Statements.queryRows(connection, sql, row -> row.getString(1), table.name()).stream()
+        .filter(
+            name -> !definition.hasBeforeInsertTrigger() && !name.equals(definition.rowIdColumn()))
+        .toList();
   }
 
   /**
